@@ -16,11 +16,11 @@ Until it has a final answer, a call whose timeout the code has passed over, befo
 
 ## Cost
 
-A turn that passes over a timeout, throws, and later leaves out that call while it repeats an earlier one, fails in every attempt. If it lets the timeout end its attempt, it may still leave the call out.
+A turn that passes over a timeout, throws, and later leaves out that call while it repeats an earlier one, fails in every attempt. If it lets the timeout end its attempt, or goes by `alarm.attempt()`, it may still leave the call out.
 
 ## Tests
 
 `FreshReadsTest.deskGaveTheSeatBackAndItsAnswerWasLost…` fails without the fix, and the script exits with 0.
 
 Another tester had the alarm report the timeout to a monitor, and return after a success (`checks/defects/reported-timeout-hides-a-refund.js`). A timeout that is followed by another call that writes now counts too, and is the second case of that test.
-A third tester showed its price: an alarm that has made one call, reports the timeout of a second and throws, cannot then give up (`checks/defects/alarm-that-reports-a-timeout-cannot-give-up.js`, which is expected to fail). d105f5d5 let it.
+A third tester showed its price: an alarm that has made one call, reports the timeout of a second and throws, [could not then give up](alarm-that-reports-a-timeout-cannot-give-up.md). That is mended.

@@ -53,6 +53,25 @@ public final class Order extends DurableObject {
         if (at("a").call(Order::status) != Status.PAID) at("b").call(Order::pay);
         requireGate();
       }
+      case "accepts" -> {
+        if (!(at("a").call(Order::isReady) && at("a").call(Order::tryToPay))) at("b").call(Order::tryToPay);
+        requireGate();
+      }
+      case "word" -> {
+        for (String card : List.of("a", "b")) {
+          if (at(card).call(Order::isReady) && "receipt 1".equals(at(card).call(Order::pay))) break;
+        }
+        requireGate();
+      }
+      case "threshold" -> {
+        if (at("a").call(Order::isReady)) at("a").call(Order::pay);
+        if (at("a").call(Order::cents) < 50) at("b").call(Order::pay);
+        requireGate();
+      }
+      case "word-and-invoice" -> {
+        if (!(at("a").call(Order::isReady) && "receipt 1".equals(at("a").call(Order::pay)))) at("b").call(Order::charge);
+        requireGate();
+      }
       case "undoes" -> {
         at("b").call(Order::pay);
         String receipt = null;
@@ -155,6 +174,9 @@ public final class Order extends DurableObject {
 
   @ReadOnly
   public BigDecimal balance() { return BigDecimal.valueOf(count.get()); }
+
+  @ReadOnly
+  public long cents() { return count.get() * 100; }
 
   @ReadOnly
   public long count() { return count.get(); }

@@ -70,11 +70,28 @@ class FurtherAttemptsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "reports the timeout and gives up, 0",
+    "'reports the timeout, tells and gives up', 1",
+    "checks the word and gives up, 0"
+  })
+  void alarmHasPassedOverATimeout_itMayGiveUpByItsAttemptsNumber(String way, long toldCy) {
+    loseAnswersOf("bob");
+    begin(way);
+
+    assertFinishesWithPayments(1, 1, toldCy);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "falls back and throws",
         "falls back without a receipt",
-        "pays cy unless ann is paid"
+        "pays cy unless ann is paid",
+        "pays cy unless ann is ready and accepts",
+        "pays cy unless ann is ready and thanks",
+        "pays cy unless ann has enough",
+        "pays cy unless ann's statement has enough"
       })
   void fallbackWasPaidAndTheFirstChoiceRecovers_onlyTheFallbackIsPaid(String way) {
     List.of("ann", "bob").forEach(it -> setReady(it, false));
@@ -93,13 +110,20 @@ class FurtherAttemptsTest {
     assertFinishesWithPayments(1, 0, 1);
   }
 
-  /** Expected to fail: see journal/invented-null-pays-beside-the-fallback.md. */
   @Test
-  void alarmCollectsTwoRejections_itGetsOverThem_expectedToFail() {
+  void alarmCollectsTwoRejections_itGetsOverThem() {
     rejectTwoAndRecover("collects two rejections");
 
-    assertThatThrownBy(() -> assertFinishesWithPayments(1, 1, 1))
-        .isInstanceOf(AssertionError.class);
+    assertFinishesWithPayments(1, 1, 1);
+  }
+
+  @Test
+  void twoOfThreeRejectionsMadeItThrow_theThirdKeepsItsFallback() {
+    setReady("dan", false);
+    rejectTwoAndRecover("collects two rejections beside a fallback");
+    setReady("dan", true);
+
+    assertFinishesWithPayments(1, 0, 1);
   }
 
   private void rejectTwoAndRecover(String way) {
@@ -145,6 +169,8 @@ class FurtherAttemptsTest {
         "those that are ready",
         "those that are ready, with receipts",
         "sums up",
+        "reads each statement",
+        "takes the first receipt",
         "calls by name",
         "collects rejections",
         "finally"

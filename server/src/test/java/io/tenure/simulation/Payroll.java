@@ -50,6 +50,12 @@ public final class Payroll extends DurableObject {
     } else if (alarm.name().equals("rewords the timeout") && alarm.attempt() > 2) {
       at("ann").call(Payroll::pay);
       isDone.set(true);
+    } else if (alarm.name().endsWith("and gives up") && alarm.attempt() > 2) {
+      at("ann").call(Payroll::pay);
+      if (alarm.name().contains("tells")) {
+        at("cy").call(Payroll::pay);
+      }
+      isDone.set(true);
     } else {
       run(alarm.name());
     }
@@ -106,6 +112,70 @@ public final class Payroll extends DurableObject {
           at("bob").call(Payroll::pay);
         } catch (CallFailed _) {
           throw new IllegalStateException("could not pay");
+        }
+      }
+      case "reports the timeout and gives up",
+          "reports the timeout, tells and gives up",
+          "checks the word and gives up" ->
+          payAndRewordATimeout(way);
+      case "pays cy unless ann is ready and accepts" -> {
+        if (!(at("ann").call(Payroll::isReady) && at("ann").call(Payroll::tryToPay))) {
+          at("cy").call(Payroll::pay);
+        }
+        requireReady("bob");
+      }
+      case "pays cy unless ann is ready and thanks" -> {
+        for (String account : List.of("ann", "cy")) {
+          if (at(account).call(Payroll::isReady)
+              && "thanks".equals(at(account).call(Payroll::payAndThank))) {
+            break;
+          }
+        }
+        requireReady("bob");
+      }
+      case "pays cy unless ann has enough", "pays cy unless ann's statement has enough" -> {
+        if (at("ann").call(Payroll::isReady)) {
+          at("ann").call(Payroll::pay);
+        }
+        long cents =
+            way.contains("statement")
+                ? at("ann").call(Payroll::statement).amount().longValue()
+                : at("ann").call(Payroll::cents);
+        if (cents < 50) {
+          at("cy").call(Payroll::pay);
+        }
+        requireReady("bob");
+      }
+      case "reads each statement" -> {
+        int paid = 0;
+        for (String account : accounts) {
+          if (at(account).call(Payroll::isReady)) {
+            at(account).call(Payroll::pay);
+            paid++;
+          }
+          int _ = at(account).call(Payroll::statement).weight();
+        }
+        if (paid < accounts.size()) {
+          throw new IllegalStateException("an account is not ready");
+        }
+      }
+      case "takes the first receipt" -> {
+        boolean isPaid = isAccepted(() -> at("ann").call(Payroll::payInParts).getFirst().number());
+        at("bob").call(Payroll::pay);
+        if (!isPaid) {
+          throw new IllegalStateException("ann has rejected her payment");
+        }
+      }
+      case "collects two rejections beside a fallback" -> {
+        boolean isAnnPaid = isAccepted(() -> at("ann").call(Payroll::pay));
+        List<String> words = new ArrayList<>();
+        var _ = isAccepted(() -> words.add(at("bob").call(Payroll::payAndThank)));
+        boolean isDanPaid = isAccepted(() -> at("dan").call(Payroll::pay));
+        if (!words.contains("thanks")) {
+          at("cy").call(Payroll::pay);
+        }
+        if (!isAnnPaid || !isDanPaid) {
+          throw new IllegalStateException("an account has rejected its payment");
         }
       }
       case "calls by name" -> {
@@ -197,6 +267,20 @@ public final class Payroll extends DurableObject {
     isDone.set(true);
   }
 
+  private void payAndRewordATimeout(String way) {
+    at("ann").call(Payroll::pay);
+    try {
+      if (!"thanks".equals(at("bob").call(Payroll::payAndThank)) && way.startsWith("checks")) {
+        throw new IllegalStateException("bob has not thanked");
+      }
+    } catch (CallFailed _) {
+      if (way.startsWith("reports")) {
+        at("audit").call(Payroll::pay);
+      }
+      throw new IllegalStateException("could not pay");
+    }
+  }
+
   private void payAndCollectRejections(String way) {
     boolean wasRejected = false;
     try {
@@ -247,6 +331,10 @@ public final class Payroll extends DurableObject {
 
   public Statement payAndState() {
     return new Statement(BigDecimal.valueOf(pay().number()), DayOfWeek.FRIDAY, Optional.empty());
+  }
+
+  public List<Receipt> payInParts() {
+    return List.of(pay());
   }
 
   public List<String> assign() {
@@ -327,6 +415,16 @@ public final class Payroll extends DurableObject {
   @ReadOnly
   public long payments() {
     return payments.get();
+  }
+
+  @ReadOnly
+  public long cents() {
+    return payments.get() * 100;
+  }
+
+  @ReadOnly
+  public Statement statement() {
+    return new Statement(BigDecimal.valueOf(cents()), DayOfWeek.FRIDAY, Optional.empty());
   }
 
   @ReadOnly

@@ -21,6 +21,9 @@ final class AppliedCalls {
   /** The calls that have changed nothing. To repeat one is not to make a new call. */
   private final SequencedMap<Long, LoggedCall> harmless = new LinkedHashMap<>(0);
 
+  /** Calls that the present run leaves out on purpose. This is not logged. */
+  private List<Long> givenUp = List.of();
+
   AppliedCalls(CallLog earlier) {
     earlier.getAppliedList().forEach(call -> byId.put(call.getId(), call));
     earlier.getHarmlessList().forEach(call -> harmless.put(call.getId(), call));
@@ -108,6 +111,15 @@ final class AppliedCalls {
     byId.computeIfPresent(id, (_, it) -> it.toBuilder().setWasPassedOver(true).build());
   }
 
+  List<Long> passedOverAmong(List<Long> ids) {
+    return ids.stream().filter(id -> byId.get(id).getWasPassedOver()).toList();
+  }
+
+  /** These count as having reached only the objects that they are known to have reached. */
+  void setGivenUp(List<Long> ids) {
+    givenUp = ids;
+  }
+
   /** Those of the ids after which no attempt has thrown, so that the code cannot know of them. */
   List<Long> cutShortAmong(List<Long> ids) {
     return ids.stream().filter(id -> !byId.get(id).getPrecedesThrow()).toList();
@@ -170,7 +182,8 @@ final class AppliedCalls {
     for (LoggedCall call : byId.values()) {
       Footprint footprint = Footprint.of(call);
       // Code that passes over a call's timeout, and then throws, may have been cleaning up.
-      Footprint feared = call.getWasPassedOver() ? Footprint.UNKNOWN : footprint;
+      boolean isSuspect = call.getWasPassedOver() && !givenUp.contains(call.getId());
+      Footprint feared = isSuspect ? Footprint.UNKNOWN : footprint;
       if (isLater.test(call.getId()) && earlier.stream().anyMatch(feared::overlaps)) {
         found.add(call.getId());
       }

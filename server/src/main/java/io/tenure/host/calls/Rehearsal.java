@@ -3,18 +3,21 @@ package io.tenure.host.calls;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.Guess;
 import io.tenure.runtime.outgoing.ObjectCall;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
  * Finds out whether a turn would make certain calls if some others succeeded, without making any.
  * Repeats and reads get their {@link PastAnswers}. Other results have to be invented, and the turn
- * may stop early because of one. So there is a run for each kind of {@link Guess}, until one shows
- * the calls.
+ * may go astray because of one. So there is a run for each kind of {@link Guess}, and a {@link
+ * Rule} weighs what they show. The last run is given what another object has really returned from
+ * the same method, if any has.
  *
  * <p>A past answer is of no use for reading an object that the rehearsal has just changed. That
- * result is invented too, and the calls then have to follow from both zeros and ones.
+ * result is invented too, and the calls then have to follow from several guesses.
  */
 final class Rehearsal {
   enum Finding {
@@ -26,75 +29,93 @@ final class Rehearsal {
     NOT_YET
   }
 
-  private enum Guess {
-    ZEROS,
-    ONES,
-    /** What another object has returned from the same method, or else ones. */
-    BORROWED
+  /** When the calls count as following. To the code, a zero or a null may look like a failure. */
+  enum Rule {
+    /** Some run makes them. */
+    ANY_RUN,
+    /**
+     * Some run makes them, and none shows that a success leads elsewhere. A run with nulls counts
+     * only if it returns.
+     */
+    AFTER_SUCCESS,
+    /** Some run returns, and all that do have made them. */
+    ON_RETURN
+  }
+
+  private record Run(Guess guess, boolean shows, boolean hasReturned, boolean hasInvented) {
+    boolean speaksFor() {
+      return shows && (guess != Guess.NULLS || hasReturned || !hasInvented);
+    }
+
+    boolean speaksAgainst() {
+      return !shows && guess != Guess.NULLS && (hasReturned || !hasInvented);
+    }
   }
 
   private final CallJournal journal;
   private final PastAnswers past;
   private final AppliedCalls applied;
   private final List<CallId> succeeding;
+  private final Rule rule;
   private final Predicate<List<CallId>> showsTheCalls;
-  private Guess guess = Guess.ZEROS;
-  private boolean hasGuessed;
+  private final List<Run> runs = new ArrayList<>();
+  private Guess guess;
   private boolean hasReadChangedObject;
-  private boolean haveAllShown = true;
-  private boolean hasSeenTheEnd;
-  private boolean hasReturned;
-  private boolean haveReturnsShown = true;
-  private boolean triesEveryGuess;
 
   Rehearsal(
       CallJournal journal,
       PastAnswers past,
       AppliedCalls applied,
       List<CallId> succeeding,
+      Rule rule,
       Predicate<List<CallId>> showsTheCalls) {
     this.journal = journal;
     this.past = past;
     this.applied = applied;
     this.succeeding = succeeding;
+    this.rule = rule;
     this.showsTheCalls = showsTheCalls;
-    journal.beginRehearsal(this::answerToLastOf, /* inventsOnes= */ false);
+    var _ = begin(Guess.NULLS);
+  }
+
+  private Finding begin(Guess next) {
+    guess = next;
+    journal.beginRehearsal(this::answerToLastOf, guess);
+    return Finding.NOT_YET;
   }
 
   Finding after(Outcome outcome) {
-    hasGuessed |= journal.hasInventedResult();
-    hasReturned |= outcome instanceof Outcome.Returned;
-    hasSeenTheEnd |= hasReturned || !hasGuessed;
     boolean shows = showsTheCalls.test(CallId.ofAll(journal.endRehearsal()));
-    haveAllShown &= shows;
-    haveReturnsShown &= shows || !(outcome instanceof Outcome.Returned);
-    if (triesEveryGuess && !(hasGuessed && guess != Guess.BORROWED)) {
-      return hasReturned && haveReturnsShown ? Finding.FOLLOWS : Finding.LEFT_OUT;
-    } else if (!triesEveryGuess && isEnough(shows)) {
-      return Finding.FOLLOWS;
-    } else if (hasGuessed && guess != Guess.BORROWED) {
-      guess = guess == Guess.ZEROS ? Guess.ONES : Guess.BORROWED;
-      journal.beginRehearsal(this::answerToLastOf, /* inventsOnes= */ true);
-      return Finding.NOT_YET;
+    if (guess == Guess.NULLS && hasReadChangedObject && journal.hasEndedOnNull() && !shows) {
+      // The code expects no null there, so this run says nothing about what it would do.
+      return begin(Guess.ZEROS);
     }
-    return hasSeenTheEnd ? Finding.LEFT_OUT : Finding.NOTHING;
+    runs.add(
+        new Run(guess, shows, outcome instanceof Outcome.Returned, journal.hasInventedResult()));
+    boolean hasGuessesLeft = runs.getFirst().hasInvented && guess != Guess.PLENTY;
+    if (follows() && (!hasGuessesLeft || rule == Rule.ANY_RUN)) {
+      return Finding.FOLLOWS;
+    } else if (hasGuessesLeft) {
+      return begin(guess == Guess.ONES ? Guess.PLENTY : Guess.ONES);
+    }
+    return hasReturned() || !runs.getFirst().hasInvented ? Finding.LEFT_OUT : Finding.NOTHING;
   }
 
-  private boolean isEnough(boolean shows) {
-    return hasReadChangedObject ? haveAllShown && (guess != Guess.ZEROS || !hasGuessed) : shows;
-  }
-
-  /**
-   * From now on the calls follow only if some run returns, and all that do have made them. A zero
-   * or a null for a success may look to the code just like the failure.
-   */
-  void demandReturns() {
-    triesEveryGuess = true;
+  private boolean follows() {
+    if (rule == Rule.ON_RETURN) {
+      return hasReturned() && runs.stream().filter(Run::hasReturned).allMatch(Run::shows);
+    } else if (hasReadChangedObject) {
+      return runs.stream().allMatch(Run::shows)
+          && (runs.size() > 1 || !runs.getFirst().hasInvented);
+    }
+    return rule == Rule.ANY_RUN
+        ? runs.getLast().shows
+        : runs.stream().anyMatch(Run::speaksFor) && runs.stream().noneMatch(Run::speaksAgainst);
   }
 
   /** Whether any of its runs has ended without throwing. */
   boolean hasReturned() {
-    return hasReturned;
+    return runs.stream().anyMatch(Run::hasReturned);
   }
 
   /** Runs on the turn's thread, while the host leaves the turn alone. */
@@ -108,6 +129,6 @@ final class Rehearsal {
       hasReadChangedObject = true;
       return null;
     }
-    return answer == null && guess == Guess.BORROWED ? past.resultLike(calls.getLast()) : answer;
+    return answer == null && guess == Guess.PLENTY ? past.resultLike(calls.getLast()) : answer;
   }
 }

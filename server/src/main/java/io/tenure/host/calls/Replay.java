@@ -5,6 +5,7 @@ import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.calls.CallHistory.Insistence;
 import io.tenure.host.calls.CallHistory.Source;
 import io.tenure.host.calls.Rehearsal.Finding;
+import io.tenure.host.calls.Rehearsal.Rule;
 import io.tenure.host.calls.SubstitutionCheck.Verdict;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
@@ -15,6 +16,7 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.StoredAnswer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -66,6 +68,8 @@ final class Replay {
   private Finding shown;
 
   private boolean hasLookedAtCaughtTimeouts;
+  private boolean hasLookedAtSeveralFailures;
+  private boolean hasLookedAtGivingUp;
 
   /** Whether an earlier run or attempt may have applied the call that is under way. */
   private boolean wasSentBefore;
@@ -125,11 +129,12 @@ final class Replay {
   private Verdict judge(CallId call, Finding finding) {
     List<Long> awaited = substitution.awaitedAfter(call);
     if (substitution.buildsOnUndoneCall(call)) {
-      return Verdict.REFUSE;
+      return rehearseGivingUp(List.of(call)) ? Verdict.RUN_AGAIN : Verdict.REFUSE;
     } else if (awaited.isEmpty()) {
       return Verdict.SEND;
     } else if (finding == null) {
-      rehearse(List.of(call), leadsTo(awaited), it -> showUnlessMeant(call, awaited, it));
+      rehearse(
+          List.of(call), Rule.ANY_RUN, leadsTo(awaited), it -> showUnlessMeant(call, awaited, it));
       return Verdict.RUN_AGAIN;
     }
     return finding == Finding.LEFT_OUT
@@ -149,6 +154,7 @@ final class Replay {
       alarm.pretendToBe(earlierNumber);
       rehearse(
           List.of(call),
+          Rule.ANY_RUN,
           leadsTo(awaited),
           asBefore -> {
             alarm.pretendToBe(0);
@@ -159,6 +165,34 @@ final class Replay {
     }
   }
 
+  /**
+   * A call whose timeout was passed over may have undone any other. But an alarm knows of it, if it
+   * would still make that call under the earlier attempt's number, and none of the new ones. It may
+   * then give that call up. Returns false if there is nothing to find out.
+   */
+  private boolean rehearseGivingUp(List<CallId> newCalls) {
+    List<Long> leftOut = applied.passedOverAmong(applied.undoingLeftOutBy(history.ids()));
+    if (alarm == null || leftOut.isEmpty() || inputs.areFresh() || hasLookedAtGivingUp) {
+      return false;
+    }
+    hasLookedAtGivingUp = true;
+    alarm.pretendToBe(applied.attemptOf(leftOut.getFirst()));
+    rehearse(
+        List.of(),
+        Rule.ANY_RUN,
+        leadsTo(leftOut).and(calls -> Collections.disjoint(calls, newCalls)),
+        finding -> {
+          alarm.pretendToBe(0);
+          applied.setGivenUp(finding == Finding.FOLLOWS ? leftOut : List.of());
+        });
+    return true;
+  }
+
+  private void startOver(boolean mayBeFresh) {
+    applied.setGivenUp(List.of());
+    history.startOver(inputs.advance(mayBeFresh));
+  }
+
   private Verdict judgeFresh(CallId call, Finding finding) {
     List<Long> awaited = applied.isRepeat(call) ? List.of() : applied.leftOutBy(history.ids());
     if (awaited.isEmpty()) {
@@ -167,10 +201,10 @@ final class Replay {
     if (applied.has(call.id())
         || applied.mayHaveUndoneAnother(awaited)
         || (finding != null && finding != Finding.FOLLOWS)) {
-      history.startOver(inputs.advance(/* mayBeFresh= */ true));
+      startOver(/* mayBeFresh= */ true);
       return Verdict.RUN_AGAIN;
     } else if (finding == null) {
-      rehearse(List.of(call), leadsTo(awaited), it -> shown = it);
+      rehearse(List.of(call), Rule.AFTER_SUCCESS, leadsTo(awaited), it -> shown = it);
       return Verdict.RUN_AGAIN;
     }
     return Verdict.SEND;
@@ -242,10 +276,12 @@ final class Replay {
             && !hasGivenUp(outcome);
     boolean mayBeStale = hasFailed && isFurtherAttempt && isSavedWork;
     if (hasStrayed || (mayBeStale && !hasTimedOutCall && inputs.mayGetFresher())) {
-      history.startOver(inputs.advance(/* mayBeFresh= */ !hasTimedOutCall));
+      startOver(/* mayBeFresh= */ !hasTimedOutCall);
       return true;
     }
-    return isFinal && isSavedWork && rehearseCaughtTimeouts();
+    return outcome instanceof Outcome.Returned
+        ? rehearseGivingUp(List.of())
+        : isFinal && isSavedWork && rehearseCaughtTimeouts();
   }
 
   /**
@@ -276,22 +312,70 @@ final class Replay {
 
   private boolean tryToInsist() {
     Insistence found = history.findLeftover();
-    if (found != null && found.required().isEmpty()) {
+    if (found == null) {
+      return tryToInsistOnSeveral();
+    } else if (found.required().isEmpty()) {
       insistOrAccept(found, Finding.FOLLOWS);
-    } else if (found != null) {
+    } else {
       rehearse(
           List.of(found.call()),
+          Rule.ON_RETURN,
           calls -> calls.containsAll(found.required()),
           it -> insistOrAccept(found, it));
-      rehearsal.demandReturns();
     }
-    return found != null;
+    return true;
+  }
+
+  /** For a turn that no single success would get to return. */
+  private boolean tryToInsistOnSeveral() {
+    List<CallId> failures = history.leftovers();
+    if (!isSavedWork || failures.size() < 2 || hasLookedAtSeveralFailures) {
+      return false;
+    }
+    hasLookedAtSeveralFailures = true;
+    keepThoseThatMatter(failures, 0);
+    return true;
+  }
+
+  /**
+   * Drops each failure, from the index on, in spite of which the turn would return. It may have
+   * made up for such a failure by another call.
+   */
+  private void keepThoseThatMatter(List<CallId> failures, int index) {
+    if (index == failures.size()) {
+      List<CallId> required = history.changesAfter(failures.getFirst());
+      rehearse(
+          failures,
+          Rule.ON_RETURN,
+          calls -> calls.containsAll(required),
+          finding -> {
+            if (finding == Finding.FOLLOWS) {
+              history.rewindTo(failures.getFirst());
+              failures.forEach(this::insistOn);
+            }
+          });
+    } else if (failures.size() > 1) {
+      List<CallId> others =
+          failures.stream().filter(it -> !it.equals(failures.get(index))).toList();
+      rehearse(
+          others,
+          Rule.ON_RETURN,
+          _ -> true,
+          finding ->
+              keepThoseThatMatter(
+                  finding == Finding.FOLLOWS ? others : failures,
+                  finding == Finding.FOLLOWS ? index : index + 1));
+    }
+  }
+
+  private void insistOn(CallId call) {
+    history.insistOn(call);
+    inputs.forget(call);
   }
 
   private void insistOrAccept(Insistence it, Finding finding) {
     if (finding == Finding.FOLLOWS) {
-      history.insistOn(it.call());
-      inputs.forget(it.call());
+      insistOn(it.call());
       it.optional().forEach(call -> applied.setOptional(call.id(), true));
     } else {
       history.acceptFailureOf(it.call());
@@ -310,17 +394,21 @@ final class Replay {
     hasLookedAtCaughtTimeouts = true;
     rehearse(
         caught,
+        Rule.ANY_RUN,
         _ -> false,
         _ ->
             caught.stream()
-                .filter(call -> !rehearsal.hasReturned() || history.hasChangedAnotherAfter(call))
+                .filter(call -> !rehearsal.hasReturned() || !history.changesAfter(call).isEmpty())
                 .forEach(call -> applied.wasPassedOver(call.id())));
     return true;
   }
 
   private void rehearse(
-      List<CallId> succeeding, Predicate<List<CallId>> showsTheCalls, Consumer<Finding> then) {
-    rehearsal = new Rehearsal(journal, past, applied, succeeding, showsTheCalls);
+      List<CallId> succeeding,
+      Rule rule,
+      Predicate<List<CallId>> showsTheCalls,
+      Consumer<Finding> then) {
+    rehearsal = new Rehearsal(journal, past, applied, succeeding, rule, showsTheCalls);
     afterRehearsal = then;
   }
 }

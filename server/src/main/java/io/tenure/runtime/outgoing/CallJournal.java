@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.JavaType;
 
 /**
  * Lets a turn wait for other objects without holding a thread. When the turn makes a call whose
@@ -59,8 +60,9 @@ public final class CallJournal {
   private List<ObjectCall> rehearsed;
 
   private KnownAnswers known;
-  private boolean inventsOnes;
+  private Guess guess;
   private boolean hasInventedResult;
+  private boolean hasEndedOnNull;
 
   /** To be called before each further run. */
   public void rewind() {
@@ -70,15 +72,15 @@ public final class CallJournal {
     failures.clear();
     fatalCall = -1;
     hasInventedResult = false;
+    hasEndedOnNull = false;
     if (rehearsed != null) {
       rehearsed.clear();
     }
   }
 
-  /** See {@link InventedResults} for the two kinds. */
-  public void beginRehearsal(KnownAnswers known, boolean inventsOnes) {
+  public void beginRehearsal(KnownAnswers known, Guess guess) {
     this.known = known;
-    this.inventsOnes = inventsOnes;
+    this.guess = guess;
     rehearsed = new ArrayList<>();
   }
 
@@ -91,6 +93,11 @@ public final class CallJournal {
     return hasInventedResult;
   }
 
+  /** Whether the last run has thrown a {@link NullPointerException}. */
+  public boolean hasEndedOnNull() {
+    return hasEndedOnNull;
+  }
+
   /** Returns the calls of the rehearsal. */
   public List<ObjectCall> endRehearsal() {
     List<ObjectCall> calls = rehearsed;
@@ -99,9 +106,9 @@ public final class CallJournal {
   }
 
   /** What a call returns in a rehearsal. */
-  Object inventResult(Class<?> type) {
-    hasInventedResult |= type != void.class && type != Void.class;
-    return inventsOnes ? InventedResults.one(type) : InventedResults.zero(type);
+  Object inventResult(JavaType type) {
+    hasInventedResult |= !type.hasRawClass(void.class) && !type.hasRawClass(Void.class);
+    return InventedResults.of(type, guess);
   }
 
   /** The call at which the last run was cut short, or null. */
@@ -170,6 +177,7 @@ public final class CallJournal {
 
   /** To be called on the turn's thread, since an exception's methods are the user's code. */
   public void runEndedWith(Throwable thrown) {
+    hasEndedOnNull = thrown instanceof NullPointerException;
     Throwable cause = thrown;
     for (int i = 0; i < MAX_CAUSES && cause != null && fatalCall < 0; i++) {
       for (Thrown earlier : failures) {
