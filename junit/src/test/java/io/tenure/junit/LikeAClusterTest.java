@@ -1,6 +1,7 @@
 package io.tenure.junit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.api.Alarm;
 import io.tenure.api.Cell;
@@ -18,6 +19,7 @@ class LikeAClusterTest {
 
   public static final class Lodge extends DurableObject {
     private final Cell<Long> charges = cell("charges", 0L);
+    private final Cell<Boolean> isBilled = cell("isBilled", false);
 
     private int visits;
 
@@ -41,8 +43,25 @@ class LikeAClusterTest {
       }
       object(Lodge.class, "guest").call(Lodge::charge);
       if (alarm.attempt() < 3) {
+        if (alarm.name().equals("refund")) {
+          object(Lodge.class, "guest").call(Lodge::refund);
+        }
         throw new Rejected("not yet");
       }
+      isBilled.set(true);
+    }
+
+    public void billAndRefund() {
+      setAlarm("refund", now());
+    }
+
+    public void refund() {
+      charges.update(it -> it - 1);
+    }
+
+    @ReadOnly
+    public boolean isBilled() {
+      return isBilled.get();
     }
 
     public void billByAgent() {
@@ -97,6 +116,17 @@ class LikeAClusterTest {
     tenure.advance(Duration.ofMinutes(1));
 
     assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne();
+  }
+
+  /** Expected to fail: see journal/test-kit-answers-otherwise-than-a-cluster.md. */
+  @Test
+  void alarmLeavesOutTheRefundThatItHasMade_itDoesNotTakeEffect_expectedToFail() {
+    var lodge = tenure.object(Lodge.class, "x");
+    lodge.call(Lodge::billAndRefund);
+    tenure.advance(Duration.ofMinutes(1));
+
+    assertThatThrownBy(() -> assertThat(lodge.call(Lodge::isBilled)).isFalse())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
