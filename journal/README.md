@@ -19,7 +19,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An alarm failed for ever if fresh inputs added a call before an applied one](alarm-never-sees-that-it-may-go-on.md)
 - [An alarm or a hook that was tried again after the key window never succeeded](alarm-outlasts-its-calls-key.md)
 - [An alarm that collected its callees' rejections never asked them again](alarm-that-collects-failures-never-recovers.md)
+- [An alarm that collected two failures got over neither](alarm-that-collects-two-failures-never-ends.md)
 - [An alarm with two calls could not give up on the second after a timeout](alarm-that-has-booked-cannot-give-up.md)
+- [An alarm that had reported a timeout could not give up](alarm-that-reports-a-timeout-cannot-give-up.md)
+- [An alarm that stumbled over a null balance or an empty list failed for ever](alarm-that-stumbles-in-rehearsals-never-ends.md)
 - [An alarm that chose its callee by the clock, and threw, made its call in every attempt](alarm-that-throws-books-in-every-attempt.md)
 - [An alarm that used a `BigDecimal`, an enum or an `Optional` never saw that it could go on](alarm-that-uses-a-result-never-goes-on.md) †
 - [An alarm that gave up by the machine's clock got `key_reused` for ever](alarm-with-a-deadline-is-taken-for-erratic.md)
@@ -91,6 +94,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A stranger's forged tokens shut out the larger calls of known clients](forged-tokens-shut-out-large-calls.md)
 - [A former log was not sent to a peer whose log ended just before it](former-log-that-begins-where-a-peers-ends.md) †
 - [A new group that restarted before its first entry was copied waited for an operator](founders-wait-for-an-operator.md)
+- [A fresh read had an alarm charge a card beside its fallback](fresh-read-pays-beside-the-fallback.md) †
 - [An heir that was short of cores took every lost object](full-heir-takes-every-object.md) †
 - [A straight pipeline filled its outbox for good](full-outbox-stops-a-pipeline-for-good.md)
 - [A leader's pause still prolonged the long tenancy of a dead host](grace-prolongs-a-silent-tenancy.md)
@@ -104,7 +108,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A connection that its loop had stopped watching was closed when it was needed again](idle-socket-drops-out-of-epoll.md)
 - [The groups' inboxes share one budget](inboxes-are-in-no-budget.md)
 - [An edge that insisted kept a slowly loading object from serving anybody](insisting-edge-starves-a-slow-loader.md) †
-- [An alarm charged both a card that had rejected it and its fallback](invented-null-pays-beside-the-fallback.md) †
+- [An alarm charged both a card that had rejected it and its fallback](invented-null-pays-beside-the-fallback.md)
 - [An alarm failed for ever if an earlier call's result named its next callee](invented-result-hides-a-later-call.md)
 - [An invented `false` got a sound turn refused](invented-result-refuses-a-sound-turn.md) †
 - [The Java client sent half an emoji as "?", and could not read one in a member's name](java-client-mangles-half-an-emoji.md)
@@ -203,7 +207,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [With certificates, a silent partition held up the new names of the others](silent-partition-holds-up-other-names.md)
 - [A turn that had only asked for a map's size could not call a method that writes](size-of-a-map-forbids-calls.md)
 - [Asking for a map's size brought a deleted object back into the listing](size-of-a-map-revives-an-object.md)
-- [An alarm that was too slow to finish made its object refuse writes for good](slow-alarm-stops-all-writes.md)
+- [An alarm that was too slow to finish made its object refuse writes for good](slow-alarm-stops-all-writes.md) †
 - [An owner whose clock was behind stopped the alarms of all other hosts](slow-clock-stops-a-shards-alarms.md)
 - [A shard whose commits took as long as a tenancy served nobody](slow-commits-outlast-every-tenancy.md) †
 - [No leader was elected while one survivor had a slow disk](slow-disk-blocks-elections.md)
@@ -233,7 +237,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A subscription ended for good if its token expired on its way](subscription-ends-when-a-token-expires-on-its-way.md)
 - [An owner whose machine was suspended answered stale reads](suspended-owner-answers-a-stale-read.md)
 - [System tests of faults waited 90 s for most calls](system-tests-waited-90-seconds.md)
-- [The JUnit extension applied an alarm's call once for each attempt](test-kit-answers-otherwise-than-a-cluster.md)
+- [The JUnit extension applied an alarm's call once for each attempt](test-kit-answers-otherwise-than-a-cluster.md) †
 - [The JUnit kit kept a deleted object's instance](test-kit-keeps-a-deleted-objects-instance.md)
 - [The third member of a forgetful pair stood without leaving its term behind](third-stands-without-leaving-a-trace.md)
 - [A third replica that was behind could still let two forgetful voters go on](third-that-is-behind-in-three-more-ways.md)
@@ -246,12 +250,12 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A second process under one id ended both, even with no partition](twin-reaches-a-node-without-a-link.md) †
 - [On an S3 store without conditional puts, two backups could replace each other](two-backups-end-in-the-same-moment.md)
 - [Two stores that started without their volumes elected a third that was behind](two-missing-volumes-roll-a-shard-back.md)
-- [Two old disks from a time of two voters overwrote the third replica](two-old-disks-erase-the-third.md)
+- [Two old disks from a time of two voters overwrote the third replica](two-old-disks-erase-the-third.md) †
 - [Two retired replicas and a stale third elected a second leader](two-retired-replicas-fork-a-shard.md)
 - [Two voters ignored a third replica that had every write](two-voters-ignore-a-third-that-has-every-write.md)
 - [A TypeScript subscriber on a slow link never got past a large event](typescript-subscriber-never-gets-past-a-large-event.md)
 - [A TypeScript subscription that was refused for good retried for ever](typescript-subscription-hides-a-lasting-refusal.md)
-- [An undoing call that had timed out had no footprint](undoing-call-that-timed-out-has-no-footprint.md) †
+- [An undoing call that had timed out had no footprint](undoing-call-that-timed-out-has-no-footprint.md)
 - [A stranger's unread HTTP/2 streams starved an edge's honest clients](unread-http2-starves-an-edge.md) †
 - [An alarm that d105f5d5 had left half done never took effect after a restore](upgrade-by-restore-strands-an-alarm.md) †
 - [In a rolling upgrade with tokens, a retried `DELETE` applied twice](upgrade-doubles-an-operators-delete.md)
