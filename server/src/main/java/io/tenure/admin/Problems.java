@@ -96,9 +96,14 @@ final class Problems {
       return;
     }
     tellDown(
-        group -> group.kind().equals("shard") && group.hosts().stream().allMatch(this::isSilent),
+        group -> group.kind().equals("shard") && group.hosts().stream().noneMatch(this::canHost),
         group -> secondsSilent(Stream.concat(group.hosts().stream(), removedHosts())),
         "without a living host. Start a host");
+  }
+
+  /** A shard goes on listing a node that has given up the role, if there is no other host. */
+  private boolean canHost(String id) {
+    return !isSilent(id) && byId.get(id).roles().contains("host");
   }
 
   /** A shard may no longer list the host that served it last, if that has been removed. */

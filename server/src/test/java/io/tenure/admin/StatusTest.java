@@ -130,6 +130,16 @@ class StatusTest {
   }
 
   @Test
+  void aShardsLastHostHasGivenUpThatRole_itIsOutOfService() {
+    overview.getMapBuilder().getNodesBuilderList().stream()
+        .filter(node -> node.getId().equals("d-7"))
+        .forEach(node -> node.clearRoles().addRoles(Role.EDGE));
+
+    assertThat(status().ok()).isFalse();
+    assertThat(text()).contains("group 7, without a living host. Start a host.");
+  }
+
+  @Test
   void aShardsLastHostWasRemoved_theOutageIsNotDatedBeforeItsSilence() {
     silence(id -> id.equals("d-7"));
     overview
