@@ -1,32 +1,43 @@
 # A fresh read had an alarm charge a card beside its fallback
 
-The author of the rehearsals found it by reading them again. It takes no fault, and d105f5d5 has it too.
+The author of the rehearsals found it by reading them again, and a tester found more cases. It takes no fault, and d105f5d5 has it too.
 
 ## How it showed
 
 An alarm paid with a second card unless the first was ready and accepted the payment. It threw for another reason. Once the first card was ready, both were charged (`checks/defects/fresh-read-pays-beside-the-fallback.js`).
-The same happened if it went by the word that the card answered, or by whether the card's balance had reached an amount.
+The same happened if it went by a word, an optional, a list or an amount that the card answered (`unknown-word-pays-beside-the-fallback.js`, `guessed-success-pays-beside-the-fallback.js`).
 
 ## Cause
 
-A run with fresh inputs could add a call as soon as any one run of a rehearsal showed that the applied calls would follow. The first run gives `false` for a result, which to the code is a failure, and so the fallback followed.
-A balance was tried only as zero and as one.
+A run with fresh inputs could add a call as soon as any one run of a rehearsal showed that the applied calls would follow. An invented result can look like a failure to the code, and then the fallback follows.
 
 ## Fix
 
-For fresh inputs all the runs are now made. One with zeros and nulls counts only if it returns. The call is not sent if any other run leaves out the applied calls, and either returns or has had only real results (`Rehearsal.Rule.AFTER_SUCCESS`).
-A read of a changed object is also tried with a large number.
+A run now counts only if it returns, or has been given no invented result. A turn that would throw anyway gains nothing from the new call, and finishes with its old inputs once its real obstacle has gone.
+The call is also not sent if such a run leaves out the applied calls, unless that run was given zeros (`Rehearsal.Rule.TELLING_RUN`).
+
+A rehearsal could not return while it was given the old answer of a second read. So it is now cut short at such a read, which the host makes afresh.
+
+The first attempt was to guess better, with large numbers and with records of zeros. A tester showed that this charged a card twice, stopped sound alarms, and filled the heap
+(`read-of-a-changed-card-pays-beside-the-fallback.js`, `alarm-that-checks-its-results-never-ends.js` and `invented-million-quarantines-an-object.js`). It was undone.
 
 ## Cost
 
-Such a rehearsal takes three or four runs in place of one. A turn that would stop at a very large result can no longer have a call added before an applied one.
+- An attempt with fresh inputs may make each of its old reads once more, and has up to three runs of a rehearsal where it had one.
+- An alarm that still has a reason to throw no longer adds a call whose result has to be invented. It makes that call once it can finish.
+- An alarm that returns only if the added call gives a certain word fails in every attempt, unless another object has given that word from the same method. d105f5d5 made that call.
 
 ## What cannot be fixed
 
-If the fallback depends on a result that no rehearsal guesses, such as a certain word that no other object has returned from that method, both calls are still applied, and the host logs that (`checks/defects/unknown-word-pays-beside-the-fallback.js`, which is expected to fail).
-Take two alarms that compare the card's answer with that word. One pays the invoice only if it differs. The other pays the invoice anyway, and throws if it differs. For every other word both make the same calls and throw.
-The first must not call the card, and the second never ends unless it does. Only the call itself tells them apart. The host makes it, since [a turn that has thrown may go another way](../docs/messages.md#calls).
+Only the call itself shows its result, and code can depend on a result that no rehearsal guesses, such as a certain word. Two cases are left.
+
+- A turn that throws on every invented result may go on to its applied calls after the real one, or may leave them out. The host cannot tell, and prefers a turn that keeps failing to a second charge.
+- A turn that returns on every invented result, and makes its applied calls, looks just like one that ignores the result. So the host makes the call, and if the real result then skips a fallback, both have been paid.
+  This needs a turn that failed because of a read which it made before its calls. Otherwise it finishes with its old inputs first.
+
+The host could avoid the second case only by never adding a call, which [left ordinary alarms failing for ever](alarm-never-sees-that-it-may-go-on.md).
 
 ## Tests
 
-Three cases of `FurtherAttemptsTest.fallbackWasPaid…` fail without the fix: "…is ready and accepts", "…is ready and thanks" and "…has enough". The script exits with 0.
+The cases of `FurtherAttemptsTest.fallbackWasPaid…` that end in "accepts", "thanks" and "ann has enough" fail without the fix, and all the scripts above exit with 0. `twoOldReadsAreOutOfDate…` fails if a rehearsal is given old reads.
+`freshReadAddsACallThatHasToAnswerWithAWord…` and `theSameButTheFallbackDependsOnAWord…` show what is left, and are expected to fail.

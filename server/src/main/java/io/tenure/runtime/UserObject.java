@@ -95,11 +95,11 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     if (type.loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
     }
-    noteEnding(turnState, thrown);
     if (turnState.callJournal().isRehearsal()) {
       // It may have failed on an invented result, which is not worth a line in the log.
       return new Outcome.Failed("the rehearsal was cut short");
     }
+    noteEnding(turnState, thrown);
     Throwable failure = guarded.fault() == null ? thrown : guarded.fault();
     // The sender's jar has bound the same arguments, so only this jar can be at fault if they do
     // not

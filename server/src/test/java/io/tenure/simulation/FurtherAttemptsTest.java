@@ -90,6 +90,7 @@ class FurtherAttemptsTest {
         "pays cy unless ann is paid",
         "pays cy unless ann is ready and accepts",
         "pays cy unless ann is ready and thanks",
+        "bills cy unless ann is ready and thanks",
         "pays cy unless ann has enough",
         "pays cy unless ann's statement has enough"
       })
@@ -101,6 +102,42 @@ class FurtherAttemptsTest {
     setReady("bob", true);
 
     assertFinishesWithPayments(0, 0, 1);
+  }
+
+  @Test
+  void oldReadsHideThatTheFirstChoiceAndTheObstacleHaveChanged_theFirstChoiceIsNotPaid() {
+    rejectTwoAndRecover("asks first, and pays cy unless ann accepts");
+    bench.world.runFor(60_000);
+
+    assertThat(bench.call("payroll/ann", "payments", Map.of()).asLong()).isZero();
+  }
+
+  /** Expected to fail: see journal/fresh-read-pays-beside-the-fallback.md. */
+  @Test
+  void theSameButTheFallbackDependsOnAWord_theFirstChoiceIsNotPaid_expectedToFail() {
+    rejectTwoAndRecover("asks first, and pays cy unless ann thanks");
+    bench.world.runFor(60_000);
+
+    long payments = bench.call("payroll/ann", "payments", Map.of()).asLong();
+    assertThatThrownBy(() -> assertThat(payments).isZero()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/fresh-read-pays-beside-the-fallback.md. */
+  @Test
+  void freshReadAddsACallThatHasToAnswerWithAWord_itIsMade_expectedToFail() {
+    setReady("ann", false);
+    begin("demands ann's thanks");
+    setReady("ann", true);
+
+    assertThatThrownBy(() -> assertFinishesWithPayments(1, 1, 0))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void twoOldReadsAreOutOfDate_theRehearsalOfTheFirstCallSeesBoth() {
+    rejectTwoAndRecover("pays two that are ready, and tells cy");
+
+    assertFinishesWithPayments(1, 1, 1);
   }
 
   @Test
@@ -169,7 +206,7 @@ class FurtherAttemptsTest {
         "those that are ready",
         "those that are ready, with receipts",
         "sums up",
-        "reads each statement",
+        "reads each balance",
         "takes the first receipt",
         "calls by name",
         "collects rejections",

@@ -133,6 +133,47 @@ public final class Payroll extends DurableObject {
         }
         requireReady("bob");
       }
+      case "bills cy unless ann is ready and thanks" -> {
+        if (!(at("ann").call(Payroll::isReady)
+            && "thanks".equals(at("ann").call(Payroll::payAndThank)))) {
+          at("cy").call(Payroll::pay);
+        }
+        requireReady("bob");
+      }
+      case "demands ann's thanks" -> {
+        boolean hasThanked =
+            at("ann").call(Payroll::isReady)
+                && "thanks".equals(at("ann").call(Payroll::payAndThank));
+        at("bob").call(Payroll::pay);
+        if (!hasThanked) {
+          throw new IllegalStateException("ann has not thanked");
+        }
+      }
+      case "asks first, and pays cy unless ann accepts",
+          "asks first, and pays cy unless ann thanks" -> {
+        boolean isBobReady = at("bob").call(Payroll::isReady);
+        boolean isPaid =
+            at("ann").call(Payroll::isReady)
+                && (way.endsWith("accepts")
+                    ? !at("ann").call(Payroll::payInParts).isEmpty()
+                    : "thanks".equals(at("ann").call(Payroll::payAndThank)));
+        if (!isPaid) {
+          at("cy").call(Payroll::pay);
+        }
+        if (!isBobReady) {
+          throw new IllegalStateException("bob is not ready");
+        }
+      }
+      case "pays two that are ready, and tells cy" -> {
+        long paid = 0;
+        for (String account : accounts) {
+          paid += at(account).call(Payroll::isReady) ? at(account).call(Payroll::pay).number() : 0;
+        }
+        at("cy").call(Payroll::tryToPay);
+        if (paid < accounts.size()) {
+          throw new IllegalStateException("an account is not ready");
+        }
+      }
       case "pays cy unless ann has enough", "pays cy unless ann's statement has enough" -> {
         if (at("ann").call(Payroll::isReady)) {
           at("ann").call(Payroll::pay);
@@ -146,14 +187,14 @@ public final class Payroll extends DurableObject {
         }
         requireReady("bob");
       }
-      case "reads each statement" -> {
+      case "reads each balance" -> {
         int paid = 0;
         for (String account : accounts) {
           if (at(account).call(Payroll::isReady)) {
             at(account).call(Payroll::pay);
             paid++;
           }
-          int _ = at(account).call(Payroll::statement).weight();
+          int _ = at(account).call(Payroll::balance).intValue();
         }
         if (paid < accounts.size()) {
           throw new IllegalStateException("an account is not ready");
@@ -420,6 +461,11 @@ public final class Payroll extends DurableObject {
   @ReadOnly
   public long cents() {
     return payments.get() * 100;
+  }
+
+  @ReadOnly
+  public BigDecimal balance() {
+    return BigDecimal.valueOf(cents());
   }
 
   @ReadOnly

@@ -11,15 +11,15 @@ import java.util.function.Predicate;
 
 /**
  * Finds out whether a turn would make certain calls if some others succeeded, without making any.
- * Repeats and reads get their {@link PastAnswers}. Other results have to be invented, and the turn
- * may go astray because of one. So there is a run for each kind of {@link Guess}, and a {@link
- * Rule} weighs what they show. The last run is given what another object has really returned from
- * the same method, if any has.
+ * Repeats and reads get their {@link PastAnswers}, but a read that is out of date is made again.
+ * Other results have to be invented, and the turn may go astray because of one. So there is a run
+ * for each kind of {@link Guess}, and a {@link Rule} weighs what they show. The last run is given
+ * what another object has really returned from the same method, if any has.
  *
  * <p>A past answer is of no use for reading an object that the rehearsal has just changed. That
  * result is invented too, and the calls then have to follow from several guesses.
  */
-final class Rehearsal {
+final class Rehearsal implements CallJournal.KnownAnswers {
   enum Finding {
     FOLLOWS,
     LEFT_OUT,
@@ -34,21 +34,21 @@ final class Rehearsal {
     /** Some run makes them. */
     ANY_RUN,
     /**
-     * Some run makes them, and none shows that a success leads elsewhere. A run with nulls counts
-     * only if it returns.
+     * Some telling run makes them, and none leaves them out unless it was given zeros. A run tells
+     * nothing if it is given an invented result and throws: its calls may be a fallback for that.
      */
-    AFTER_SUCCESS,
+    TELLING_RUN,
     /** Some run returns, and all that do have made them. */
     ON_RETURN
   }
 
   private record Run(Guess guess, boolean shows, boolean hasReturned, boolean hasInvented) {
-    boolean speaksFor() {
-      return shows && (guess != Guess.NULLS || hasReturned || !hasInvented);
+    boolean isTelling() {
+      return hasReturned || !hasInvented;
     }
 
     boolean speaksAgainst() {
-      return !shows && guess != Guess.NULLS && (hasReturned || !hasInvented);
+      return !shows && isTelling() && guess != Guess.ZEROS;
     }
   }
 
@@ -75,28 +75,24 @@ final class Rehearsal {
     this.succeeding = succeeding;
     this.rule = rule;
     this.showsTheCalls = showsTheCalls;
-    var _ = begin(Guess.NULLS);
+    var _ = begin(Guess.ZEROS);
   }
 
   private Finding begin(Guess next) {
     guess = next;
-    journal.beginRehearsal(this::answerToLastOf, guess);
+    journal.beginRehearsal(this, guess);
     return Finding.NOT_YET;
   }
 
   Finding after(Outcome outcome) {
     boolean shows = showsTheCalls.test(CallId.ofAll(journal.endRehearsal()));
-    if (guess == Guess.NULLS && hasReadChangedObject && journal.hasEndedOnNull() && !shows) {
-      // The code expects no null there, so this run says nothing about what it would do.
-      return begin(Guess.ZEROS);
-    }
     runs.add(
         new Run(guess, shows, outcome instanceof Outcome.Returned, journal.hasInventedResult()));
-    boolean hasGuessesLeft = runs.getFirst().hasInvented && guess != Guess.PLENTY;
-    if (follows() && (!hasGuessesLeft || rule == Rule.ANY_RUN)) {
+    boolean hasGuessesLeft = runs.getFirst().hasInvented && guess != Guess.FILLED;
+    if (follows() && (!hasGuessesLeft || isSettledByOneRun())) {
       return Finding.FOLLOWS;
     } else if (hasGuessesLeft) {
-      return begin(guess == Guess.ONES ? Guess.PLENTY : Guess.ONES);
+      return begin(guess == Guess.ONES ? Guess.FILLED : Guess.ONES);
     }
     return hasReturned() || !runs.getFirst().hasInvented ? Finding.LEFT_OUT : Finding.NOTHING;
   }
@@ -104,13 +100,17 @@ final class Rehearsal {
   private boolean follows() {
     if (rule == Rule.ON_RETURN) {
       return hasReturned() && runs.stream().filter(Run::hasReturned).allMatch(Run::shows);
-    } else if (hasReadChangedObject) {
-      return runs.stream().allMatch(Run::shows)
-          && (runs.size() > 1 || !runs.getFirst().hasInvented);
+    } else if (isSettledByOneRun()) {
+      return runs.getLast().shows;
     }
-    return rule == Rule.ANY_RUN
-        ? runs.getLast().shows
-        : runs.stream().anyMatch(Run::speaksFor) && runs.stream().noneMatch(Run::speaksAgainst);
+    return runs.stream().anyMatch(it -> it.shows && (rule == Rule.ANY_RUN || it.isTelling()))
+        && runs.stream().noneMatch(Run::speaksAgainst)
+        && (!hasReadChangedObject
+            || runs.stream().allMatch(it -> it.shows || it.guess == Guess.FILLED));
+  }
+
+  private boolean isSettledByOneRun() {
+    return rule == Rule.ANY_RUN && !hasReadChangedObject;
   }
 
   /** Whether any of its runs has ended without throwing. */
@@ -118,17 +118,29 @@ final class Rehearsal {
     return runs.stream().anyMatch(Run::hasReturned);
   }
 
-  /** Runs on the turn's thread, while the host leaves the turn alone. */
-  private CallAnswer answerToLastOf(List<ObjectCall> calls) {
+  /** Runs on the turn's thread, while the host leaves the turn alone. So does the next method. */
+  @Override
+  public CallAnswer answerToLastOf(List<ObjectCall> calls) {
     List<Long> ids = CallId.idsOf(calls);
     CallId call = CallId.withId(calls.getLast(), ids.getLast());
     CallAnswer answer = succeeding.contains(call) ? null : past.answerTo(call);
-    boolean isCalleeChanged =
-        succeeding.stream().anyMatch(it -> it.callee() == call.callee() && ids.contains(it.id()));
-    if (answer != null && isCalleeChanged && !applied.wasMade(call.id())) {
+    if (answer != null && readsChangedObject(call, ids)) {
       hasReadChangedObject = true;
       return null;
     }
-    return answer == null && guess == Guess.PLENTY ? past.resultLike(calls.getLast()) : answer;
+    return answer == null && guess == Guess.FILLED ? past.resultLike(calls.getLast()) : answer;
+  }
+
+  @Override
+  public boolean mustRepeatLastOf(List<ObjectCall> calls) {
+    List<Long> ids = CallId.idsOf(calls);
+    CallId call = CallId.withId(calls.getLast(), ids.getLast());
+    return past.isOutOfDate(call) && !succeeding.contains(call) && !readsChangedObject(call, ids);
+  }
+
+  private boolean readsChangedObject(CallId call, List<Long> run) {
+    return !applied.wasMade(call.id())
+        && succeeding.stream()
+            .anyMatch(it -> it.callee() == call.callee() && run.contains(it.id()));
   }
 }

@@ -16,9 +16,9 @@ import tools.jackson.databind.JavaType;
  * turn again from the start. That run must make the same calls in the same order, so it is also
  * given the same readings of the clock.
  *
- * <p>In a <em>rehearsal</em> the run is not cut short. Its calls are only noted, and get answers
- * that are known or else invented. That shows the host which calls it would make, and the run is
- * then thrown away.
+ * <p>In a <em>rehearsal</em> calls are only noted, and get answers that are known or else invented.
+ * That shows the host which calls the run would make, and it is then thrown away. It is cut short
+ * only for a read whose known answer is out of date.
  *
  * <p>One run uses it at a time, and between runs only the host does.
  */
@@ -41,6 +41,9 @@ public final class CallJournal {
   public interface KnownAnswers {
     /** For the last of the run's calls so far. Null if a result has to be invented. */
     CallAnswer answerToLastOf(List<ObjectCall> calls);
+
+    /** Whether the last of them is a read that has to be made again first. */
+    boolean mustRepeatLastOf(List<ObjectCall> calls);
   }
 
   private record Thrown(Throwable failure, int call) {}
@@ -62,7 +65,6 @@ public final class CallJournal {
   private KnownAnswers known;
   private Guess guess;
   private boolean hasInventedResult;
-  private boolean hasEndedOnNull;
 
   /** To be called before each further run. */
   public void rewind() {
@@ -72,7 +74,6 @@ public final class CallJournal {
     failures.clear();
     fatalCall = -1;
     hasInventedResult = false;
-    hasEndedOnNull = false;
     if (rehearsed != null) {
       rehearsed.clear();
     }
@@ -91,11 +92,6 @@ public final class CallJournal {
   /** Whether the rehearsal's code was given a result, which the real call might not have given. */
   public boolean hasInventedResult() {
     return hasInventedResult;
-  }
-
-  /** Whether the last run has thrown a {@link NullPointerException}. */
-  public boolean hasEndedOnNull() {
-    return hasEndedOnNull;
   }
 
   /** Returns the calls of the rehearsal. */
@@ -118,8 +114,7 @@ public final class CallJournal {
 
   /** How many calls of the same method of the same object came before the wanted one. */
   public long earlierCallsLikeWanted() {
-    return answered.stream()
-        .map(Answered::call)
+    return (isRehearsal() ? rehearsed.stream() : answered.stream().map(Answered::call))
         .filter(it -> it.callee().equals(wanted.callee()) && it.method().equals(wanted.method()))
         .count();
   }
@@ -177,7 +172,6 @@ public final class CallJournal {
 
   /** To be called on the turn's thread, since an exception's methods are the user's code. */
   public void runEndedWith(Throwable thrown) {
-    hasEndedOnNull = thrown instanceof NullPointerException;
     Throwable cause = thrown;
     for (int i = 0; i < MAX_CAUSES && cause != null && fatalCall < 0; i++) {
       for (Thrown earlier : failures) {
@@ -231,9 +225,12 @@ public final class CallJournal {
           "a turn may make %d calls, with %d MiB of results"
               .formatted(MAX_CALLS, Limits.RESULT_BYTES >> 20));
     }
-    if (isRehearsal()) {
+    if (isRehearsal() && wanted == null) {
       rehearsed.add(call);
-      return known.answerToLastOf(rehearsed);
+      if (!known.mustRepeatLastOf(rehearsed)) {
+        return known.answerToLastOf(rehearsed);
+      }
+      rehearsed.removeLast();
     }
     wanted = wanted != null ? wanted : call;
     throw new TurnState.NotLoaded();

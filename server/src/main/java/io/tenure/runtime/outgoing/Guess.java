@@ -1,13 +1,11 @@
 package io.tenure.runtime.outgoing;
 
-/** The kinds of result that a rehearsal invents. A record is made of values of the same kind. */
+/** The kinds of result that a rehearsal invents. */
 public enum Guess {
-  /** Zero, false or null. */
-  NULLS,
-  /** Zero, false, an empty container, or the last constant or variant. Only a text is null. */
+  /** Zero, false, an empty optional, or null. */
   ZEROS,
-  /** One, true, "1", an empty container, or the first constant or variant. */
+  /** One, true, "1", an empty container, the first constant or variant, or a record of these. */
   ONES,
-  /** The same, but numbers are large, and a container has one element. */
-  PLENTY
+  /** The same, but a container has one element. */
+  FILLED
 }

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import tools.jackson.databind.JavaType;
 
 /** What calls return in a rehearsal. To be used on the turn's thread, since it makes records. */
@@ -31,26 +31,30 @@ final class InventedResults {
   /** A record may have a member of its own type. */
   private static final int MOST_LEVELS = 3;
 
-  private static final long LARGE = 1_000_000;
+  private static final Map<Class<?>, Object> ZEROS =
+      Map.of(
+          BigDecimal.class, BigDecimal.ZERO,
+          BigInteger.class, BigInteger.ZERO,
+          Optional.class, Optional.empty());
 
-  private static final Map<Class<?>, LongFunction<Object>> SCALARS =
+  private static final Map<Class<?>, Object> ONES =
       Map.ofEntries(
-          entry(boolean.class, n -> n != 0),
-          entry(byte.class, n -> (byte) Math.min(n, Byte.MAX_VALUE)),
-          entry(short.class, n -> (short) Math.min(n, Short.MAX_VALUE)),
-          entry(int.class, n -> (int) n),
-          entry(long.class, n -> n),
-          entry(float.class, n -> (float) n),
-          entry(double.class, n -> (double) n),
-          entry(String.class, n -> n == 0 ? null : "1"),
-          entry(BigDecimal.class, BigDecimal::valueOf),
-          entry(BigInteger.class, BigInteger::valueOf),
-          entry(Number.class, n -> (int) n),
-          entry(UUID.class, _ -> new UUID(1, 1)),
-          entry(Instant.class, _ -> Instant.EPOCH),
-          entry(LocalDate.class, _ -> LocalDate.EPOCH),
-          entry(Duration.class, Duration::ofSeconds),
-          entry(Json.class, n -> n == 0 ? null : Json.parse("1")));
+          entry(boolean.class, true),
+          entry(byte.class, (byte) 1),
+          entry(short.class, (short) 1),
+          entry(int.class, 1),
+          entry(long.class, 1L),
+          entry(float.class, 1f),
+          entry(double.class, 1d),
+          entry(String.class, "1"),
+          entry(BigDecimal.class, BigDecimal.ONE),
+          entry(BigInteger.class, BigInteger.ONE),
+          entry(Number.class, 1),
+          entry(UUID.class, new UUID(1, 1)),
+          entry(Instant.class, Instant.EPOCH),
+          entry(LocalDate.class, LocalDate.EPOCH),
+          entry(Duration.class, Duration.ofSeconds(1)),
+          entry(Json.class, Json.parse("1")));
 
   private final Guess guess;
 
@@ -60,8 +64,8 @@ final class InventedResults {
 
   /** Null if there is no way to make such a value. */
   static Object of(JavaType type, Guess guess) {
-    return guess == Guess.NULLS
-        ? zeroOrNull(type.getRawClass())
+    return guess == Guess.ZEROS
+        ? ZEROS.getOrDefault(type.getRawClass(), zeroOrNull(type.getRawClass()))
         : new InventedResults(guess).valueOf(type, MOST_LEVELS);
   }
 
@@ -72,9 +76,8 @@ final class InventedResults {
 
   private Object valueOf(JavaType type, int levels) {
     Class<?> raw = type.getRawClass();
-    LongFunction<Object> scalar = SCALARS.get(unboxed(raw));
-    if (scalar != null) {
-      return scalar.apply(guess == Guess.ZEROS ? 0 : guess == Guess.ONES ? 1 : LARGE);
+    if (ONES.containsKey(unboxed(raw))) {
+      return ONES.get(unboxed(raw));
     } else if (raw == Optional.class) {
       return elementsOf(type.containedTypeOrUnknown(0), levels).stream().findFirst();
     } else if (raw == List.class || raw == Collection.class) {
@@ -93,22 +96,18 @@ final class InventedResults {
       elements.forEach(element -> Array.set(array, 0, element));
       return array;
     } else if (raw.isEnum()) {
-      return raw.getEnumConstants().length == 0 ? null : oneOf(raw.getEnumConstants());
+      return Stream.of(raw.getEnumConstants()).findFirst().orElse(null);
     } else if (raw.isPrimitive() || levels == 0) {
       return zeroOrNull(raw);
     }
     return raw.isSealed()
-        ? valueOf(JsonMapping.VALUES.constructType(oneOf(raw.getPermittedSubclasses())), levels - 1)
+        ? valueOf(JsonMapping.VALUES.constructType(raw.getPermittedSubclasses()[0]), levels - 1)
         : construct(raw, levels);
-  }
-
-  private <T> T oneOf(T[] choices) {
-    return choices[guess == Guess.ZEROS ? choices.length - 1 : 0];
   }
 
   /** At most one. */
   private List<Object> elementsOf(JavaType type, int levels) {
-    Object element = guess == Guess.PLENTY && levels > 0 ? valueOf(type, levels - 1) : null;
+    Object element = guess == Guess.FILLED && levels > 0 ? valueOf(type, levels - 1) : null;
     return element == null ? List.of() : List.of(element);
   }
 
