@@ -26,14 +26,20 @@ Tests then showed the same class without `vouch`. If the map had moved any of th
 Availability. The survivor of two voters can no longer be elected by a spare, unless that already had a seat. It needs the third replica, or a node under its partner's id.
 If the third has more entries than a survivor that has restarted, it needs that node in any case, as it did without a spare. The third gets its vote back two entries later than before.
 
-## What is open
+## The same among three voters
 
-Among *three* voters, only their own logs count. A newcomer that has caught up, but is not yet named as a voter, cannot pass its log on. If the voters that had the last writes lose them in that moment, `vouch` goes on without the newcomer's copy.
-It could stand among four, in the same way. We did not build that, because it changes what every group does after a power cut during a move, and no model has sets of four.
+At first only the logs of *three* voters counted. A newcomer that had caught up, but was not yet named as a voter, could not pass its log on. If the voters that had the last writes lost them in that moment, `vouch` went on without the newcomer's copy.
+
+Now the rule is the same for two voters and for three. If two of them are not witnesses, the floor is the highest log of all possible voters. The newcomer stands as if the group were dropping it: the new voters are the three, and the old ones are itself and two that are behind.
+So no set has four members, and every quorum still has two of the three. Its log does not open a gate: if it knows of commits that no voter has had, the group still waits for a disk or for `vouch`.
+
+This costs an election after a power cut in which only a newcomer has kept the leader's last entries. That newcomer must run this version, and the group needs it until it has passed its log on.
+A learner's log still does not count, and neither does that of a replica which is in neither set of a joint configuration at the end of the highest log.
 
 ## Tests
 
 `models/moves.pml` with `VOUCH_AT_GATE` holds, and elects an empty log with `THIRD_COUNTS_ONLY_WHILE_PAIR_STAYS` and with `LEAVING_THIRD_IS_IGNORED`.
 With `SHRINK RETURNS_TO_A_ONLY DISK_FAULTS=2 MISSING_VOLUMES`, it elects a retired replica, before and after this change. The model lacks the rule that a replica ignores those that its confirmed map has retired, and held when we tried it with that rule.
 These fail without the fix: `DerivedDataTest.…besideASpare_…` and `…aThirdThatIsLeaving…`, `ForgetfulPairTest.theMapHasGiven…`, `RestartGateTest.…DuringAMove_…` and `aPeerThatWasGivenUp…`, and `ShrunkGroupsTest.oneOfTheTwoIsGone_…`.
-`checks/defects/vouch-beside-a-spare-store-empties-a-shard.js` passed with the gate's part alone, and passes with both. `RestartGateTest.…ANewcomer…_expectedToFail` shows what is open.
+`checks/defects/vouch-beside-a-spare-store-empties-a-shard.js` passed with the gate's part alone, and passes with both.
+Among three voters, `NewcomersCopyTest` and `RestartGateTest.…andANewcomerHas…` fail without the fix. The model holds with `VOUCH_FOR_A_COPY`, and loses an entry with `NEWCOMER_IS_IGNORED`.

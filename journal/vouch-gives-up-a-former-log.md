@@ -18,7 +18,7 @@ And the third member's log counted only if both of two voters had answered.
 
 - A replica offers its former log whenever its gate has waited for a second without witnesses. `models/restart.pml` already lets a follower take any higher log at any time.
 - While some former log is higher than the voters' logs, `vouch` takes effect only once no log has changed for 40 probes. That holds at every replica, and not only at the sender.
-- The third member's log sets the floor unless one of the two voters is a witness (`ProbeRound.isForgetfulPair`).
+- The third member's log sets the floor unless one of the two voters is a witness (`ProbeRound.hasForgetfulPair`).
 
 ## Cost
 

@@ -19,7 +19,9 @@
  * Instead of the disk fault, a replica may be lost for good. If it was one of two voters, an
  * operator vouches for the other. With SURVIVOR_TAKES_OVER, one of two voters needs no operator for
  * that, and its partner may only be cut off. With VOUCH_AT_GATE, another replica then loses its
- * checkpoint, and an operator vouches at any gate once its former log has been passed on.
+ * checkpoint, and an operator vouches at any gate once its former log has been passed on. With
+ * VOUCH_FOR_A_COPY, voters become empty as long as any replica that the map lists has the whole log,
+ * and an operator vouches at any gate that has heard from all.
  *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1. With TRUST_RESTARTED_PEERS, every answer counts alike, as up to d105f5d5.
@@ -87,6 +89,9 @@ byte diskFaultsLeft = DISK_FAULTS;
 #define witnesses (admitted & those(isAtFloor))
 #if defined(MISSING_VOLUMES)
 #define mayForget(r) true
+#elif defined(VOUCH_FOR_A_COPY)
+#define mayForget(r) (has(running, r) && (running & listed & those(isWhole) & ~only(r) & \
+    (oldVoters[last] == 0 -> listed : voters[last] | oldVoters[last])) != 0)
 #elif defined(VOUCH_AT_GATE)
 /* Only a replica that has a part of the log can take the rest from a former log. */
 #define mayForget(r) (lost != 0 && has(running, r) && \
@@ -236,9 +241,13 @@ proctype Group() {
 
 #ifdef THIRD_COUNTS_ONLY_BESIDE_EMPTY_DISKS
 #define isForgetfulPair(n) (count(voters[n]) == 2 && oldVoters[n] == 0 && (voters[n] & ~those(isEmpty)) == 0)
-#else
+#elif defined(NEWCOMER_IS_IGNORED)
 #define isForgetfulPair(n) (count(voters[n]) == 2 && oldVoters[n] == 0 && (voters[n] & witnesses) == 0)
+#else
+#define isForgetfulPair(n) (oldVoters[n] == 0 && count((voters[n] & ~witnesses)) >= 2)
 #endif
+/* Among three, it may go by answers that are out of date, so it may stand at any time. */
+#define mayPassOn(n) (isForgetfulPair(n) || count(voters[n]) == 3 && oldVoters[n] == 0)
 #define hasAllEntries(r) (length[r] == last)
 
 /* Whose logs count beside a forgetful pair. */
@@ -255,6 +264,8 @@ proctype Group() {
 #define lacksEntries(r) (length[r] > 0 && length[r] < last)
 #define isVouchedFor(r) (lost != 0 && (listed & ~lost & ~chosen & ~only(r)) == 0 && \
     (those(hasFormerLog) == 0 || (listed & those(lacksEntries)) == 0))
+#elif defined(VOUCH_FOR_A_COPY)
+#define isVouchedFor(r) (has(listed, r) && (listed & ~chosen & ~only(r)) == 0)
 #else
 #define isVouchedFor(r) false
 #endif
@@ -343,10 +354,12 @@ proctype Replica(byte r) {
        highest = (has(running, r) -> length[r] : last);
        forget(r); diskFaultsLeft--;
        running = running | only(r);
-#if !defined(MISSING_VOLUMES) && !defined(VOUCH_AT_GATE)
+#if !defined(MISSING_VOLUMES) && !defined(VOUCH_AT_GATE) && !defined(VOUCH_FOR_A_COPY)
        do :: length[r] < highest -> length[r]++ :: break od;
 #endif
-#if defined(VOUCH_AT_GATE)
+#if defined(VOUCH_FOR_A_COPY)
+       leader = NOBODY; /* or its last report could retire the only copy */
+#elif defined(VOUCH_AT_GATE)
        former[r] = highest;
 #elif defined(FORMER_LOGS)
        if :: isEmpty(r) -> former[r] = highest :: skip fi;
@@ -367,11 +380,11 @@ proctype Replica(byte r) {
      }
 #endif
   /*
-   * ForgetfulPair: a third stands as a partial voter, for which it needs both, and passes its log
-   * on. The entry that it adds changes no quorum.
+   * ForgetfulPair: a member without a vote stands as a partial voter, for which it needs two voters,
+   * and passes its log on. Every quorum of the entry that it adds has a quorum of those voters.
    */
   :: d_step {
-       has(admitted, r) && floor[r] == 0 && has(listed, r) && isForgetfulPair(length[r]) ->
+       has(admitted, r) && floor[r] == 0 && has(listed, r) && mayPassOn(length[r]) ->
        for (i : 0 .. REPLICAS - 1) {
          chosen = (has(admitted, i) && length[i] < length[r] && floor[i] <= length[r] -> chosen | only(i) : chosen)
        }
@@ -379,7 +392,7 @@ proctype Replica(byte r) {
        :: isQuorum(chosen, length[r]) ->
           printf("%d passes on %d entries of %d\n", r, length[r], last);
           promise(NOTHING_LOST, length[r] == last);
-          for (i : 0 .. REPLICAS - 1) { if :: has(voters[last], i) -> catchUp(i) :: else fi }
+          for (i : 0 .. REPLICAS - 1) { if :: has((voters[last] & chosen), i) -> catchUp(i) :: else fi }
        :: else
        fi;
        clearScratch

@@ -157,7 +157,7 @@ final class RunningReplica {
           Stream.of(
                   gate.nextProbes(),
                   probesForAPartner(),
-                  probesOfTheThird(),
+                  probesWithoutAVote(),
                   probesBeforeStopping())
               .flatMap(List::stream)
               .map(ReplicaId::node)
@@ -240,10 +240,10 @@ final class RunningReplica {
     return loneSurvivor.nextProbes(standing(), placement.get().wantedVoters());
   }
 
-  private List<ReplicaId> probesOfTheThird() {
+  private List<ReplicaId> probesWithoutAVote() {
     return engine.raft.knowsLeader()
         ? List.of()
-        : forgetfulPair.pairIn(standing(), placement.get().possibleVoters());
+        : forgetfulPair.votersIn(standing(), placement.get().possibleVoters());
   }
 
   private List<ReplicaId> probesBeforeStopping() {
@@ -339,10 +339,11 @@ final class RunningReplica {
     if (gate.waitsForLostLogs() || mayHoldPeerBack) {
       engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
     }
-    List<ReplicaId> pair = forgetfulPair.pairIn(standing(), placement.get().possibleVoters());
-    if (forgetfulPair.heard(peer, testimony, standing().log(), pair) && gate.mayStand()) {
-      engine.raft.overrideVoters(pair, forgetfulPair.withSelf(pair));
-    }
+    List<ReplicaId> voters = forgetfulPair.votersIn(standing(), placement.get().possibleVoters());
+    forgetfulPair
+        .heard(peer, testimony, standing().log(), voters)
+        .filter(_ -> gate.mayStand())
+        .ifPresent(oldVoters -> engine.raft.overrideVoters(voters, oldVoters));
     orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {

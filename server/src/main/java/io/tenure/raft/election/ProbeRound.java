@@ -122,29 +122,31 @@ final class ProbeRound {
    * Beside a {@link ForgetfulPair}, every possible voter can stand, and counts as a voter here.
    */
   Position highestAmongVoters() {
-    return highestAmong(isForgetfulPair() ? votersByLogOrMap() : voters());
+    return highestAmong(hasForgetfulPair() ? votersByLogOrMap() : voters());
   }
 
   /**
    * Whether the voters' disks may have the entries up to one that is known to be committed. If not,
    * they have all forgotten. A log of an earlier term lacks that entry, however long it is.
    *
-   * <p>One of a forgetful pair must have had it, at least in a log that it has set aside. The third
-   * member's log is no remedy, because commits have not waited for it.
+   * <p>Beside a forgetful pair, a voter must have had it, at least in a log that it has set aside.
+   * The log of a member without a vote is no remedy, because commits have not waited for it.
    */
   boolean doVotersReach(Position committed) {
     Predicate<Position> reaches =
         log -> log.term() >= committed.term() && log.index() >= committed.index();
-    return reaches.test(highestAmongVoters()) && (!isForgetfulPair() || hasAnyVoterHad(reaches));
+    return reaches.test(highestAmongVoters()) && (!hasForgetfulPair() || hasAnyVoterHad(reaches));
   }
 
   /**
-   * The emptied voters of a forgetful pair whose third member has more than either of them. The
-   * third may have forgotten that those entries were committed, so the other voter may be old.
+   * The emptied ones of only two voters, whose third member has more than either of them. The third
+   * may have forgotten that those entries were committed, so the other voter may be old.
    */
   List<ReplicaId> emptiedBelowTheThird() {
     Position highest = highestAmongVoters();
-    return isForgetfulPair() && !hasAnyVoterHad(log -> !log.isBelow(highest))
+    return voters().count() == 2
+            && hasForgetfulPair()
+            && !hasAnyVoterHad(log -> !log.isBelow(highest))
         ? voters().filter(voter -> says(voter, it -> it.memory() == Memory.EMPTIED)).toList()
         : List.of();
   }
@@ -165,10 +167,9 @@ final class ProbeRound {
   }
 
   /** The map has no say in this, since it may change while the group has no leader. */
-  private boolean isForgetfulPair() {
-    List<ReplicaId> voters = voters().toList();
-    return voters.size() == 2
-        && voters.stream().noneMatch(voter -> says(voter, it -> it.memory() == Memory.COMPLETE));
+  private boolean hasForgetfulPair() {
+    return highest().oldVoters().isEmpty()
+        && !quorumOf(voter -> !says(voter, it -> it.memory() == Memory.COMPLETE)).isEmpty();
   }
 
   private Position highestAmong(Stream<ReplicaId> replicas) {

@@ -468,9 +468,8 @@ class RestartGateTest {
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
   }
 
-  /** Expected to fail: see journal/vouch-beside-a-spare-store-empties-a-shard.md. */
   @Test
-  void oneOfThreeVotersIsVouchedFor_andANewcomerHasTheHighestLog_thatIsItsFloor_expectedToFail() {
+  void oneOfThreeVotersIsVouchedFor_andANewcomerHasTheHighestLog_thatIsItsFloor() {
     gate = start("b", moving("bcd", "a", ""), EMPTY);
     hear("c", standing(2, 2, 10, "abc", ""));
     hear("d", hasCommitted(standing(2, 2, 20, "abc", "")));
@@ -478,8 +477,40 @@ class RestartGateTest {
     gate.vouch();
     probeUntilOverdue();
 
-    assertThatThrownBy(() -> assertThat(gate.floor()).isEqualTo(new Position(2, 20)))
-        .isInstanceOf(AssertionError.class);
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  @Test
+  void aNewcomerKnowsOfCommitsThatNoneOfThreeVotersHas_itsLogIsNoRemedy() {
+    gate = start("b", moving("bcd", "a", ""), standing(2, 2, 10, "abc", ""));
+    hear("a", restarted(standing(2, 2, 10, "abc", "")));
+    hear("c", standing(2, 2, 10, "abc", ""));
+    hear("d", hasCommitted(standing(2, 2, 20, "abc", "")));
+
+    assertThat(gate.askForMap()).isFalse();
+    assertThat(gate.waitingFor().orElseThrow()).contains("up to index 20 were committed");
+  }
+
+  @Test
+  void oneOfThreeDisksIsLostInAPowerCut_andANewcomerHasATail_noOperatorIsNeeded() {
+    gate = start("b", moving("bcd", "a", ""), standing(2, 2, 10, "abc", ""));
+    hear("a", EMPTY);
+    hear("c", restarted(standing(2, 2, 10, "abc", "")));
+    hear("d", restarted(standing(2, 2, 20, "abc", "")));
+
+    confirmMap();
+
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  @Test
+  void twoOfThreeVotersAreWitnesses_aNewcomersTailSetsNoFloor() {
+    gate = start("b", moving("bcd", "a", ""), standing(2, 2, 10, "abc", ""));
+    hear("d", standing(2, 2, 20, "abc", ""));
+    hear("a", standing(2, 2, 10, "abc", ""));
+    hear("c", standing(2, 2, 10, "abc", ""));
+
+    assertThat(gate.mayStand()).isTrue();
   }
 
   @Test
