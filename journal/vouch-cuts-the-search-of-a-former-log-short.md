@@ -19,11 +19,22 @@ A replica says in its answers that it is searching, for as long as each offer go
 
 Availability. `vouch` takes up to 5 s longer for each MiB that the peer does not know to be committed. `Answer` has a new field, which an older node ignores.
 
-## What is open
+## A slow link, a pause or a restart
 
-A tester of that earlier fix saw in the code that `vouch` also gives a former log up if one MiB of it takes over 8 s to arrive, or its receiver pauses for so long.
-The gate cannot tell that from a receiver that has died, which is what `vouch` must get past. A longer wait would only move the limit.
+A tester of that earlier fix saw in the code that `vouch` also gave a former log up if one MiB of it took over 8 s to arrive, or its receiver paused for so long. A longer wait would only have moved the limit.
+A test then showed a third way. A restart of the lender voids its answers, and a pending `vouch` took it for a silent peer at once.
+
+Time alone now gives nothing up:
+
+- A receiver says when an offer was of no use (`FormerEntriesDeclined`). Once it has declined every offer of the search, the lender names that log as unmet in its answers (`LendingOffers`).
+- A gate that has been vouched for waits while any lender may yet take any log further (`ProbeRound.borrowers`).
+- `vouch` does not give up a peer that had answered by then, or has answered since.
+- No gate can tell a receiver that has died from one that has paused. So after a minute without progress, `status` names both nodes and asks for a second `vouch`. One that comes sooner changes nothing.
+
+This costs a new message and a new field, which an older node ignores. If the lender or a receiver is gone, or runs an older version, the group needs a minute and a second word where it needed 10 s.
+`models/moves.pml` needed no change, since it always assumed that `vouch` waits until no former log can be passed on further.
 
 ## Tests
 
-`DerivedDataTest.…andTheSearchForWhereTheLogsPartIsLong_…` loses the writes without the fix. `RestartGateTest.…andItsReceiverPauses…_expectedToFail` shows what is open.
+`DerivedDataTest.…andTheSearchForWhereTheLogsPartIsLong_…` and `…andTheLogIsLongOnItsWay_…` lose the writes without the fixes. `…andTheThirdDeclinesEveryOffer_…` shows that one word is still enough if the logs do not meet.
+`RestartGateTest` has the pause, the restarts and the second word. Its case `…itGoesOnOnlyOnceThatHasEnded` used to end the lending by a time-out, and now does so by the lender's word.

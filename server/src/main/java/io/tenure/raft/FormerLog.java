@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.Testimony;
@@ -9,6 +11,7 @@ import io.tenure.store.kv.DiskException;
 import io.tenure.store.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.FormerEntries;
+import io.tenure.wire.RaftMessage.FormerEntriesDeclined;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -49,7 +53,12 @@ final class FormerLog implements AutoCloseable {
    * @param wasNew whether this offer has taken that search further
    */
   private record Sent(
-      Position theirs, long nanos, long retryIndex, long searchedIndex, boolean wasNew) {}
+      Position theirs,
+      long nanos,
+      long retryIndex,
+      long searchedIndex,
+      boolean wasNew,
+      LendingOffers offers) {}
 
   private final ReplicaContext context;
   private final Map<ReplicaId, Sent> sent = new HashMap<>();
@@ -101,13 +110,33 @@ final class FormerLog implements AutoCloseable {
         .anyMatch(it -> it.wasNew && nowNanos - it.nanos < SEND_AGAIN_NANOS);
   }
 
+  /** The ends of the peers' logs that it cannot take any further. */
+  Set<Position> unmetLogs() {
+    return sent.values().stream()
+        .filter(it -> isUnreadable || it.offers.haveAllFailed())
+        .map(Sent::theirs)
+        .collect(toSet());
+  }
+
+  void declinedBy(ReplicaId peer, FormerEntriesDeclined refusal) {
+    Sent last = sent.get(peer);
+    if (last != null && last.theirs.equals(Position.of(refusal.getLogEnd()))) {
+      last.offers.declined(refusal.getPreviousIndex());
+    }
+  }
+
   /** Sends the peer the next entries that its log lacks, if the two logs meet. */
   void lendTo(ReplicaId peer, Testimony testimony, long nowNanos) {
     Position theirs = testimony.standing().log();
     Sent last = sent.get(peer);
     boolean isUnchanged = last != null && last.theirs.equals(theirs);
     boolean isOnItsWay = isUnchanged && nowNanos - last.nanos < SEND_AGAIN_NANOS;
-    if (end.isEmpty() || theirs.compareTo(end.get()) >= 0 || isOnItsWay || isUnreadable) {
+    if (end.isEmpty() || theirs.compareTo(end.get()) >= 0 || isOnItsWay) {
+      return;
+    }
+    LendingOffers offers = isUnchanged ? last.offers : new LendingOffers();
+    if (isUnreadable) {
+      sent.put(peer, new Sent(theirs, nowNanos, 0, -1, false, offers));
       return;
     }
     try {
@@ -129,7 +158,10 @@ final class FormerLog implements AutoCloseable {
       long retryIndex = index == guess ? committedIndex : nextIndex;
       long searchedIndex = isUnchanged ? last.searchedIndex : -1;
       boolean isNew = index < guess && index > searchedIndex;
-      sent.put(peer, new Sent(theirs, nowNanos, retryIndex, isNew ? index : searchedIndex, isNew));
+      offers.made(index, lastSentIndex > index, Math.min(guess, retryIndex));
+      sent.put(
+          peer,
+          new Sent(theirs, nowNanos, retryIndex, isNew ? index : searchedIndex, isNew, offers));
     } catch (IOException | DiskException e) {
       isUnreadable = true;
       LOG.warn(

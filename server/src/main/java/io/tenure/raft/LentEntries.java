@@ -2,14 +2,17 @@ package io.tenure.raft;
 
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.log.SetAsideLog;
+import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.FormerEntries;
+import io.tenure.wire.RaftMessage.FormerEntriesDeclined;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 
 /**
  * Takes entries from a peer's {@link FormerLog}. They are like a late append from the leader that
- * wrote its last entry, except that nobody is sent an acknowledgement.
+ * wrote its last entry, except that nobody is sent an acknowledgement. The lender is only told of
+ * entries that were of no use.
  */
 final class LentEntries {
   private LentEntries() {}
@@ -17,26 +20,41 @@ final class LentEntries {
   /**
    * @param committedIndex up to which no entry of this replica may be replaced
    */
-  static void take(Engine engine, FormerEntries lent, long committedIndex) {
-    Position own = engine.raft.standing(engine.term(), List.of()).log();
-    Position previous = Position.of(lent.getPrevious());
-    Position end = Position.of(lent.getLogEnd());
-    if (engine.raft.isFollower()
-        && !engine.raft.knowsLeader()
-        && !engine.transfers.isInstalling()
-        && own.compareTo(end) < 0
-        && previous.index() >= Math.min(committedIndex, own.index())
-        && previous.term() > 0
-        && engine.raft.termAt(previous.index()) == previous.term()) {
-      engine.requireSavedLog();
-      if (engine.term() < end.term()) {
-        engine.raft.stepDown(end.term(), "a peer has set a log of this term aside");
-      }
-      try {
-        engine.raft.appendWithoutLeader(SetAsideLog.entriesIn(lent.getRecords(), previous.index()));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+  static void take(Engine engine, String lender, FormerEntries lent, long committedIndex) {
+    if (!engine.raft.isFollower() || engine.raft.knowsLeader() || engine.transfers.isInstalling()) {
+      return;
     }
+    Position own = logOf(engine);
+    Position previous = Position.of(lent.getPrevious());
+    boolean meets =
+        own.compareTo(Position.of(lent.getLogEnd())) < 0
+            && previous.index() >= Math.min(committedIndex, own.index())
+            && previous.term() > 0
+            && engine.raft.termAt(previous.index()) == previous.term();
+    if (!meets || (append(engine, lent) && logOf(engine).equals(own))) {
+      FormerEntriesDeclined.Builder refusal =
+          FormerEntriesDeclined.newBuilder()
+              .setPreviousIndex(previous.index())
+              .setLogEnd(own.toLogEnd());
+      engine.context.send(lender, RaftMessage.newBuilder().setFormerEntriesDeclined(refusal));
+    }
+  }
+
+  /** Returns false if the log cannot take entries just now. */
+  private static boolean append(Engine engine, FormerEntries lent) {
+    engine.requireSavedLog();
+    if (engine.term() < lent.getLogEnd().getTerm()) {
+      engine.raft.stepDown(lent.getLogEnd().getTerm(), "a peer has set a log of this term aside");
+    }
+    try {
+      return engine.raft.appendWithoutLeader(
+          SetAsideLog.entriesIn(lent.getRecords(), lent.getPrevious().getIndex()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Position logOf(Engine engine) {
+    return engine.raft.standing(engine.term(), List.of()).log();
   }
 }

@@ -121,7 +121,10 @@ final class RunningReplica {
         }
       }
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
-      case FORMER_ENTRIES -> LentEntries.take(engine, message.getFormerEntries(), committedIndex());
+      case FORMER_ENTRIES ->
+          LentEntries.take(engine, peer, message.getFormerEntries(), committedIndex());
+      case FORMER_ENTRIES_DECLINED ->
+          engine.formerLog.declinedBy(sender, message.getFormerEntriesDeclined());
       case CONTENT_NOT_SET -> {}
     }
   }
@@ -317,6 +320,10 @@ final class RunningReplica {
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision());
     engine.formerLog.end().map(Position::toLogEnd).ifPresent(answer::setFormerLogEnd);
+    engine.formerLog.unmetLogs().stream()
+        .sorted()
+        .map(Position::toLogEnd)
+        .forEach(answer::addUnmetLogs);
     if (!engine.latch.isBlown()) {
       context.send(peer.node(), RaftMessage.newBuilder().setAnswer(answer));
     }
@@ -412,7 +419,8 @@ final class RunningReplica {
         committedIndex(),
         committedTerm(),
         context.incarnations().newest(),
-        engine.formerLog.end());
+        engine.formerLog.end(),
+        engine.formerLog.unmetLogs());
   }
 
   private long committedIndex() {

@@ -368,6 +368,58 @@ class DerivedDataTest extends GroupTestBase {
   }
 
   @Test
+  void sharedFilesAreDamaged_andTheLogIsLongOnItsWay_vouchingLosesNothing() throws IOException {
+    cutAllLogs();
+    group.stop("c");
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft && raft.hasFormerEntries()
+                ? raft.toBuilder().clearFormerEntries().build()
+                : message);
+    group.start("a", "c");
+    List.of("a", "c").forEach(node -> group.awaitWaitingFor(node, "Waiting to hear from b,"));
+
+    group.node("a").vouch();
+    group.node("c").vouch();
+    await().pollDelay(Duration.ofSeconds(25)).until(() -> true);
+    group.network.tamper(message -> message);
+
+    group.awaitLeader("a", "c");
+    group.awaitAllSavedOn("c", "a");
+  }
+
+  @Test
+  void sharedFilesAreDamaged_andTheThirdDeclinesEveryOffer_oneWordIsEnough() throws IOException {
+    cutAllLogs();
+    group.stop("c");
+    int sharedLines = group.saved.size();
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    // As if the two logs were of different leaders wherever they overlap.
+    group.network.tamper(
+        message -> {
+          if (message instanceof RaftMessage raft && raft.hasFormerEntries()) {
+            RaftMessage.Builder changed = raft.toBuilder();
+            changed.getFormerEntriesBuilder().getPreviousBuilder().setTerm(Long.MAX_VALUE);
+            return changed.build();
+          }
+          return message;
+        });
+    group.start("a", "c");
+    List.of("a", "c").forEach(node -> group.awaitWaitingFor(node, "Waiting to hear from b,"));
+
+    group.node("a").vouch();
+    group.node("c").vouch();
+
+    group.awaitLeader("a", "c");
+    assertThat(group.notebook("c").lines.size()).isLessThanOrEqualTo(sharedLines);
+  }
+
+  @Test
   void sharedFilesAreDamaged_andTheLogBeginsJustAfterTheThirdsEnds_theyStillMeet()
       throws IOException {
     cutAllLogs();

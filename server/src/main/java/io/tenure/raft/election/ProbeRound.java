@@ -109,6 +109,23 @@ final class ProbeRound {
         .toList();
   }
 
+  /** The replicas whose logs one of the {@link #lenders} may yet take further. */
+  List<ReplicaId> borrowers() {
+    List<ReplicaId> lenders = lenders();
+    return votersByLogOrMap()
+        .filter(replica -> lenders.stream().anyMatch(lender -> mayYetLend(lender, replica)))
+        .toList();
+  }
+
+  private boolean mayYetLend(ReplicaId lender, ReplicaId borrower) {
+    return !lender.equals(borrower)
+        && says(borrower, theirs -> says(lender, it -> it.mayYetExtend(theirs.standing().log())));
+  }
+
+  Set<ReplicaId> peersHeard() {
+    return heard.keySet();
+  }
+
   /** Where its own log ends, and each of those that it has heard of. */
   List<Position> logs() {
     return Stream.concat(Stream.of(own), heard.values().stream())

@@ -71,10 +71,16 @@ public final class RestartGate {
   static final int PATIENCE_PROBES = 5;
 
   /**
-   * Nor is a log that was set aside, before its lending has got no further for so many probes. That
-   * is time enough for its entries to be offered twice.
+   * Nor is a log that was set aside, even if no peer that has answered can use it, before so many
+   * probes. A silent one may yet answer.
    */
-  static final int LENDING_PATIENCE_PROBES = 40;
+  static final int LENDING_GRACE_PROBES = 40;
+
+  /**
+   * While a peer may be able to use that log, only a further word gives it up. That counts once the
+   * lending has got no further for so many probes, or about a minute, after the first.
+   */
+  static final int LENDING_PATIENCE_PROBES = 240;
 
   /**
    * A false word from an operator leaves terms that nobody here has heard of. Skipping at least so
@@ -103,6 +109,10 @@ public final class RestartGate {
   private final ReplicaId self;
   private final Set<ReplicaId> known = new TreeSet<>();
   private final Set<ReplicaId> excused = new TreeSet<>();
+
+  /** A restart voids a peer's answers, but the operator's last word was not about that peer. */
+  private final Set<ReplicaId> presentSinceVouch = new TreeSet<>();
+
   private ProbeRound round;
   private Placement placement;
   private Testimony own;
@@ -121,6 +131,7 @@ public final class RestartGate {
   private long logTermAtFirstHearing = -1;
 
   private boolean vouched;
+  private boolean isLendingGivenUp;
   private boolean admitted;
   private boolean wasOpenedByOperator;
   private Position floor = Position.EMPTY;
@@ -165,6 +176,7 @@ public final class RestartGate {
     if (nonce == this.nonce && isProbing() && !peer.equals(self)) {
       // It is not gone after all, and later rounds must not lower the floor without it.
       excused.remove(peer);
+      presentSinceVouch.add(peer);
       round.add(peer, testimony);
       note(testimony);
     }
@@ -199,7 +211,12 @@ public final class RestartGate {
    */
   public boolean vouch() {
     boolean heldBack = !admitted || (isProbing() && isOverdue());
+    if (!vouched) {
+      probesWithoutProgress = 0;
+    }
+    isLendingGivenUp |= obstacle() == Obstacle.LENDING && hasLendingStalled();
     vouched |= heldBack;
+    presentSinceVouch.retainAll(round.peersHeard());
     advance();
     return heldBack;
   }
@@ -301,9 +318,7 @@ public final class RestartGate {
                   + " ./tenure vouch to start again with nothing."
               : describeEmptied(round.emptiedQuorum());
       case EMPTIED_BELOW_THE_THIRD -> describeEmptied(round.emptiedBelowTheThird());
-      case LENDING ->
-          "Going on once the entries that %s set aside have been passed on, as far as they can be."
-              .formatted(nodesOf(round.lenders()));
+      case LENDING -> describeLending();
       case COMMITTED_ENTRIES_MISSING ->
           "Entries up to index %d were committed, but no voter's disk has them all. Restart a voter"
                   .formatted(committedIndex)
@@ -314,6 +329,28 @@ public final class RestartGate {
               + orVouch;
       case NONE -> "";
     };
+  }
+
+  private String describeLending() {
+    String waiting =
+        "Going on once the entries that %s set aside have been passed on, as far as they can be."
+            .formatted(nodesOf(round.lenders()));
+    return hasLendingStalled()
+        ? waiting
+            + " None has reached %s for a minute. Check those nodes and the links between them."
+                .formatted(nodesOf(round.borrowers()))
+            + " If one is gone for good, run ./tenure vouch again to lose the rest of the entries."
+        : waiting;
+  }
+
+  private boolean isLending() {
+    return !isLendingGivenUp
+        && !round.lenders().isEmpty()
+        && (probesWithoutProgress <= LENDING_GRACE_PROBES || !round.borrowers().isEmpty());
+  }
+
+  private boolean hasLendingStalled() {
+    return probesWithoutProgress > LENDING_PATIENCE_PROBES;
   }
 
   private static String describeEmptied(List<ReplicaId> voters) {
@@ -352,7 +389,7 @@ public final class RestartGate {
       probesWithoutProgress = 0;
     }
     if (vouched && isOverdue()) {
-      known.stream().filter(peer -> !round.hasHeard(peer)).forEach(excused::add);
+      known.stream().filter(peer -> !presentSinceVouch.contains(peer)).forEach(excused::add);
     }
     if (!members().allMatch(member -> member.equals(self) || round.hasHeard(member))) {
       logTermAtFirstHearing = -1;
@@ -394,6 +431,7 @@ public final class RestartGate {
     nonce++;
     probesThisRound = 0;
     vouched = false;
+    isLendingGivenUp = false;
   }
 
   private Obstacle obstacle() {
@@ -404,9 +442,7 @@ public final class RestartGate {
     } else if (!silentMembers().isEmpty()) {
       return Obstacle.SILENT_MEMBERS;
     } else if (vouched) {
-      boolean isLending =
-          probesWithoutProgress <= LENDING_PATIENCE_PROBES && !round.lenders().isEmpty();
-      return isLending ? Obstacle.LENDING : Obstacle.NONE;
+      return isLending() ? Obstacle.LENDING : Obstacle.NONE;
     } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum().isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
     } else if (!round.doVotersReach(new Position(committedTerm, committedIndex))) {

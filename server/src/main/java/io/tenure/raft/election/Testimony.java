@@ -1,5 +1,7 @@
 package io.tenure.raft.election;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
@@ -7,6 +9,7 @@ import io.tenure.wire.RaftMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What a replica tells a {@link RestartGate} about itself.
@@ -16,6 +19,7 @@ import java.util.Optional;
  * @param incarnations the newest {@linkplain Incarnations incarnation} that it knows of each
  *     replica, itself included. Empty if it runs a version that has none.
  * @param formerLog where the log ended that it had before it was emptied, if it knows
+ * @param unmetLogs the ends of the peers' logs that have been shown not to meet that one
  */
 public record Testimony(
     Standing standing,
@@ -23,7 +27,18 @@ public record Testimony(
     long committedIndex,
     long committedTerm,
     Map<ReplicaId, Long> incarnations,
-    Optional<Position> formerLog) {
+    Optional<Position> formerLog,
+    Set<Position> unmetLogs) {
+
+  public Testimony(
+      Standing standing,
+      Memory memory,
+      long committedIndex,
+      long committedTerm,
+      Map<ReplicaId, Long> incarnations,
+      Optional<Position> formerLog) {
+    this(standing, memory, committedIndex, committedTerm, incarnations, formerLog, Set.of());
+  }
 
   public Testimony(
       Standing standing, Memory memory, long committedIndex, Map<ReplicaId, Long> incarnations) {
@@ -53,7 +68,8 @@ public record Testimony(
         answer.getCommittedIndex(),
         answer.getCommittedTerm(),
         Incarnations.numbersIn(message.getIncarnationsList()),
-        Optional.of(Position.of(answer.getFormerLogEnd())).filter(_ -> answer.hasFormerLogEnd()));
+        Optional.of(Position.of(answer.getFormerLogEnd())).filter(_ -> answer.hasFormerLogEnd()),
+        answer.getUnmetLogsList().stream().map(Position::of).collect(toSet()));
   }
 
   private static Memory memoryIn(RaftMessage message) {
@@ -84,6 +100,11 @@ public record Testimony(
   /** Whether it is emptied, and has set a higher log than this one aside. */
   boolean canLendTo(Position log) {
     return formerLog.isPresent() && mayHaveLostMoreThan(log);
+  }
+
+  /** Whether its former log may yet take this one further. An empty log meets none. */
+  boolean mayYetExtend(Position log) {
+    return canLendTo(log) && !log.equals(Position.EMPTY) && !unmetLogs.contains(log);
   }
 
   /** Whether both name the same incarnation of the replica, as far as they know of any. */

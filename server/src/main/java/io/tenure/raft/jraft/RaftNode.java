@@ -186,12 +186,17 @@ public final class RaftNode {
     }
   }
 
-  /** For a follower. The entry before these must match, and any that conflict are replaced. */
-  public void appendWithoutLeader(List<LogEntry> entries) {
+  /**
+   * For a follower. The entry before these must match, and any that conflict are replaced. Returns
+   * whether the log was given any.
+   */
+  public boolean appendWithoutLeader(List<LogEntry> entries) {
     makeRoomForEntries(0);
     lock.lock();
     try {
-      if (isFollower() && !entries.isEmpty() && log.hasAvailableCapacityToAppendEntries(1)) {
+      boolean mayAppend =
+          isFollower() && !entries.isEmpty() && log.hasAvailableCapacityToAppendEntries(1);
+      if (mayAppend) {
         log.appendEntries(
             new ArrayList<>(entries),
             new LogManager.StableClosure() {
@@ -200,6 +205,7 @@ public final class RaftNode {
             });
         Internals.set(node, "conf", log.checkAndSetConfiguration(Internals.field(node, "conf")));
       }
+      return mayAppend;
     } finally {
       lock.unlock();
     }

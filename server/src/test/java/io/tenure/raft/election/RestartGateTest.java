@@ -1,19 +1,21 @@
 package io.tenure.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony.Memory;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replica b starts. A standing reads: term, last log term and index, voters, old voters. */
 class RestartGateTest {
@@ -405,26 +407,59 @@ class RestartGateTest {
     }
     assertThat(gate.waitingFor().orElseThrow()).contains("that a set aside");
 
-    for (int probe = 0; probe <= RestartGate.LENDING_PATIENCE_PROBES; probe++) {
-      gate.nextProbes();
-    }
+    hear("a", lender(Set.of(new Position(2, 99), new Position(2, 10))));
+    probeUntilLendingHasStalled();
+    assertThat(gate.isAdmitted()).isFalse();
+    hear("a", lender(Set.of(new Position(2, 100), new Position(2, 10))));
     assertThat(gate.floor()).isEqualTo(new Position(2, 100));
   }
 
-  /** Expected to fail: see journal/vouch-cuts-the-search-of-a-former-log-short.md. */
   @Test
-  void operatorVouchesWhileALogIsPassedOn_andItsReceiverPauses_itWaits_expectedToFail() {
-    Optional<Position> formerLog = Optional.of(new Position(2, 999));
-    hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog));
+  void operatorVouchesWhileALogIsPassedOn_andItsReceiverPauses_itWaits() {
+    hear("a", lender(Set.of()));
     hear("c", standing(2, 2, 100, "abc", ""));
 
     gate.vouch();
-    for (int probe = 0; probe < 2 * RestartGate.LENDING_PATIENCE_PROBES; probe++) {
-      gate.nextProbes();
-    }
+    probeUntilLendingHasStalled();
 
-    assertThatThrownBy(() -> assertThat(gate.isAdmitted()).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(gate.isAdmitted()).isFalse();
+    hear("c", standing(2, 2, 999, "abc", ""));
+    assertThat(gate.floor()).isEqualTo(new Position(2, 999));
+  }
+
+  @Test
+  void theReceiverOfALogIsGone_onlyAWordThatTheGateHasAskedForGivesTheRestUp() {
+    hear("a", lender(Set.of()));
+    hear("c", standing(2, 2, 100, "abc", ""));
+    probeUntilLendingHasStalled();
+
+    gate.vouch();
+    gate.vouch();
+    assertThat(gate.waitingFor().orElseThrow()).doesNotContain("vouch");
+    probeUntilLendingHasStalled();
+    assertThat(gate.waitingFor().orElseThrow()).contains("./tenure vouch again");
+
+    gate.vouch();
+    assertThat(gate.floor()).isEqualTo(new Position(2, 100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void operatorVouchesWhileALogIsPassedOn_andOneOfTheTwoRestarts_itWaits(String restarting) {
+    Standing own = standing(2, 2, 10, "abc", "");
+    Map<ReplicaId, Long> before = Map.of(id("a"), 1L, id("b"), 1L, id("c"), 1L);
+    gate.update(FOUNDED, new Testimony(own, Memory.UNPROVEN, 0, before));
+    hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, before, lender(Set.of()).formerLog()));
+    hear("c", new Testimony(standing(2, 2, 100, "abc", ""), Memory.UNPROVEN, 0, before));
+    gate.vouch();
+    probeUntilOverdue();
+
+    Map<ReplicaId, Long> after = new HashMap<>(before);
+    after.put(id(restarting), 2L);
+    gate.update(FOUNDED, new Testimony(own, Memory.UNPROVEN, 0, after));
+    probeUntilLendingHasStalled();
+
+    assertThat(gate.waitingFor().orElseThrow()).contains("from " + restarting + ",");
   }
 
   @Test
@@ -601,6 +636,17 @@ class RestartGateTest {
   private static Testimony restarted(Standing standing) {
     Memory memory = standing.log().equals(Position.EMPTY) ? Memory.EMPTIED : Memory.UNPROVEN;
     return new Testimony(standing, memory, 0, Map.of());
+  }
+
+  private static Testimony lender(Set<Position> unmetLogs) {
+    Optional<Position> formerLog = Optional.of(new Position(2, 999));
+    return new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog, unmetLogs);
+  }
+
+  private void probeUntilLendingHasStalled() {
+    for (int probe = 0; probe < 2 * RestartGate.LENDING_PATIENCE_PROBES; probe++) {
+      gate.nextProbes();
+    }
   }
 
   private void probeUntilOverdue() {
