@@ -64,6 +64,11 @@ public final class Coordinator implements Machine {
     parts.loop().every(TICK, this::tick);
   }
 
+  /** The key under which a replica's table has the map. */
+  public static byte[] mapRow() {
+    return MAP_ROW.clone();
+  }
+
   @Override
   public void receive(Address from, Message message) {
     switch (message) {

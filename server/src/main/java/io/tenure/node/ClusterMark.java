@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,14 +19,17 @@ import org.slf4j.LoggerFactory;
  * Which cluster a folder's replicas are of. Their names are the same in every cluster, and a lost
  * cluster's logs would win the elections of a restored one.
  *
- * <p>The file {@code groups/cluster} says it, and so does the saved map, so either may be lost.
- * Replicas for which neither speaks are set aside, and the node refills as from an empty disk.
+ * <p>The file {@code groups/cluster} says it, and so does the saved map, so either may be lost. A
+ * coordinator may lose both, since its replica of the map's group says it too. Replicas for which
+ * nothing speaks are set aside, and the node refills as from an empty disk.
  */
 final class ClusterMark {
   private static final Logger log = LoggerFactory.getLogger(ClusterMark.class);
 
   /** A founder starts its replica of the map's group before the cluster has an id. */
   private static final String FOUNDING = "founding";
+
+  private static final Pattern OF_THE_MAP = Pattern.compile("0(-\\d+)?");
 
   private final Path groups;
   private final Path mapFile;
@@ -44,13 +48,32 @@ final class ClusterMark {
     return Optional.of(cluster).filter(id -> !id.isEmpty());
   }
 
-  /**
-   * Comes before a founder's first replica starts. If that has a log already, the founders can only
-   * go on with the cluster of that log.
-   */
+  /** Call this if the node has no sound map, before it talks to anybody or starts a replica. */
+  void consultReplicaOfTheMap() throws IOException {
+    if (!cluster.isEmpty()) {
+      return;
+    }
+    List<Path> replicas = replicas();
+    // The mark of a founder shows that any other replicas are older than the one that it began.
+    boolean areOfOneCluster = !saved.equals(FOUNDING) || replicas.size() == 1;
+    List<String> named =
+        replicas.stream()
+            .filter(replica -> areOfOneCluster && OF_THE_MAP.matcher(nameOf(replica)).matches())
+            .map(StoredMap::in)
+            .filter(StoredMap::isCertain)
+            .map(StoredMap::cluster)
+            .distinct()
+            .toList();
+    if (named.size() == 1) {
+      cluster = named.getFirst();
+      save(cluster);
+    }
+  }
+
+  /** Comes before a founder's first replica starts. */
   void beginFounding() {
     isFounding = true;
-    if (cluster.isEmpty() && !Files.exists(groups.resolve("0"))) {
+    if (cluster.isEmpty()) {
       save(FOUNDING);
     }
   }
@@ -63,7 +86,7 @@ final class ClusterMark {
   boolean claimFor(String id) throws IOException {
     if (cluster.isEmpty()) {
       if (!savedMapNames(id)) {
-        setReplicasAside();
+        setAsideUnlessOf(id);
       }
       cluster = id;
     }
@@ -82,11 +105,8 @@ final class ClusterMark {
     }
   }
 
-  private void setReplicasAside() throws IOException {
-    if (!Files.isDirectory(groups) || isFounding) {
-      return;
-    }
-    List<Path> replicas = Folders.list(groups).stream().filter(this::isUnclaimed).toList();
+  private void setAsideUnlessOf(String id) throws IOException {
+    List<Path> replicas = replicas().stream().filter(it -> !mayHaveFounded(it, id)).toList();
     if (replicas.isEmpty()) {
       return;
     }
@@ -101,11 +121,24 @@ final class ClusterMark {
         aside);
   }
 
-  private boolean isUnclaimed(Path entry) {
-    String name = entry.getFileName().toString();
-    return Character.isDigit(name.charAt(0))
-        && Files.isDirectory(entry)
-        && !(saved.equals(FOUNDING) && name.equals("0"));
+  /**
+   * An earlier start may have begun to found another cluster, whose entries would pass for ours.
+   */
+  private boolean mayHaveFounded(Path replica, String id) {
+    return nameOf(replica).equals("0")
+        && (isFounding || (saved.equals(FOUNDING) && StoredMap.in(replica).mayBeOf(id)));
+  }
+
+  private List<Path> replicas() throws IOException {
+    return Files.isDirectory(groups)
+        ? Folders.list(groups).stream()
+            .filter(entry -> Character.isDigit(nameOf(entry).charAt(0)) && Files.isDirectory(entry))
+            .toList()
+        : List.of();
+  }
+
+  private static String nameOf(Path entry) {
+    return entry.getFileName().toString();
   }
 
   private void save(String content) {

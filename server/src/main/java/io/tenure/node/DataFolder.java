@@ -84,12 +84,19 @@ final class DataFolder {
     try {
       ByteString saved = CheckedFiles.read(mapFile()).orElse(ByteString.EMPTY);
       ClusterMap map = ClusterMap.parseFrom(saved);
-      if (saved.isEmpty() || mark.claimFor(map.getCluster())) {
-        return map;
+      if (!saved.isEmpty()) {
+        if (mark.claimFor(map.getCluster())) {
+          return map;
+        }
+        log.warn("Ignoring {}, since the replicas here are of another cluster", mapFile());
       }
-      log.warn("Ignoring {}, since the replicas here are of another cluster", mapFile());
     } catch (IOException e) {
       log.warn("Ignoring {}: {}", mapFile(), e.toString());
+    }
+    try {
+      mark.consultReplicaOfTheMap();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);
     }
     return ClusterMap.getDefaultInstance();
   }

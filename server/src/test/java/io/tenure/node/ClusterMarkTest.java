@@ -1,14 +1,26 @@
 package io.tenure.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.google.protobuf.ByteString;
+import io.tenure.cluster.MapChanges;
+import io.tenure.coordinator.Coordinator;
+import io.tenure.raft.log.LogRecords;
+import io.tenure.store.kv.Rocks;
+import io.tenure.store.kv.RocksTable;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.MapChange;
 import io.tenure.wire.NodeInfo;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,10 +104,8 @@ class ClusterMarkTest {
     assertThat(path.resolve("groups/0/log")).exists();
   }
 
-  /** Expected to fail: see journal/old-disk-without-its-map-joins-a-restored-cluster.md. */
   @Test
-  void unmarkedFounderIsOfferedAnotherCluster_itsReplicasAreNotUsed_expectedToFail()
-      throws IOException {
+  void unmarkedFounderIsOfferedAnotherCluster_itsReplicasAreNotUsed() throws IOException {
     Files.createDirectories(path.resolve("groups/0/log"));
     Files.createDirectories(path.resolve("groups/1/log"));
     ClusterMark mark = restart().mark();
@@ -103,7 +113,86 @@ class ClusterMarkTest {
 
     boolean usesThem = mark.claimFor("other") && Files.exists(path.resolve("groups/1"));
 
-    assertThatThrownBy(() -> assertThat(usesThem).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(usesThem).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"log,true", "log,false", "table,true", "checkpoints/snapshot_9,false"})
+  void coordinatorHasLostBothFiles_itsReplicaOfTheMapNamesTheCluster(String part, boolean founds)
+      throws IOException {
+    if (part.equals("log")) {
+      writeLog(
+          firstMapOf("ours"), firstMapOf("too late"), MapChange.newBuilder().setVersion(2).build());
+    } else {
+      writeTable(path.resolve("groups/0").resolve(part));
+    }
+    Files.createDirectories(path.resolve("groups/1/log"));
+
+    ClusterMark mark = restart().mark();
+    if (founds) {
+      mark.beginFounding();
+    }
+
+    assertThat(mark.cluster()).contains("ours");
+    assertThat(mark.claimFor("other")).isFalse();
+    assertThat(mark.claimFor("ours")).isTrue();
+    assertThat(path.resolve("groups/1/log")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ours,true", "other,false"})
+  void founderCrashesWithAFirstMapInItsLog_onlyThatClusterGetsTheLog(String id, boolean isKept)
+      throws IOException {
+    restart().mark().beginFounding();
+    writeLog(firstMapOf("ours"));
+
+    assertThat(restart().mark().claimFor(id)).isTrue();
+
+    assertThat(Files.exists(path.resolve("groups/0"))).isEqualTo(isKept);
+  }
+
+  @Test
+  void formerStoreHasBegunToFound_theNewMapDoesNotSpeakForItsOldReplicas() throws IOException {
+    Files.createDirectories(path.resolve("groups/1/log"));
+    restart().mark().beginFounding();
+    writeTable(path.resolve("groups/0/table"));
+
+    assertThat(restart().mark().claimFor("ours")).isTrue();
+
+    assertThat(path.resolve("groups/0")).exists();
+    assertThat(path.resolve("groups/1")).doesNotExist();
+  }
+
+  private static MapChange firstMapOf(String cluster) throws IOException {
+    return MapChanges.between(ByteString.EMPTY, ClusterMap.parseFrom(mapOf(cluster)));
+  }
+
+  private void writeLog(MapChange... changes) throws IOException {
+    Path log = Files.createDirectories(path.resolve("groups/0/log"));
+    try (var out =
+        new DataOutputStream(Files.newOutputStream(log.resolve("%020d.log".formatted(1))))) {
+      for (int i = 0; i < changes.length; i++) {
+        var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+        entry.setId(new LogId(i + 1, 1));
+        entry.setData(ByteBuffer.wrap(changes[i].toByteArray()));
+        byte[] body = LogRecords.CODEC.encoder().encode(entry);
+        var checksum = new CRC32C();
+        checksum.update(body);
+        out.writeInt(body.length);
+        out.writeInt((int) checksum.getValue());
+        out.write(body);
+      }
+    }
+  }
+
+  private void writeTable(Path folder) throws IOException {
+    Files.createDirectories(folder.getParent());
+    try (Rocks rocks = new Rocks(path, 8 << 20);
+        RocksTable table = RocksTable.open(rocks, path.resolve("scratch"))) {
+      table.put(Coordinator.mapRow(), mapOf("ours"));
+      table.commit(9);
+      table.checkpoint(folder);
+    }
   }
 
   private void writeAsTheLastRelease() throws IOException {

@@ -1,5 +1,6 @@
 package io.tenure.raft.log;
 
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
@@ -59,6 +60,14 @@ public final class SetAsideLog implements Closeable {
   public long termAt(long index) throws IOException {
     LogEntry entry = segments.read(index);
     return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  /** What the machine would be given. Empty for one of Raft's own entries. */
+  public ByteString dataAt(long index) throws IOException {
+    LogEntry entry = segments.read(index);
+    return entry != null && entry.getType() == EntryType.ENTRY_TYPE_DATA
+        ? ByteString.copyFrom(entry.sliceData())
+        : ByteString.EMPTY;
   }
 
   /**

@@ -65,6 +65,15 @@ public final class RocksTable implements Table, AutoCloseable {
     }
   }
 
+  /** One row of a closed table or a checkpoint, or null. It changes no file. */
+  public static byte[] peek(Rocks rocks, Path folder, byte[] key) {
+    try (Database database = rocks.openTableToRead(folder)) {
+      return database.get(key);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
   @Override
   public byte[] get(byte[] key) {
     requireOpen();
