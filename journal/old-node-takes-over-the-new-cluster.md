@@ -19,6 +19,9 @@ A coordinator with `--await-restore` ignores callers, which [other seeds heed](e
 A node without the flag believed the first seed that answered. It now asks the others too (`SeedAnswers`), and joins at once if two name the same cluster.
 It takes the word of a single seed only when the others have answered or had 3 s to, none of them awaits a restore, and none is of another cluster. Otherwise `/readyz` says which seed is in doubt.
 
+A map that awaits a restore was still taken from the first seed that offered it, as a reviewer saw. So a seed that was left from an abandoned restore could draw a new node away from the two seeds of the restored cluster, into one that never serves.
+Such a map now waits for the other seeds' answers too, or for 3 s. `JoiningTest.oneSeedIsLeftFromAnAbandonedRestore_…` fails without that.
+
 ## What remains impossible
 
 If a node without the flag reaches only old seeds, it sees just what it would see if the old cluster were sound and its other seeds down. It must join then, or no emptied store could refill while two seeds are away.

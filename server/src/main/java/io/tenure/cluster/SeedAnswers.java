@@ -54,10 +54,11 @@ final class SeedAnswers {
     clusters.put(seed, map.getCluster());
     long agreeing = clusters.values().stream().filter(map.getCluster()::equals).count();
     long others = owner.seedCount() - owner.seedsMet().stream().filter(it -> !isOther(it)).count();
-    if (Generations.awaitsRestore(map) || agreeing >= Math.min(2, others)) {
+    if (agreeing >= Math.min(2, others)) {
       return true;
     }
-    Optional<String> doubt = doubtAbout(seed);
+    // A cluster that awaits a restore serves nothing, but may be left from an earlier attempt.
+    Optional<String> doubt = Generations.awaitsRestore(map) ? Optional.empty() : doubtAbout(seed);
     doubt.ifPresent(owner::waitsBecause);
     return doubt.isEmpty()
         && (othersMet().stream().filter(it -> answered.contains(it.getId())).count() >= others

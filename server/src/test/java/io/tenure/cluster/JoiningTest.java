@@ -239,6 +239,20 @@ class JoiningTest {
     assertThat(store.outcome()).isEqualTo("new");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneSeedIsLeftFromAnAbandonedRestore_aStoreJoinsTheOtherTwo(int oldSeed) {
+    ClusterMap abandoned = OLD.toBuilder().setGeneration(1).build();
+    for (NodeInfo seed : SEEDS) {
+      new Node(seed, seed.equals(SEEDS.get(oldSeed)) ? abandoned : mapOf("new", "a", "b", "c"));
+    }
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+
+    loop.runFor(500);
+
+    assertThat(store.outcome()).isEqualTo("new");
+  }
+
   @Test
   void twoSeedsDisagree_andTheThirdIsDown_aStoreJoinsNeither() {
     new Node(SEEDS.get(0), OLD);
