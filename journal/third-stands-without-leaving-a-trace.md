@@ -28,3 +28,8 @@ The third now stands last, like any partial voter, which adds up to one election
 ## Tests
 
 `ForgetfulPairTest.allStart_…` fails without the fix. It and `theThirdHasBeenRetired_…` cover the two suspicions.
+
+## After a checkpoint
+
+A reviewer saw that `RaftNode.isPartialVoter` compared the override with the log's record of the voters, whose id changes with every checkpoint. JRaft kept the override, so a member without a vote that made a checkpoint while it stood asked for pre-votes as a full voter again.
+It now asks JRaft whether the override is in force. That costs nothing, and `PartialVotersCheckpointTest` fails without it.

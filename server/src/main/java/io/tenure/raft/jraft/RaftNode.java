@@ -139,7 +139,10 @@ public final class RaftNode {
 
   /** Among the voters with which it would stand. See {@link JointConsensus}. */
   public boolean isPartialVoter() {
-    ConfigurationEntry voters = log.checkAndSetConfiguration(overridden);
+    // Only JRaft knows if it has dropped the override. A checkpoint changes the log's record too.
+    boolean isOverridden =
+        !overridden.isEmpty() && overridden.equals(Internals.field(node, "conf"));
+    ConfigurationEntry voters = isOverridden ? overridden : newestVoters();
     return !voters.isStable()
         && JointConsensus.isPartial(
             idOf(self), names(voters.getConf()), names(voters.getOldConf()));

@@ -1,0 +1,64 @@
+package io.tenure.raft;
+
+import static io.tenure.raft.Group.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.Call;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+/** The newcomer d decides to stand beside two emptied voters, and only then makes a checkpoint. */
+class PartialVotersCheckpointTest extends GroupTestBase {
+  private final List<Call> preVotes = new CopyOnWriteArrayList<>();
+
+  @Test
+  void itStillAsksAsAPartialVoter() throws IOException {
+    group.setLearners("d");
+    group.tell("a", "b", "c");
+    group.start("d");
+    await().until(() -> group.status("d").admitted());
+    group.stop("c");
+    // From here on, only a checkpoint of d names the voters.
+    while (group.status("d").checkpoints() < 3) {
+      group.write("a", 20);
+      group.awaitAllSavedOn("d");
+    }
+    var mayApply = new CompletableFuture<Void>();
+    long checkpoints;
+    try {
+      group.beforeApplying.put("d", _ -> mayApply.join());
+      group.write("a", 40);
+      await().pollDelay(Duration.ofSeconds(2)).until(() -> true);
+      group.stop("a", "b");
+      group.wipe("a");
+      group.wipe("b");
+      group.remap("a", "b", "d");
+      group.tell("d");
+      group.start("a", "b");
+      await().pollDelay(Duration.ofSeconds(4)).until(() -> true);
+      checkpoints = group.status("d").checkpoints();
+    } finally {
+      mayApply.complete(null);
+    }
+    await().until(() -> group.status("d").checkpoints() > checkpoints);
+    await().pollDelay(Duration.ofSeconds(1)).until(() -> true);
+
+    group.network.tamper(this::notePreVote);
+
+    await().until(() -> !preVotes.isEmpty());
+    assertThat(preVotes).allMatch(Call::getFromPartialVoter);
+  }
+
+  private Message notePreVote(Message message) {
+    if (message instanceof RaftMessage raft && raft.getCall().getKind() == Call.Kind.VOTE) {
+      preVotes.add(raft.getCall());
+    }
+    return message;
+  }
+}
