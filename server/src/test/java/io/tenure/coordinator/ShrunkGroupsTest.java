@@ -53,6 +53,20 @@ class ShrunkGroupsTest {
   }
 
   @Test
+  void theThirdDrains_andItsOnlySuccessorIsGone_itGetsItsSeatBack() {
+    map =
+        map.toBuilder()
+            .setNodes(3, store("c1").toBuilder().setState(NodeInfo.State.DRAINING))
+            .build();
+    run(10, "b1", "c1", "d1");
+    assertThat(group().getArriving()).isEqualTo("d1");
+
+    run(90, "b1", "c1");
+
+    assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "c1");
+  }
+
+  @Test
   void aMoveWouldReplaceOneOfTheTwo_itIsCalledOff_andEndsWithoutTheThird() {
     Group.Builder moving = group().toBuilder();
     ReplicaNumbers.update(moving);

@@ -123,11 +123,23 @@ public final class Evacuation {
     } else if (silent.isPresent()) {
       group.setHindrance(
           "%s cannot be replaced while %s is silent".formatted(member, silent.get()));
+    } else if (successor.isEmpty() && mayVoteAgain(group, group.getLeaving())) {
+      // Nobody else can be the third voter, so call the move off.
+      moves.start(group, member, group.getLeaving());
     } else if (successor.isEmpty()) {
       group.setHindrance(noSuccessorFor(member, seats.role));
     } else if (mayLose(group, member) && moves.hasRoomToRelieve(successor.get())) {
       moves.start(group, member, successor.get());
     }
+  }
+
+  /** Whether the group has only two voters, and this member that was leaving could be the third. */
+  private boolean mayVoteAgain(Group.Builder group, String leaving) {
+    Role role = moves.seatsOf(group).role;
+    return goesOnWithout(group, leaving)
+        && workforce.isAlive(leaving)
+        && !stuck.isStuck(group, leaving)
+        && workforce.layout.node(leaving).orElseThrow().getRolesList().contains(role);
   }
 
   private static String noSuccessorFor(String member, Role role) {
