@@ -121,7 +121,10 @@ final class RunningReplica {
         }
       }
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
-      case FORMER_ENTRIES -> LentEntries.take(engine, message.getFormerEntries(), committedIndex());
+      case FORMER_ENTRIES ->
+          LentEntries.take(engine, peer, message.getFormerEntries(), committedIndex());
+      case FORMER_ENTRIES_DECLINED ->
+          engine.formerLog.declinedBy(sender, message.getFormerEntriesDeclined());
       case CONTENT_NOT_SET -> {}
     }
   }
@@ -157,7 +160,7 @@ final class RunningReplica {
           Stream.of(
                   gate.nextProbes(),
                   probesForAPartner(),
-                  probesOfTheThird(),
+                  probesWithoutAVote(),
                   probesBeforeStopping())
               .flatMap(List::stream)
               .map(ReplicaId::node)
@@ -240,10 +243,10 @@ final class RunningReplica {
     return loneSurvivor.nextProbes(standing(), placement.get().wantedVoters());
   }
 
-  private List<ReplicaId> probesOfTheThird() {
+  private List<ReplicaId> probesWithoutAVote() {
     return engine.raft.knowsLeader()
         ? List.of()
-        : forgetfulPair.pairIn(standing(), placement.get().possibleVoters());
+        : forgetfulPair.votersIn(standing(), placement.get().possibleVoters());
   }
 
   private List<ReplicaId> probesBeforeStopping() {
@@ -317,6 +320,10 @@ final class RunningReplica {
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision());
     engine.formerLog.end().map(Position::toLogEnd).ifPresent(answer::setFormerLogEnd);
+    engine.formerLog.unmetLogs().stream()
+        .sorted()
+        .map(Position::toLogEnd)
+        .forEach(answer::addUnmetLogs);
     if (!engine.latch.isBlown()) {
       context.send(peer.node(), RaftMessage.newBuilder().setAnswer(answer));
     }
@@ -339,10 +346,11 @@ final class RunningReplica {
     if (gate.waitsForLostLogs() || mayHoldPeerBack) {
       engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
     }
-    List<ReplicaId> pair = forgetfulPair.pairIn(standing(), placement.get().possibleVoters());
-    if (forgetfulPair.heard(peer, testimony, standing().log(), pair) && gate.mayStand()) {
-      engine.raft.overrideVoters(pair, forgetfulPair.withSelf(pair));
-    }
+    List<ReplicaId> voters = forgetfulPair.votersIn(standing(), placement.get().possibleVoters());
+    forgetfulPair
+        .heard(peer, testimony, standing().log(), voters)
+        .filter(_ -> gate.mayStand())
+        .ifPresent(oldVoters -> engine.raft.overrideVoters(voters, oldVoters));
     orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
     if (leadership != null) {
@@ -411,7 +419,8 @@ final class RunningReplica {
         committedIndex(),
         committedTerm(),
         context.incarnations().newest(),
-        engine.formerLog.end());
+        engine.formerLog.end(),
+        engine.formerLog.unmetLogs());
   }
 
   private long committedIndex() {

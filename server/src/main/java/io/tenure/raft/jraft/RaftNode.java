@@ -139,7 +139,10 @@ public final class RaftNode {
 
   /** Among the voters with which it would stand. See {@link JointConsensus}. */
   public boolean isPartialVoter() {
-    ConfigurationEntry voters = log.checkAndSetConfiguration(overridden);
+    // Only JRaft knows if it has dropped the override. A checkpoint changes the log's record too.
+    boolean isOverridden =
+        !overridden.isEmpty() && overridden.equals(Internals.field(node, "conf"));
+    ConfigurationEntry voters = isOverridden ? overridden : newestVoters();
     return !voters.isStable()
         && JointConsensus.isPartial(
             idOf(self), names(voters.getConf()), names(voters.getOldConf()));
@@ -186,12 +189,17 @@ public final class RaftNode {
     }
   }
 
-  /** For a follower. The entry before these must match, and any that conflict are replaced. */
-  public void appendWithoutLeader(List<LogEntry> entries) {
+  /**
+   * For a follower. The entry before these must match, and any that conflict are replaced. Returns
+   * whether the log was given any.
+   */
+  public boolean appendWithoutLeader(List<LogEntry> entries) {
     makeRoomForEntries(0);
     lock.lock();
     try {
-      if (isFollower() && !entries.isEmpty() && log.hasAvailableCapacityToAppendEntries(1)) {
+      boolean mayAppend =
+          isFollower() && !entries.isEmpty() && log.hasAvailableCapacityToAppendEntries(1);
+      if (mayAppend) {
         log.appendEntries(
             new ArrayList<>(entries),
             new LogManager.StableClosure() {
@@ -200,6 +208,7 @@ public final class RaftNode {
             });
         Internals.set(node, "conf", log.checkAndSetConfiguration(Internals.field(node, "conf")));
       }
+      return mayAppend;
     } finally {
       lock.unlock();
     }
