@@ -2,6 +2,8 @@ package io.tenure.api.spi;
 
 import java.math.BigDecimal;
 import java.time.Month;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -69,7 +71,8 @@ final class ExactReaders extends ValueDeserializerModifier {
       MapType type,
       BeanDescription.Supplier bean,
       ValueDeserializer<?> standard) {
-    return type.getKeyType().hasRawClass(String.class) ? standard : new MapReader(standard);
+    JavaType keyType = type.getKeyType();
+    return keyType.hasRawClass(String.class) ? standard : new MapReader(standard, keyType);
   }
 
   /** As for a value, only a fraction may be rounded, and neither to zero nor to infinity. */
@@ -122,17 +125,26 @@ final class ExactReaders extends ValueDeserializerModifier {
       Object value = rule.read(text, () -> super.deserialize(in, context));
       return value != null ? value : context.reportInputMismatch(this, "it would change");
     }
+
+    /** Merging replaces such a value, and would otherwise go round the check. */
+    @Override
+    public Object deserialize(JsonParser in, DeserializationContext context, Object earlier) {
+      return deserialize(in, context);
+    }
   }
 
   /** Different names may give one key, as "7" and "07" do. An entry would then be dropped. */
   private static final class MapReader extends DelegatingDeserializer {
-    MapReader(ValueDeserializer<?> standard) {
+    private final JavaType keyType;
+
+    MapReader(ValueDeserializer<?> standard, JavaType keyType) {
       super(standard);
+      this.keyType = keyType;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
-      return new MapReader(standard);
+      return new MapReader(standard, keyType);
     }
 
     @Override
@@ -141,10 +153,32 @@ final class ExactReaders extends ValueDeserializerModifier {
         return super.deserialize(in, context);
       }
       JsonParser object = Lookahead.parserFor(in, context);
-      int names = Lookahead.at(object).members();
+      int names = Lookahead.at(object).names().size();
       Object read = super.deserialize(object, context);
       if (read instanceof Map<?, ?> map && map.size() < names) {
         throw new MergedKeys(in);
+      }
+      return read;
+    }
+
+    /** For {@code @JsonMerge}. The map may have entries already, so its size tells nothing. */
+    @Override
+    public Object deserialize(JsonParser in, DeserializationContext context, Object earlier) {
+      if (!in.hasToken(JsonToken.START_OBJECT) && !in.hasToken(JsonToken.PROPERTY_NAME)) {
+        return super.deserialize(in, context, earlier);
+      }
+      JsonParser object = Lookahead.parserFor(in, context);
+      List<String> names = Lookahead.at(object).names();
+      Object read = super.deserialize(object, context, earlier);
+      KeyDeserializer keyReader =
+          keyType.getValueHandler() instanceof KeyDeserializer chosen
+              ? chosen
+              : context.findKeyDeserializer(keyType, null);
+      var keys = new HashSet<Object>();
+      for (String name : names) {
+        if (!keys.add(keyReader.deserializeKey(name, context))) {
+          throw new MergedKeys(in);
+        }
       }
       return read;
     }

@@ -1,7 +1,9 @@
 package io.tenure.api.spi;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
@@ -15,7 +17,7 @@ import tools.jackson.databind.util.TokenBuffer;
  * The facts travel as the native id of the object's first token, which JSON has no other use for.
  */
 final class Lookahead {
-  private int members;
+  private final List<String> names = new ArrayList<>(0);
   private String variantName;
 
   private Lookahead() {}
@@ -48,8 +50,8 @@ final class Lookahead {
     return copy.asParserOnFirstToken(context, in);
   }
 
-  int members() {
-    return members;
+  List<String> names() {
+    return names;
   }
 
   /** The value of {@code "@type"}: null if that is absent, and empty if it is not text. */
@@ -65,7 +67,7 @@ final class Lookahead {
     if (in.hasToken(JsonToken.END_OBJECT)) {
       open.pop();
     } else if (in.hasToken(JsonToken.PROPERTY_NAME)) {
-      open.peek().members++;
+      open.peek().names.add(in.currentName());
     }
     copy.copyCurrentEvent(in);
   }

@@ -37,6 +37,12 @@ final class WholeTextReader extends DelegatingDeserializer {
         : context.reportInputMismatch(this, "it would change");
   }
 
+  /** Merging replaces such a value, and would otherwise go round the check. */
+  @Override
+  public Object deserialize(JsonParser in, DeserializationContext context, Object earlier) {
+    return deserialize(in, context);
+  }
+
   private static boolean standsFor(String text, Object value) {
     return JsonMapping.VALUES.valueToTree(value).asString("").equals(text)
         || (value instanceof Enum<?> constant && isDeclaredFor(text, constant));
