@@ -15,7 +15,7 @@ And a follower was refused for any insertion in its handshake, although Yjs repe
 ## Fix
 
 Each page names the document's *life*, which is the number of the room's last event before the document's first. A socket's edits carry the life that its client was shown, and the room refuses them in a later one.
-A large update needs nothing more, since its staged parts are deleted with the room.
+Large updates [were added later](yjs-socket-misses-its-rooms-deletion.md).
 
 If a follower's handshake inserts anything, the edge asks the room whether it lacks that, and closes the socket only then.
 

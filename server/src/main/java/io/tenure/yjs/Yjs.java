@@ -45,6 +45,9 @@ public final class Yjs extends DurableObject {
   /** The code of a refusal that will not be repeated if the client connects again. */
   public static final String START_AGAIN = "start_again";
 
+  /** The code of a refusal because the document that a call rests on has been deleted. */
+  public static final String DELETED = "deleted";
+
   /** In Base64, so much still fits into a call's 1 MiB. */
   public static final int MAX_PART_BYTES = 750 << 10;
 
@@ -112,6 +115,18 @@ public final class Yjs extends DurableObject {
     restore(update);
   }
 
+  /** As {@link #commit}, unless the document that the update rests on has been deleted. */
+  public void commitIn(long life, String id, int parts) {
+    requireLife(life);
+    commit(id, parts);
+  }
+
+  /** As {@link #stage}, unless the document that the update rests on has been deleted. */
+  public void stageIn(long life, String id, int index, byte[] part) {
+    requireLife(life);
+    stage(id, index, part);
+  }
+
   /** Whether the update inserts anything that the document lacks. */
   @ReadOnly
   public boolean lacks(byte[] update) {
@@ -124,6 +139,8 @@ public final class Yjs extends DurableObject {
     var merged = new MergedUpdates();
     var _ = unlessMalformed(() -> merged.add(ByteString.copyFrom(part)));
     staged.add(id, index, merged);
+    // This may start a compaction, after which the document no longer counts as empty.
+    keepLife();
     countWritten(0, part.length);
   }
 
@@ -170,7 +187,7 @@ public final class Yjs extends DurableObject {
   public Page since(byte[] state, long chunk) {
     StateVector theirs = unlessMalformed(() -> StateVector.decode(ByteString.copyFrom(state)));
     if (chunk > tally.get().nextChunk) {
-      throw new Rejected(START_AGAIN, "the document was deleted while it was being read");
+      throw new Rejected(DELETED, "the document was deleted while it was being read");
     }
     SequencedMap<String, byte[]> some = chunks.from(keyOf(chunk)).first(CHUNKS_PER_TURN);
     long next =
@@ -193,7 +210,7 @@ public final class Yjs extends DurableObject {
   private void requireLife(long expected) {
     // It can only go down if a host of an older version began the document, and then is unknown.
     if (life() > expected) {
-      throw new Rejected(START_AGAIN, "the document was deleted while it was being edited");
+      throw new Rejected(DELETED, "the document was deleted while it was being edited");
     }
   }
 

@@ -191,6 +191,9 @@ final class YjsDownload {
 
   private void take(Yjs.Page page) {
     socket.restsOn(page.life());
+    if (phase == Phase.ENDED) {
+      return;
+    }
     ByteString update = UnsafeByteOperations.unsafeWrap(page.update());
     if (page.next() == null) {
       send(phase == Phase.JOINING ? pages.finish(update) : update, page.state());

@@ -271,6 +271,10 @@ final class YjsSocket extends Socket {
 
   void close(Result failure) {
     Result.Explanation why = failure.explanation();
+    if (Yjs.DELETED.equals(why.objectsCode())) {
+      close(Code.NOT_FOUND, why.detail());
+      return;
+    }
     // A host of an older version lacks some methods, but the room will not stay there.
     boolean isPassing =
         failure.code() == Code.UNKNOWN_METHOD || Yjs.START_AGAIN.equals(why.objectsCode());

@@ -8,6 +8,7 @@ import io.tenure.yjs.UpdateSplitter;
 import io.tenure.yjs.Yjs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
@@ -80,9 +81,16 @@ final class YjsUpload {
     }
   }
 
-  /** A call that is out when the room is deleted must not be saved into the next document. */
+  /**
+   * A call that is out when the room is deleted must not be saved into the next document. A page of
+   * a later document shows a deletion whose notice has not come.
+   */
   void restsOn(Long shownLife) {
-    life = life == null ? shownLife : life;
+    if (life == null) {
+      life = shownLife;
+    } else if (shownLife != null && shownLife > life) {
+      socket.deleted();
+    }
   }
 
   /** What a client sent just before it left is still saved. */
@@ -99,10 +107,8 @@ final class YjsUpload {
     if (first.needsParts) {
       parts = new UpdateSplitter(first.bytes);
       stage(UUID.randomUUID().toString(), 0);
-    } else if (first.isHandshake && life != null) {
-      call("restoreIn", Map.of("life", life, "update", first.bytes.toByteArray()), () -> saved(1));
     } else if (first.isHandshake) {
-      call("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
+      callInLife("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
     } else {
       saveSmallOnes();
     }
@@ -132,7 +138,7 @@ final class YjsUpload {
   private void stage(String id, int index) {
     if (!parts.hasNext()) {
       parts = null;
-      call("commit", Map.of("id", id, "parts", index), () -> saved(1));
+      callInLife("commit", Map.of("id", id, "parts", index), () -> saved(1));
       return;
     }
     ByteString part;
@@ -146,7 +152,18 @@ final class YjsUpload {
       fail(Result.refusal(Code.TOO_LARGE, "one value is at most 750 KiB"));
     } else {
       var arguments = Map.of("id", id, "index", index, "part", part.toByteArray());
-      call("stage", arguments, () -> stage(id, index + 1));
+      callInLife("stage", arguments, () -> stage(id, index + 1));
+    }
+  }
+
+  /** Calls the form of the method that checks the document's life, if that is known. */
+  private void callInLife(String method, Map<String, ?> arguments, Runnable then) {
+    if (life == null) {
+      call(method, arguments, then);
+    } else {
+      var withLife = new HashMap<String, Object>(arguments);
+      withLife.put("life", life);
+      call(method + "In", withLife, then);
     }
   }
 

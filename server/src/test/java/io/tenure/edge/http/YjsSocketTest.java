@@ -21,6 +21,7 @@ import io.tenure.fuzz.Wire;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
+import io.tenure.wire.Call;
 import io.tenure.wire.Events;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -249,6 +250,49 @@ class YjsSocketTest {
     assertThat(synced().heard()).containsExactly("synced ");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000_000})
+  void noticeOfADeletionIsMissed_anEditIsNotSavedAndItsAuthorIsNotAskedBack(int letters) {
+    YjsClient author = synced();
+    author.send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+
+    loseEvents();
+    deleteRoom();
+    author.send(UPDATE, typing(1, 10, letters, 0));
+    pass(500);
+
+    assertThat(author.heard()).endsWith("close 4404");
+    assertThat(synced().heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void noticeOfADeletionIsMissedWhileAnUpdateIsStaged_itsAuthorIsNotAskedBack() {
+    YjsClient author = synced();
+    author.send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+
+    loseEvents();
+    var network = node.network;
+    var delayed = new ArrayList<Runnable>();
+    node.network =
+        (message, delivery) -> {
+          if (message instanceof Call call && call.getMethod().startsWith("commit")) {
+            delayed.add(delivery);
+          } else {
+            network.accept(message, delivery);
+          }
+        };
+    author.send(UPDATE, typing(1, 10, 1_000_000, 0));
+    pass(500);
+    deleteRoom();
+    assertThat(delayed).hasSize(1);
+    delayed.forEach(node.loop::execute);
+    pass(100);
+
+    assertThat(author.heard()).endsWith("close 4404");
+  }
+
   @Test
   void roomIsUsedAgainAfterADeletion_everyEditIsSaved() {
     synced().send(UPDATE, typing(1, 0, 10, 0));
@@ -363,6 +407,29 @@ class YjsSocketTest {
     clients.remove(visitor);
     deleteRoom();
     synced().send(UPDATE, typing(2, 0, 3_000_000, 0));
+    pass(500);
+    clients.add(visitor);
+    pass(200);
+
+    assertThat(visitor.heard()).containsExactly("close 4404");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3_000_000})
+  void noticeOfADeletionBetweenTwoPagesIsMissed_theyAreNotJoined(int newLetters) {
+    synced().send(UPDATE, typing(1, 0, 1_000_000, 0));
+    pass(200);
+    YjsClient visitor = connect();
+    visitor.send(STATE, NO_STATE);
+    while (visitor.routes.holdings.bytes() < 100_000) {
+      pass(1);
+    }
+
+    clients.remove(visitor);
+    loseEvents();
+    node.forger = reply -> reply.toBuilder().setLastDeletedEvent(0).build();
+    deleteRoom();
+    synced().send(UPDATE, typing(2, 0, newLetters, 0));
     pass(500);
     clients.add(visitor);
     pass(200);
