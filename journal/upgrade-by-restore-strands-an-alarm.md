@@ -17,16 +17,16 @@ When a callee repeats a result that has no such row, it writes one. So the alarm
 
 Another tester found that a restore which was cut short, and run again after the window, still stranded the alarm (`checks/defects/restore-that-is-run-again-strands-an-alarm.js`). The keys are now dated by the start of each run.
 
+A reviewer saw that the window still ran on during that run, so a restore that took longer than the window stranded the alarm too. Such keys now get a week more, for the restore and for the alarm's first attempt after it.
+
 ## Cost
 
-A client's key of that shape is remembered for longer after a restore too.
+A client's key of that shape is remembered for longer after a restore too. The results of all such keys in a backup stay on disk for a week after its restore.
 
 ## What cannot be fixed
 
 A result that d105f5d5 has dropped before the backup or the upgrade is gone. Nor did that version record the readings of the clock, or a fingerprint that ignores the order of a set. So its half-done alarm gets `key_reused` if it passes the time, or a set in another order.
 
-The window runs on while a restore does. So give a cluster that takes a large backup of d105f5d5 a `--key-window` that is well above the time of its restore.
-
 ## Tests
 
-`KeyClockLagTest.backupHasLainForAWeek…` and `OlderHostsAnswerTest` fail without the fix, and the script exits with 0.
+`KeyClockLagTest.backupHasLainForAWeek…`, `restoreTakesLongerThanTheWindow…` and `OlderHostsAnswerTest` fail without the fix, and the script exits with 0.

@@ -9,6 +9,7 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /**
  * How far a shard's key clock was behind the wall clock when the shard was backed up.
@@ -22,6 +23,9 @@ import java.nio.ByteBuffer;
  *     calls do not age by that, since their turn may be pending, and d105f5d5 kept no other copy
  */
 public record KeyClockLag(long millis, long restedMillis) {
+  /** The new cluster's key clocks run while it is being filled, and no pending turn can. */
+  private static final long LONGEST_RESTORE_MILLIS = Duration.ofDays(7).toMillis();
+
   /** The page must have passed {@link ObjectImporter#objectionTo}. */
   public static KeyClockLag of(ExportPage page, long backupWallMillis, long restoreWallMillis) {
     long clockMillis = Records.parse(KeyClock.parser(), page.getKeyClock()).getNowMillis();
@@ -76,7 +80,7 @@ public record KeyClockLag(long millis, long restedMillis) {
   }
 
   private long restOf(String key) {
-    return Keys.mayBeOfSavedWork(key) ? restedMillis : 0;
+    return Keys.mayBeOfSavedWork(key) ? restedMillis + LONGEST_RESTORE_MILLIS : 0;
   }
 
   /** Never the key's own time, where the result could take the row of its mark. */

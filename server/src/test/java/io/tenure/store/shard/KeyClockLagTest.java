@@ -4,9 +4,11 @@ import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.testkit.Keys;
+import io.tenure.wire.Command;
 import io.tenure.wire.Commit;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Question;
 import io.tenure.wire.Status;
@@ -88,8 +90,31 @@ class KeyClockLagTest {
 
     assertThat(find(target, alarmsKey).getRecord().getValue().toStringUtf8()).isEqualTo(alarmsKey);
     assertThat(find(target, "opaque").getExpired()).isTrue();
-    target.pass(Duration.ofSeconds(35));
+    moveKeyClock(target, 7 * DAY_MILLIS);
+    assertThat(find(target, alarmsKey).hasRecord()).isTrue();
+    moveKeyClock(target, 7 * DAY_MILLIS + 35_000);
     assertThat(find(target, alarmsKey).getExpired()).isTrue();
+  }
+
+  @Test
+  void restoreTakesLongerThanTheWindow_theCallsOfSavedWorkKeepTheirResults() {
+    String alarmsKey = "0123456789abcdef".repeat(2);
+    write(alarmsKey);
+
+    LoneShard target = restore();
+    target.pass(WINDOW.multipliedBy(3));
+
+    assertThat(find(target, alarmsKey).getRecord().getValue().toStringUtf8()).isEqualTo(alarmsKey);
+  }
+
+  private static void moveKeyClock(LoneShard shard, long aheadMillis) {
+    long nowMillis = shard.loop.wallMillis() + aheadMillis;
+    KeyClock.Builder step =
+        KeyClock.newBuilder()
+            .setNowMillis(nowMillis)
+            .setHorizonMillis(nowMillis - WINDOW.toMillis())
+            .setWindowMillis(WINDOW.toMillis());
+    shard.log(Command.newBuilder().setKeyClock(step).build());
   }
 
   private LoneShard restore() {
