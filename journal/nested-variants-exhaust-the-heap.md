@@ -13,14 +13,16 @@ The readers of variants, of sealed types and of maps whose keys are not text eac
 
 All three use `Lookahead`. The outermost makes one copy, and notes the name and the number of members of every object in it. The copy keeps `-0`.
 
+A type that has `@JsonTypeInfo` is left to Jackson, which copies the members that come before the name. If such a type is recursive and a caller puts each name last, it still copies at each level.
+So one reading may now copy about two million tokens, or two for each byte that it has read if that is more (`CopyBudget`). Beyond that the argument gets a 400, which says to put the names first.
+
 ## Cost
 
 Each JSON object in a copy takes a small record more. That was not measured.
 
-## What is open
-
-A type that has `@JsonTypeInfo` is left to Jackson, which copies the members that come before the name. If such a type is recursive and a caller puts each name last, it still copies at each level, as in d105f5d5.
+JSON with the names last is refused where d105f5d5 read it if the heap was large enough: 100 KB of one-digit numbers from about 40 levels on, and 1 MiB of them from about 5. That holds for `Json.as` and for a pending message too.
+Tenure and Jackson write the names first, and such JSON is not copied.
 
 ## Tests
 
-`NestedArgumentsTest`, `UnconvertedArgumentsTest`, and `checks/defects/nested-variants-exhaust-the-heap.js`.
+`NestedArgumentsTest`, whose case `…IsRefusedEarly` fails without the budget, `UnconvertedArgumentsTest`, and `checks/defects/nested-variants-exhaust-the-heap.js`.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.sun.management.ThreadMXBean;
+import io.tenure.api.DurableObject;
+import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -26,6 +28,10 @@ class NestedArgumentsTest {
   @JsonTypeName("Branch")
   record Branch(Branch inner, List<Integer> marks) {}
 
+  public static final class Gardener extends DurableObject {
+    public void take(Branch tree) {}
+  }
+
   private static final String LEAF = "{'inner':null,'marks':[" + "1,".repeat(50_000) + "1]";
 
   @Test
@@ -44,13 +50,43 @@ class NestedArgumentsTest {
     assertDepthCostsLittle(Index.class, "{'marks':[],'inner':{'7':", LEAF + "}", "}}");
   }
 
-  /** Expected to fail: see journal/nested-variants-exhaust-the-heap.md. */
   @Test
-  void theTypeHasJsonTypeInfo_andEachNameComesLast_expectedToFail() {
+  void theTypeHasJsonTypeInfo_andEachNameComesLast_aLargeDeepArgumentIsRefusedEarly() {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    String arguments = branches(100);
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThatThrownBy(() -> JsonMapping.ARGUMENTS.readValue(arguments, Branch.class))
+        .hasMessageContaining("put the names of types first");
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(64 << 20);
+    assertThat(TestObject.of(Gardener.class).run("take", "{'tree':" + arguments + "}"))
+        .isInstanceOf(Outcome.BadArguments.class)
+        .asString()
+        .contains("put the names of types first");
+  }
+
+  @Test
+  void theTypeHasJsonTypeInfo_andEachNameComesLast_aLessDeepArgumentIsRead() {
+    assertThat(JsonMapping.ARGUMENTS.readValue(branches(30), Branch.class)).isNotNull();
+  }
+
+  @Test
+  void theTypeHasJsonTypeInfo_andEachNameComesFirst() {
+    String leaf = LEAF.replace("{", "{'@type':'Branch',") + "}";
+    assertDepthCostsLittle(Branch.class, "{'@type':'Branch','marks':[],'inner':", leaf, "}");
+  }
+
+  @Test
+  void jsonIsFarLargerThanAnArgument_itMayStillBeCopiedOnce() {
+    String json = "{'inner':null,'marks':[" + "1,".repeat(3_000_000) + "1],'@type':'Branch'}";
+
+    assertThat(Json.parse(json.replace('\'', '"')).as(Branch.class).marks()).hasSize(3_000_001);
+  }
+
+  private static String branches(int depth) {
     String end = ",'@type':'Branch'}";
-    assertThatThrownBy(
-            () -> assertDepthCostsLittle(Branch.class, "{'marks':[],'inner':", LEAF + end, end))
-        .isInstanceOf(AssertionError.class);
+    return ("{'marks':[],'inner':".repeat(depth) + LEAF + end.repeat(depth + 1)).replace('\'', '"');
   }
 
   private static void assertDepthCostsLittle(Class<?> type, String start, String leaf, String end) {

@@ -15,7 +15,8 @@ import tools.jackson.databind.util.TokenBuffer;
 
 /**
  * Jackson copies tokens into a buffer when it cannot use them yet, for instance until it has found
- * an object's type member. This keeps the rules of an {@link ExactNumberParser} on the copies.
+ * an object's type member. This keeps the rules of an {@link ExactNumberParser} on the copies, and
+ * holds them to a {@link CopyBudget}.
  */
 final class ExactBuffers extends DeserializationContexts {
   private static final long serialVersionUID = 1;
@@ -41,6 +42,8 @@ final class ExactBuffers extends DeserializationContexts {
       DeserializationConfig config, FormatSchema schema, InjectableValues injected) {
     return new DeserializationContextExt(
         _streamFactory, _deserializerFactory, _cache, config, schema, injected) {
+      private final CopyBudget budget = new CopyBudget();
+
       // The parser with which the reading began. Later ones may be chains of several.
       private JsonParser first;
 
@@ -52,17 +55,24 @@ final class ExactBuffers extends DeserializationContexts {
 
       @Override
       public TokenBuffer bufferForInputBuffering(JsonParser source) {
-        return new Buffer(source, this, first);
+        return new Buffer(source, this, first, budget);
       }
     };
   }
 
   private static final class Buffer extends TokenBuffer {
     private final JsonParser original;
+    private final CopyBudget budget;
 
-    Buffer(JsonParser source, ObjectReadContext context, JsonParser original) {
+    Buffer(JsonParser source, ObjectReadContext context, JsonParser original, CopyBudget budget) {
       super(source, context);
       this.original = original;
+      this.budget = budget;
+    }
+
+    @Override
+    public void copyCurrentStructure(JsonParser in) {
+      super.copyCurrentStructure(budget.counting(in, original == null ? in : original));
     }
 
     /** Jackson would keep an integer as an int, which has no negative zero. */

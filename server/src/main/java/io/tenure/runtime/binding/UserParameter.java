@@ -4,6 +4,7 @@ import io.tenure.api.Json;
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MergedKeys;
+import io.tenure.api.spi.TooManyCopies;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
@@ -126,6 +127,8 @@ final class UserParameter {
       throw new ArgumentMismatch("argument '" + pathOf(e) + "' is unknown");
     } catch (MergedKeys e) {
       throw new ArgumentMismatch("argument '" + pathOf(e) + "' has two keys that are the same");
+    } catch (TooManyCopies _) {
+      throw new ArgumentMismatch("argument '" + name + "' " + TooManyCopies.ADVICE);
     } catch (MismatchedInputException e) {
       throw wrongType(e, e.getTargetType());
     } catch (InputCoercionException e) {
