@@ -66,7 +66,7 @@ public final class StubbedHost {
               .build());
   private static final Application TYPES = Application.of(Counter.class, Chat.class, Board.class);
 
-  Function<String, Optional<ObjectType>> types = TYPES::type;
+  public Function<String, Optional<ObjectType>> types = TYPES::type;
 
   public final MeterRegistry meters = new SimpleMeterRegistry();
 

@@ -31,6 +31,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** An object that never stops loading must not keep another host waiting for ever. */
   private static final long LONGEST_WARM_UP_NANOS = SECONDS.toNanos(30);
 
+  /** A busy object may be in a brief load at almost any moment, and little is lost with one. */
+  private static final long BRIEF_LOAD_NANOS = SECONDS.toNanos(1);
+
   public final Tenancy tenancy;
   public final String object;
   public final long claimedNanos;
@@ -178,9 +181,12 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return lastCalledNanos;
   }
 
-  /** A call is part of the way through its loads, which a move would make it start again. */
+  /**
+   * A call is part of the way through its loads, which a move would make it start again. Once one
+   * such call has been answered, brief loads no longer count.
+   */
   public boolean isWarmingUp() {
-    return hasCalls() && runner.hasLoaded() && isNew();
+    return hasCalls() && runner.hasLoadedFor(warmUpMillis == 0 ? 0 : BRIEF_LOAD_NANOS) && isNew();
   }
 
   /** Whether it has been here for so long, not counting the time that it took to warm up. */

@@ -69,6 +69,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private EventRateLimiter eventRate;
   private boolean busy;
   private boolean hasLoaded;
+  private long firstLoadNanos;
 
   /** How long the last turn took, until its call is answered. */
   private long turnNanos;
@@ -97,9 +98,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     return busy;
   }
 
-  /** Whether it has asked for state since it last answered a call. */
-  boolean hasLoaded() {
-    return hasLoaded;
+  /** Whether it asked for state at least so long ago, and has answered no call since. */
+  boolean hasLoadedFor(long nanos) {
+    return hasLoaded && tenancy.nanoTime() - firstLoadNanos >= nanos;
   }
 
   /** A turn that has called another object is in progress between its runs too. */
@@ -705,7 +706,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private void load(Turn turn) {
-    hasLoaded = true;
+    if (!hasLoaded) {
+      hasLoaded = true;
+      firstLoadNanos = tenancy.nanoTime();
+    }
     int mostBytes = live.bytes() < Limiter.SMALL_BYTES / 2 ? Limiter.SMALL_BYTES : 0;
     tenancy.loads.ask(
         activation.object,
