@@ -15,9 +15,11 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.deser.ContextualKeyDeserializer;
 
 /** A member that has {@code @JsonMerge} is held to the same rules as any other. */
 class MergedMembersTest {
@@ -26,7 +28,20 @@ class MergedMembersTest {
     SMALL
   }
 
-  public static final class ByLength extends KeyDeserializer {
+  /** It can read no key until Jackson has told it of its member. */
+  public static final class Chosen extends KeyDeserializer implements ContextualKeyDeserializer {
+    @Override
+    public KeyDeserializer createContextual(DeserializationContext context, BeanProperty member) {
+      return member.getName().equals("custom") ? new ByLength() : this;
+    }
+
+    @Override
+    public Object deserializeKey(String text, DeserializationContext context) {
+      throw new IllegalStateException();
+    }
+  }
+
+  static final class ByLength extends KeyDeserializer {
     @Override
     public Object deserializeKey(String text, DeserializationContext context) {
       return text.length();
@@ -40,7 +55,7 @@ class MergedMembersTest {
     @JsonMerge EnumMap<Size, String> sized = new EnumMap<>(Size.class);
 
     @JsonMerge
-    @JsonDeserialize(keyUsing = ByLength.class)
+    @JsonDeserialize(keyUsing = Chosen.class)
     Map<Integer, String> custom = new TreeMap<>();
   }
 

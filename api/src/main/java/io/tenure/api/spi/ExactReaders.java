@@ -14,6 +14,7 @@ import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.ContextualKeyDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.jdk.EnumDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
@@ -72,7 +73,7 @@ final class ExactReaders extends ValueDeserializerModifier {
       BeanDescription.Supplier bean,
       ValueDeserializer<?> standard) {
     JavaType keyType = type.getKeyType();
-    return keyType.hasRawClass(String.class) ? standard : new MapReader(standard, keyType);
+    return keyType.hasRawClass(String.class) ? standard : new MapReader(standard, keyType, null);
   }
 
   /** As for a value, only a fraction may be rounded, and neither to zero nor to infinity. */
@@ -137,14 +138,24 @@ final class ExactReaders extends ValueDeserializerModifier {
   private static final class MapReader extends DelegatingDeserializer {
     private final JavaType keyType;
 
-    MapReader(ValueDeserializer<?> standard, JavaType keyType) {
+    /** Null unless the map is a member of something. */
+    private final BeanProperty member;
+
+    MapReader(ValueDeserializer<?> standard, JavaType keyType, BeanProperty member) {
       super(standard);
       this.keyType = keyType;
+      this.member = member;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
-      return new MapReader(standard, keyType);
+      return new MapReader(standard, keyType, member);
+    }
+
+    @Override
+    public ValueDeserializer<?> createContextual(
+        DeserializationContext context, BeanProperty member) {
+      return new MapReader(super.createContextual(context, member).getDelegatee(), keyType, member);
     }
 
     @Override
@@ -170,10 +181,7 @@ final class ExactReaders extends ValueDeserializerModifier {
       JsonParser object = Lookahead.parserFor(in, context);
       List<String> names = Lookahead.at(object).names();
       Object read = super.deserialize(object, context, earlier);
-      KeyDeserializer keyReader =
-          keyType.getValueHandler() instanceof KeyDeserializer chosen
-              ? chosen
-              : context.findKeyDeserializer(keyType, null);
+      KeyDeserializer keyReader = keyReader(context);
       var keys = new HashSet<Object>();
       for (String name : names) {
         if (!keys.add(keyReader.deserializeKey(name, context))) {
@@ -181,6 +189,14 @@ final class ExactReaders extends ValueDeserializerModifier {
         }
       }
       return read;
+    }
+
+    private KeyDeserializer keyReader(DeserializationContext context) {
+      return switch (keyType.getValueHandler()) {
+        case ContextualKeyDeserializer chosen -> chosen.createContextual(context, member);
+        case KeyDeserializer chosen -> chosen;
+        case null, default -> context.findKeyDeserializer(keyType, member);
+      };
     }
   }
 }
