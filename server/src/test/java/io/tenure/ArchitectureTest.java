@@ -17,6 +17,7 @@ class ArchitectureTest {
   /** Only {@code node}, which wires the rest together, may use anything. */
   private static final Map<String, String> MAY_USE =
       Map.ofEntries(
+          Map.entry("api.spi", ""),
           Map.entry("wire", ""),
           Map.entry("loop", ""),
           Map.entry("stalls", "loop"),
@@ -28,19 +29,19 @@ class ArchitectureTest {
           Map.entry("telemetry", "wire"),
           Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
-          Map.entry("runtime", "api loop flow"),
+          Map.entry("runtime", "api api.spi loop flow"),
           Map.entry("raft", "wire loop flow store.kv raft.api"),
           Map.entry("store.export", "wire loop store.kv raft.api"),
           Map.entry("store.trial", "wire loop store.kv raft.api"),
           Map.entry("store.directory", "wire loop store.kv raft.api store.export store.trial"),
           Map.entry("store.shard", "wire loop store.kv raft.api store.export store.trial"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
-          Map.entry("host", "wire loop cluster flow runtime api telemetry"),
+          Map.entry("host", "wire loop cluster flow runtime api api.spi telemetry"),
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry"),
           Map.entry("backup", "wire cluster admin security store.shard"),
           Map.entry("yjs", "api"),
-          Map.entry("edge.http", "yjs edge flow net loop admin security wire telemetry"));
+          Map.entry("edge.http", "yjs edge flow net loop admin security wire telemetry api.spi"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",

@@ -130,16 +130,17 @@ public final class JsonMapping {
   }
 
   private static JsonMapper.Builder mapper(StreamReadConstraints.Builder limits) {
+    JsonFactory settings =
+        JsonFactory.builder()
+            .streamReadConstraints(limits.build())
+            .streamWriteConstraints(
+                StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+            .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+            // Turns run on a few long-lived threads.
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
     JsonMapper.Builder builder =
-        JsonMapper.builder(
-                JsonFactory.builder()
-                    .streamReadConstraints(limits.build())
-                    .streamWriteConstraints(
-                        StreamWriteConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-                    .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-                    // Turns run on a few long-lived threads.
-                    .recyclerPool(JsonRecyclerPools.threadLocalPool())
-                    .build())
+        JsonMapper.builder(new ForgetfulJsonFactory(settings))
             .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
             .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
             .deserializationContexts(new ExactBuffers())

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
+import io.tenure.api.spi.ForgetfulJsonFactory;
 import io.tenure.edge.Code;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -25,15 +26,16 @@ final class CallFrame {
   private static final int MAX_ID_LENGTH = 256;
 
   /** It takes all that the host does, so that a call fares the same here as over HTTP. */
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(1_000)
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .build())
-          .build();
+  static final JsonFactory JSON =
+      new ForgetfulJsonFactory(
+          JsonFactory.builder()
+              .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(1_000)
+                      .maxNumberLength(Integer.MAX_VALUE)
+                      .build())
+              .build());
 
   /** As JSON, to be echoed. It is kept even if the rest is unsound, so the error can name it. */
   String id = "null";

@@ -5,14 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tenure.api.spi.ForgetfulJsonFactory;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import java.util.EnumMap;
 import java.util.Map;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 final class Responses {
-  static final JsonMapper JSON = new JsonMapper();
+  static final JsonMapper JSON = new JsonMapper(new ForgetfulJsonFactory(new JsonFactory()));
 
   private static final Map<Code, String> FIRST_LINES = new EnumMap<>(Code.class);
 
