@@ -13,12 +13,12 @@ A factory of Jackson keeps the names that its parsers have seen in a table. That
 
 ## Fix
 
-Each parser now has a table of its own, which goes with it (`ForgetfulJsonFactory`). That holds for arguments, for `Json`, for a socket's frames, for the edge's other inputs and for the Java client.
-Jackson's switch for the table was not used. With it, bytes are read by another parser, which replaces malformed UTF-8 and lacks the byte offsets by which an edge cuts arguments out of a frame.
+A parser of text now has no table, and a parser of bytes has one of its own, which goes with it (`ForgetfulJsonFactory`). That holds for arguments, for `Json`, for a socket's frames, for the edge's other inputs and for the Java client.
+Jackson's switch for the table would not do for bytes. They are then read by another parser, which replaces malformed UTF-8 and lacks the byte offsets by which an edge cuts arguments out of a frame.
 
 ## Cost
 
-Each parser allocates a few KiB more, and makes its own string of each name. The effect on throughput was not measured. `edge.http` may now use the package `api.spi`.
+Each parser makes its own string of each name. One of bytes allocates a few KiB more, and a tiny text took it 1.2 µs instead of 0.3 µs. The effect on throughput was not measured. `edge.http` may now use the package `api.spi`.
 
 ## Tests
 

@@ -2,6 +2,7 @@ package io.tenure.edge.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.api.spi.JsonMapping;
 import java.io.ByteArrayInputStream;
@@ -44,6 +45,15 @@ class MemberNamesTest {
       String first = nameIn(way.get());
       assertThat(nameIn(way.get())).isEqualTo(first).isNotSameAs(first);
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("factories")
+  void bytesAreNotUtf8_theyAreStillRefused(TokenStreamFactory factory) {
+    byte[] bytes = {'{', '"', (byte) 0xff, '"', ':', '0', '}'};
+
+    assertThatThrownBy(() -> nameIn(factory.createParser(ObjectReadContext.empty(), bytes)))
+        .hasMessageContaining("UTF-8");
   }
 
   private static String nameIn(JsonParser parser) {
