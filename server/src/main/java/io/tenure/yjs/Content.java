@@ -151,7 +151,7 @@ sealed interface Content {
         in.skipValue();
       } else {
         String text = in.string();
-        Decoder.requireJson(text.equals("undefined") ? "null" : text);
+        in.checkJson(text.equals("undefined") ? "null" : text);
       }
       values.add(in.since(start));
     }

@@ -11,10 +11,17 @@ final class Decoder {
   private static final int MAX_DEPTH = 500;
 
   private final ByteString bytes;
+  private final boolean checksJson;
   private int position;
 
   Decoder(ByteString bytes) {
+    this(bytes, /* checksJson= */ true);
+  }
+
+  /** Only a reader that keeps no content may leave JSON unchecked. */
+  Decoder(ByteString bytes, boolean checksJson) {
     this.bytes = bytes;
+    this.checksJson = checksJson;
   }
 
   /** An unsigned number, seven bits to a byte, lowest first. */
@@ -56,7 +63,11 @@ final class Decoder {
 
   /** A string that clients will parse as JSON, and would throw on if it were not. */
   String json() {
-    return requireJson(string());
+    return checkJson(string());
+  }
+
+  String checkJson(String text) {
+    return checksJson ? requireJson(text) : text;
   }
 
   static String requireJson(String text) {

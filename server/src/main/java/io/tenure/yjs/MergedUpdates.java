@@ -8,6 +8,9 @@ import java.util.TreeMap;
 
 /** The union of some updates. */
 final class MergedUpdates {
+  /** More than an edge puts into one call. See {@link UpdateSplitter}. */
+  private static final int MOST_STRUCTS = 100_000;
+
   /** Yjs has least to put aside for later when the higher ids come first. */
   private final Map<Long, ClientStructs> clients = new TreeMap<>(Comparator.reverseOrder());
 
@@ -20,11 +23,33 @@ final class MergedUpdates {
     return additions > before;
   }
 
-  /** Returns whether any of them was new. */
-  boolean addStructsOf(ByteString update) {
+  /** As {@link #add}, for an update that a caller has sent. Each struct takes about 200 bytes. */
+  boolean addUntrusted(ByteString update) {
     long before = additions;
-    UpdateReader.read(update, this::add, _ -> {});
+    long[] structs = {0};
+    UpdateReader.read(
+        update,
+        struct -> {
+          if (++structs[0] > MOST_STRUCTS) {
+            throw new MalformedException("an update has too many structs for one call");
+          }
+          add(struct);
+        },
+        this::add);
     return additions > before;
+  }
+
+  /** Whether the update has a struct that is new. It keeps nothing, and reads no further. */
+  boolean lacksStructsOf(ByteString update) {
+    return UpdateReader.hasStruct(update, this::lacks);
+  }
+
+  private boolean lacks(Struct struct) {
+    ClientStructs structs = clients.get(struct.id().client());
+    return struct.start() < struct.end()
+        && (structs == null
+            || !structs.known.contains(struct.start())
+            || structs.known.nextChangeAfter(struct.start()) < struct.end());
   }
 
   void addDeletionsOf(ByteString update) {
@@ -37,6 +62,10 @@ final class MergedUpdates {
 
   private void add(UpdateReader.Deletion deletion) {
     additions += of(deletion.client()).deleted.add(deletion.start(), deletion.end()) ? 1 : 0;
+  }
+
+  boolean knows(long client) {
+    return clients.containsKey(client);
   }
 
   /** What a client has to send: everything from the first gap on. */

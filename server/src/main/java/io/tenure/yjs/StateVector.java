@@ -3,16 +3,22 @@ package io.tenure.yjs;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /** For each client, the clock from which somebody still needs that client's structs. */
 final class StateVector {
   private final Map<Long, Long> clocks = new HashMap<>();
 
-  static StateVector decode(ByteString bytes) {
+  /** Keeps only the clients that matter, since a caller may name any number of others. */
+  static StateVector decode(ByteString bytes, LongPredicate matters) {
     var vector = new StateVector();
     var in = new Decoder(bytes);
     for (long count = in.number(); count > 0; count--) {
-      vector.clocks.put(in.number(), in.number());
+      long client = in.number();
+      long clock = in.number();
+      if (matters.test(client)) {
+        vector.clocks.put(client, clock);
+      }
     }
     return vector;
   }

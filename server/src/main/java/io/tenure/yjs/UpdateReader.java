@@ -1,7 +1,9 @@
 package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.sandbox.StopCheck;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Reads an update in version 1 of Yjs's format, which is what y-websocket speaks. It goes a step at
@@ -28,7 +30,11 @@ final class UpdateReader {
   private Struct previous;
 
   UpdateReader(ByteString update, Consumer<Struct> structs, Consumer<Deletion> deletions) {
-    this.in = new Decoder(update);
+    this(new Decoder(update), structs, deletions);
+  }
+
+  private UpdateReader(Decoder in, Consumer<Struct> structs, Consumer<Deletion> deletions) {
+    this.in = in;
     this.structs = structs;
     this.deletions = deletions;
     this.sectionsLeft = in.number();
@@ -50,6 +56,20 @@ final class UpdateReader {
     return update.substring(reader.position());
   }
 
+  /** Reads only as far as the first struct that matches, and does not check JSON. */
+  static boolean hasStruct(ByteString update, Predicate<Struct> matches) {
+    boolean[] isFound = {false};
+    var reader =
+        new UpdateReader(
+            new Decoder(update, /* checksJson= */ false),
+            struct -> isFound[0] = matches.test(struct),
+            _ -> {});
+    while (!isFound[0] && !reader.isAtEndOfSections()) {
+      reader.next();
+    }
+    return isFound[0];
+  }
+
   boolean hasNext() {
     return !(isInDeletions && isAtEndOfSections());
   }
@@ -61,6 +81,7 @@ final class UpdateReader {
 
   /** Reads one struct, one deletion or one header. */
   void next() {
+    StopCheck.checkLoop();
     if (valuesLeft > 0) {
       passOn(previous.followedBy(readValues(previous.content().kind())));
     } else if (entriesLeft > 0) {

@@ -1,6 +1,7 @@
 package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.sandbox.StopCheck;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ final class UpdateWriter {
   }
 
   void add(Struct struct) {
+    StopCheck.checkLoop();
     if (struct.mostBytes() > mostBytes && struct.middle() < struct.end()) {
       add(struct.slice(struct.start(), struct.middle()));
       add(struct.slice(struct.middle(), struct.end()));

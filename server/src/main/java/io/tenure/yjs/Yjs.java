@@ -93,7 +93,7 @@ public final class Yjs extends DurableObject {
 
   /** Takes an edit. It usually reads nothing of the document. */
   public void edit(byte[] update) {
-    if (unlessMalformed(() -> new MergedUpdates().add(ByteString.copyFrom(update)))) {
+    if (unlessMalformed(() -> new MergedUpdates().addUntrusted(ByteString.copyFrom(update)))) {
       store(update);
     }
   }
@@ -131,13 +131,13 @@ public final class Yjs extends DurableObject {
   @ReadOnly
   public boolean lacks(byte[] update) {
     MergedUpdates known = outlineWith(updates.all().values());
-    return unlessMalformed(() -> known.addStructsOf(ByteString.copyFrom(update)));
+    return unlessMalformed(() -> known.lacksStructsOf(ByteString.copyFrom(update)));
   }
 
   /** Takes the next part of a large update, counting from 0. It has no effect until its commit. */
   public void stage(String id, int index, byte[] part) {
     var merged = new MergedUpdates();
-    var _ = unlessMalformed(() -> merged.add(ByteString.copyFrom(part)));
+    var _ = unlessMalformed(() -> merged.addUntrusted(ByteString.copyFrom(part)));
     staged.add(id, index, merged);
     // This may start a compaction, after which the document no longer counts as empty.
     keepLife();
@@ -174,7 +174,7 @@ public final class Yjs extends DurableObject {
   /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
   public void restore(byte[] update) {
     MergedUpdates known = outlineWith(updates.all().values());
-    if (unlessMalformed(() -> known.add(ByteString.copyFrom(update)))) {
+    if (unlessMalformed(() -> known.addUntrusted(ByteString.copyFrom(update)))) {
       store(update);
     }
   }
@@ -185,7 +185,6 @@ public final class Yjs extends DurableObject {
    */
   @ReadOnly
   public Page since(byte[] state, long chunk) {
-    StateVector theirs = unlessMalformed(() -> StateVector.decode(ByteString.copyFrom(state)));
     if (chunk > tally.get().nextChunk) {
       throw new Rejected(DELETED, "the document was deleted while it was being read");
     }
@@ -193,14 +192,20 @@ public final class Yjs extends DurableObject {
     long next =
         some.isEmpty() ? chunk : HexFormat.fromHexDigitsToLong(some.lastEntry().getKey()) + 1;
     if (next < tally.get().nextChunk) {
-      return new Page(merge(some, List.of()).since(theirs).toByteArray(), next, null, life());
+      return new Page(missing(merge(some, List.of()), state), next, null, life());
     }
     Collection<byte[]> recent = updates.all().values();
     return new Page(
-        merge(some, recent).since(theirs).toByteArray(),
+        missing(merge(some, recent), state),
         null,
         outlineWith(recent).state().encode().toByteArray(),
         life());
+  }
+
+  private static byte[] missing(MergedUpdates merged, byte[] state) {
+    StateVector theirs =
+        unlessMalformed(() -> StateVector.decode(ByteString.copyFrom(state), merged::knows));
+    return merged.since(theirs).toByteArray();
   }
 
   private long life() {

@@ -40,7 +40,7 @@ public final class TestObject {
     return outcome;
   }
 
-  Outcome run(String method, String json) {
+  public Outcome run(String method, String json) {
     return run(method, body(json));
   }
 

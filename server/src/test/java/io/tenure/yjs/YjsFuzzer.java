@@ -21,7 +21,7 @@ public final class YjsFuzzer {
     try {
       message = Messages.parse(ByteString.copyFrom(Piece.expanded(input)));
       switch (message.kind()) {
-        case STATE -> merged.since(StateVector.decode(message.body()));
+        case STATE -> merged.since(StateVector.decode(message.body(), merged::knows));
         case AWARENESS -> presence = new Awareness().received(message.body());
         case UPDATE, MISSING_UPDATES -> {
           for (var parts = new UpdateSplitter(message.body()); parts.hasNext(); ) {
