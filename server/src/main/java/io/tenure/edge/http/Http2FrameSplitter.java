@@ -23,8 +23,12 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
   private static final int TYPE_OFFSET = 3;
   private static final int FLAGS_OFFSET = 4;
 
+  /** Clients send a handful. Thousands fit in a frame, and Netty puts each into a map. */
+  private static final int MOST_SETTINGS_BYTES = 64 * Http2CodecUtil.SETTING_ENTRY_LENGTH;
+
   private final Holding holding;
   private boolean hasPassedPreface;
+  private boolean isRefused;
 
   Http2FrameSplitter(Holding holding) {
     this.holding = holding;
@@ -45,6 +49,9 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
       out.add(in.readRetainedSlice(PREFACE_BYTES));
       return;
     }
+    if (isRefused) {
+      in.skipBytes(in.readableBytes());
+    }
     if (in.readableBytes() < FRAME_HEADER_LENGTH) {
       return;
     }
@@ -52,6 +59,12 @@ final class Http2FrameSplitter extends ByteToMessageDecoder {
     // The codec ends the connection when it sees the head of a frame that is too long.
     int payloadBytes = Math.min(in.getUnsignedMedium(start), DEFAULT_MAX_FRAME_SIZE);
     byte type = in.getByte(start + TYPE_OFFSET);
+    if (type == Http2FrameTypes.SETTINGS && payloadBytes > MOST_SETTINGS_BYTES) {
+      isRefused = true;
+      in.skipBytes(in.readableBytes());
+      context.close();
+      return;
+    }
     boolean opensStream = type == Http2FrameTypes.HEADERS;
     if (in.readableBytes() < FRAME_HEADER_LENGTH + payloadBytes
         || !holding.throttle.mayDecode(opensStream)) {

@@ -25,6 +25,9 @@ final class Inputs {
   private static final int MAX_STRINGS_LENGTH = 512;
   private static final int MAX_STRINGS = 32;
 
+  /** No method has more. Thousands fit in a URL, which is parsed before any token is checked. */
+  private static final int MAX_PARAMETERS = 256;
+
   private Inputs() {}
 
   /** "type/name", from two segments of a path. */
@@ -189,7 +192,11 @@ final class Inputs {
 
   static Map<String, String> parameters(String query) throws Refusal {
     Map<String, String> parameters = new LinkedHashMap<>();
-    for (String pair : query.replace('+', ' ').split("&", -1)) {
+    String[] pairs = query.replace('+', ' ').split("&", MAX_PARAMETERS + 1);
+    if (pairs.length > MAX_PARAMETERS) {
+      throw Refusal.badRequest("a query has at most " + MAX_PARAMETERS + " parameters");
+    }
+    for (String pair : pairs) {
       String[] parts = pair.split("=", 2);
       String name = decode(parts[0]);
       if (!pair.isEmpty()

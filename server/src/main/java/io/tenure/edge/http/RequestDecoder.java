@@ -1,6 +1,9 @@
 package io.tenure.edge.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -29,6 +32,12 @@ final class RequestDecoder extends ByteToMessageDecoder {
   private long requestBytes;
   private int headers;
 
+  /** What is being parsed. It is null between steps. */
+  private ByteBuf input;
+
+  /** The last line that was parsed was a header or a trailer. */
+  private boolean followsHeader;
+
   RequestDecoder(Holding holding) {
     this.holding = holding;
   }
@@ -40,7 +49,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
       return;
     }
     int start = in.readerIndex();
-    parser.decode(context, in, out);
+    parse(context, in, out);
     int parsedBytes = in.readerIndex() - start;
     requestBytes += parsedBytes;
     holding.gather(parsedBytes + out.size() * Holding.PART_OVERHEAD_BYTES);
@@ -49,6 +58,34 @@ final class RequestDecoder extends ByteToMessageDecoder {
       requestBytes = 0;
       headers = 0;
     }
+  }
+
+  /**
+   * Netty copies a folded header's whole value for each of its lines, and has no hook for those. So
+   * a fold is refused with the header before it. If that came in an earlier read, the parser is
+   * given another header to fail on.
+   */
+  private void parse(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+    input = in;
+    try {
+      if (followsHeader && isAtFold()) {
+        parser.decode(context, Unpooled.wrappedBuffer("Folded:\r\n".getBytes(US_ASCII)), out);
+        in.skipBytes(in.readableBytes());
+      } else {
+        parser.decode(context, in, out);
+      }
+    } finally {
+      input = null;
+    }
+    followsHeader &= out.isEmpty();
+  }
+
+  private boolean isAtFold() {
+    if (input == null || !input.isReadable()) {
+      return false;
+    }
+    byte first = input.getByte(input.readerIndex());
+    return first == ' ' || first == '\t';
   }
 
   /** After a malformed request the parser must stay, since it skips all that follows. */
@@ -96,6 +133,10 @@ final class RequestDecoder extends ByteToMessageDecoder {
       if (++headers > HttpServer.MAX_HEADERS) {
         throw new TooLongHttpHeaderException("over " + HttpServer.MAX_HEADERS + " headers");
       }
+      if (isAtFold()) {
+        throw new IllegalArgumentException("a header is folded over several lines");
+      }
+      followsHeader = true;
       holding.gather(Holding.HEADER_OVERHEAD_BYTES);
       return super.splitHeaderName(line, start, length);
     }
