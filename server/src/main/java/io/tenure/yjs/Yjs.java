@@ -45,6 +45,9 @@ public final class Yjs extends DurableObject {
   /** The code of a refusal that will not be repeated if the client connects again. */
   public static final String START_AGAIN = "start_again";
 
+  /** The code of a refusal because the document that a call rests on has been deleted. */
+  public static final String DELETED = "deleted";
+
   /** In Base64, so much still fits into a call's 1 MiB. */
   public static final int MAX_PART_BYTES = 750 << 10;
 
@@ -90,7 +93,7 @@ public final class Yjs extends DurableObject {
 
   /** Takes an edit. It usually reads nothing of the document. */
   public void edit(byte[] update) {
-    if (unlessMalformed(() -> new MergedUpdates().add(ByteString.copyFrom(update)))) {
+    if (unlessMalformed(() -> new MergedUpdates().addUntrusted(ByteString.copyFrom(update)))) {
       store(update);
     }
   }
@@ -112,18 +115,32 @@ public final class Yjs extends DurableObject {
     restore(update);
   }
 
+  /** As {@link #commit}, unless the document that the update rests on has been deleted. */
+  public void commitIn(long life, String id, int parts) {
+    requireLife(life);
+    commit(id, parts);
+  }
+
+  /** As {@link #stage}, unless the document that the update rests on has been deleted. */
+  public void stageIn(long life, String id, int index, byte[] part) {
+    requireLife(life);
+    stage(id, index, part);
+  }
+
   /** Whether the update inserts anything that the document lacks. */
   @ReadOnly
   public boolean lacks(byte[] update) {
     MergedUpdates known = outlineWith(updates.all().values());
-    return unlessMalformed(() -> known.addStructsOf(ByteString.copyFrom(update)));
+    return unlessMalformed(() -> known.lacksStructsOf(ByteString.copyFrom(update)));
   }
 
   /** Takes the next part of a large update, counting from 0. It has no effect until its commit. */
   public void stage(String id, int index, byte[] part) {
     var merged = new MergedUpdates();
-    var _ = unlessMalformed(() -> merged.add(ByteString.copyFrom(part)));
+    var _ = unlessMalformed(() -> merged.addUntrusted(ByteString.copyFrom(part)));
     staged.add(id, index, merged);
+    // This may start a compaction, after which the document no longer counts as empty.
+    keepLife();
     countWritten(0, part.length);
   }
 
@@ -157,7 +174,7 @@ public final class Yjs extends DurableObject {
   /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
   public void restore(byte[] update) {
     MergedUpdates known = outlineWith(updates.all().values());
-    if (unlessMalformed(() -> known.add(ByteString.copyFrom(update)))) {
+    if (unlessMalformed(() -> known.addUntrusted(ByteString.copyFrom(update)))) {
       store(update);
     }
   }
@@ -168,22 +185,27 @@ public final class Yjs extends DurableObject {
    */
   @ReadOnly
   public Page since(byte[] state, long chunk) {
-    StateVector theirs = unlessMalformed(() -> StateVector.decode(ByteString.copyFrom(state)));
     if (chunk > tally.get().nextChunk) {
-      throw new Rejected(START_AGAIN, "the document was deleted while it was being read");
+      throw new Rejected(DELETED, "the document was deleted while it was being read");
     }
     SequencedMap<String, byte[]> some = chunks.from(keyOf(chunk)).first(CHUNKS_PER_TURN);
     long next =
         some.isEmpty() ? chunk : HexFormat.fromHexDigitsToLong(some.lastEntry().getKey()) + 1;
     if (next < tally.get().nextChunk) {
-      return new Page(merge(some, List.of()).since(theirs).toByteArray(), next, null, life());
+      return new Page(missing(merge(some, List.of()), state), next, null, life());
     }
     Collection<byte[]> recent = updates.all().values();
     return new Page(
-        merge(some, recent).since(theirs).toByteArray(),
+        missing(merge(some, recent), state),
         null,
         outlineWith(recent).state().encode().toByteArray(),
         life());
+  }
+
+  private static byte[] missing(MergedUpdates merged, byte[] state) {
+    StateVector theirs =
+        unlessMalformed(() -> StateVector.decode(ByteString.copyFrom(state), merged::knows));
+    return merged.since(theirs).toByteArray();
   }
 
   private long life() {
@@ -193,7 +215,7 @@ public final class Yjs extends DurableObject {
   private void requireLife(long expected) {
     // It can only go down if a host of an older version began the document, and then is unknown.
     if (life() > expected) {
-      throw new Rejected(START_AGAIN, "the document was deleted while it was being edited");
+      throw new Rejected(DELETED, "the document was deleted while it was being edited");
     }
   }
 
