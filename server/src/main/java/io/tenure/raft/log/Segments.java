@@ -32,6 +32,10 @@ final class Segments implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
   private static final Pattern NAME = Pattern.compile("(0\\d{19})\\.log");
 
+  private static final int FILES_PER_DOUBLING = 64;
+  private static final int MOST_DOUBLINGS = 20;
+  private static final long MOST_GROWN_BYTES = 1 << 20;
+
   private final Path folder;
   private final long segmentBytes;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
@@ -131,10 +135,22 @@ final class Segments implements Closeable {
     if (index != nextIndex()) {
       throw new IOException("entry %d came in place of %d".formatted(index, nextIndex()));
     }
-    if (newest().sizeBytes() >= segmentBytes && syncs.awaitAll()) {
+    if (newest().sizeBytes() >= fullBytes() && syncs.awaitAll()) {
       begin(index);
     }
     newest().append(entries, syncs);
+  }
+
+  /**
+   * The size at which the newest file is full. Every file is held open, and a log that is kept for
+   * a follower can be far longer than usual. So small files grow as they become many.
+   */
+  private long fullBytes() {
+    if (segmentBytes >= MOST_GROWN_BYTES) {
+      return segmentBytes;
+    }
+    int doublings = Math.min(segments.size() / FILES_PER_DOUBLING, MOST_DOUBLINGS);
+    return Math.min(segmentBytes << doublings, MOST_GROWN_BYTES);
   }
 
   synchronized void truncateFrom(long index) throws IOException {

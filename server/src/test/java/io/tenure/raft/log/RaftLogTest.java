@@ -85,6 +85,18 @@ class RaftLogTest {
   }
 
   @Test
+  void logOfSmallFilesGrowsLong_itHasFewFiles() throws IOException {
+    for (int index = 7; index < 2007; index += 2) {
+      log.appendEntries(List.of(data(index, 1), data(index + 1, 1)));
+    }
+
+    reopen();
+
+    assertThat(Folders.list(folder)).hasSizeLessThan(300);
+    assertThat(entries()).hasSize(2006).endsWith(data(2006, 1));
+  }
+
+  @Test
   void restarted_everyEntryIsAsItWas() {
     reopen();
 
