@@ -8,9 +8,24 @@ The check reported `no-progress` and `no-convergence`. One replica could not ope
 
 ## Cause
 
-A log keeps two descriptors for each of its files. A schedule has files of a few entries each, and runs all its nodes in one process, whose limit was 20,000.
-This is from reading the trace. The seed was not replayed, and we have not ruled out that descriptors of crashed nodes leak.
+That seed [does not replay exactly](schedule-does-not-always-replay.md), and no replay reached the limit of 20,000. But counting the descriptors during replays showed two causes.
 
-## What is open
+- **The log.** Its files hold a quarter of `--checkpoint-bytes`, and each keeps two descriptors. A leader keeps up to 64 MiB of log for a follower that is catching up, however small that flag is.
+  With the seed's 16 KiB, that is up to 16,384 files. In one replay a single log held 8,818 descriptors. A real node with so small a flag would have done the same. By default a file holds 16 MiB.
+- **The schedules.** At a crash they closed a node's channels and tables, but not the second descriptor of each log file. One replay had 1,229 of those. A real crash closes them.
 
-Nothing was changed. No test shows it, since the seed takes two minutes and shifts with any change of timing.
+The server leaks none: once the schedules closed theirs, no deleted file was open at the end of any of 40 schedules.
+
+## Fix
+
+A log's files double in size with every 64 that it has, up to 1 MiB. So those 64 MiB take under 600 files. Nothing changes if `--checkpoint-bytes` is 4 MiB or more, and the format is the same.
+
+The schedules close every file of a crashed node. Each schedule now ends by counting the deleted files that are open, and reports `leaked-files` if there are over 50.
+
+## Cost
+
+With a small flag, up to 1 MiB more of a long log stays on disk until its file can be deleted.
+
+## Tests
+
+`RaftLogTest.logOfSmallFilesGrowsLong_itHasFewFiles` fails without the first fix. Without the second, seeds 1 and 2 of `SchedulesTest` report `leaked-files`.

@@ -1,6 +1,6 @@
 # The schedules report no progress while a checkpoint crosses a slow link
 
-The schedules found it, with seed 3406 at 5053877c. The error is in the check, and it is still open.
+The schedules found it, with seed 3406 at 5053877c. The error was in the check.
 
 ## How it showed
 
@@ -19,20 +19,22 @@ The schedules found it, with seed 3406 at 5053877c. The error is in the check, a
 ## Cause
 
 That checkpoint needs 28.3 s on that link, and it arrived 29.1 s after the cut ended. No write could be saved in two regions before then.
-[P5](../docs/guarantees.md#the-promises) says that such a quorum waits until the link has carried what is missing. But `ProgressCheck` allows 30 s on any slow link, whatever has to cross it.
+[P5](../docs/guarantees.md#the-promises) says that such a quorum waits until the link has carried what is missing. But `ProgressCheck` allowed 30 s on any slow link, whatever had to cross it.
 
 Both that limit and that exception to P5 were in d105f5d5. The wait involved no election, and neither the restart gate nor the coordinator held up b1 or a4.
 
-## What is open
+The seed passed in two replays, which [took other courses](schedule-does-not-always-replay.md). So the round `large-checkpoint` now tells that story on purpose. In 20 seeds, the checkpoint was installed 1.4 to 6.9 s later than the link alone could have carried it. The link also carries the other groups.
 
-The check is unchanged, so another seed can fail in the same way. Before you dismiss such a failure, divide the size in the trace's `fetching a checkpoint` line by the link's speed.
+## Fix
 
-A longer limit for all would hide real stalls. The check should instead add the time that the link needs for the bytes that the quorum lacks. That change needs a review of its own, to show that it is as strict as P5.
+The limit is still 30 s, unless a member of the quorum has been fetching a checkpoint during that wait. It is then P5's 10 s plus the time that the link needs for that checkpoint, if that is longer.
+Each quorum is judged by itself, so one that needs no checkpoint gets no more time. A download that begins again earns no more either.
 
 ## Cost
 
-None, since nothing was changed.
+The check is more lenient for a checkpoint that needs over 20 s on its link, as P5 is.
+It still allows nothing extra for log entries, or for other groups' checkpoints on the same link. There it is stricter than P5, so compare those sizes with the link's speed before you blame the server.
 
 ## Tests
 
-None. The seed takes 85 s, and any change to the server's timing gives it a different run.
+`SchedulesTest.aQuorumThatNeedsALargeCheckpoint…` fails with the old check. It also fails with the new one if the link takes 30% longer than the check believes.

@@ -29,4 +29,7 @@ A vote that takes longer than 16 time-outs never counts. And a leader was not al
 ## Tests
 
 `SlowVoteTest` has votes of 1.6 s, and of 9 s, which is longer than the first fix ever waited. `VoteFileTest` shows the single write.
+The second fix removed the test that held an election to 10 s. The schedules' round `slow-elections` does so again, on whole nodes and in simulated time (`SchedulesTest.aGroupWithASlowDisk…`).
+In 20 seeds, a leader was elected within 4.8 s while one survivor's syncs took 1.5 s, and the group served within 3.8 s while they took 400 ms. The round fails if a candidate waits for only one time-out.
+
 `checks/defects/slow-disk-blocks-elections.js` passed with a wait of 7.1 s after the first fix, and of 5.1 s after the second.

@@ -2,6 +2,7 @@ package io.tenure.schedules;
 
 import io.tenure.schedules.check.CatchUpCheck;
 import io.tenure.schedules.check.ConvergenceCheck;
+import io.tenure.schedules.check.LeakCheck;
 import io.tenure.schedules.check.Observer;
 import io.tenure.schedules.check.ProgressCheck;
 import io.tenure.schedules.check.StabilityCheck;
@@ -29,8 +30,7 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
   void play() {
     var random = new SplittableRandom(seed);
     List<Round> rounds = rules.roundsOf(seed);
-    Topology drawn = Topology.draw(random.split());
-    Topology topology = rounds.contains(Round.LONG_LOG) ? drawn.withDefaultTuning() : drawn;
+    Topology topology = tunedFor(rounds, Topology.draw(random.split()));
     trace.event("seed %d: %s", seed, topology);
     var cluster = new Cluster(topology, dataFolder, trace, random.split());
     var workload = new Workload(random.split());
@@ -49,9 +49,21 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
       trace.event("the faults of round %d are over", round);
       isAtRest = convergence.await();
     }
+    if (isAtRest) {
+      new LeakCheck(dataFolder, trace).check();
+    }
     if (trace.isSafetyBroken()) {
       Scheduler.sleep(AFTERMATH);
     }
+  }
+
+  private static Topology tunedFor(List<Round> rounds, Topology drawn) {
+    if (rounds.contains(Round.LARGE_CHECKPOINT)) {
+      return drawn.withDefaultTuning("--checkpoint-bytes=" + (128 << 10));
+    }
+    return rounds.contains(Round.LONG_LOG) || rounds.contains(Round.SLOW_ELECTIONS)
+        ? drawn.withDefaultTuning()
+        : drawn;
   }
 
   private void keepChecking(Runnable check) {

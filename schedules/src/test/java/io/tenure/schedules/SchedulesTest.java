@@ -87,6 +87,16 @@ class SchedulesTest {
     assertPassesAndTakes(102, Round.VOUCHING, RarePath.OPERATOR_VOUCHED_FOR_A_RESTART);
   }
 
+  @Test
+  void aQuorumThatNeedsALargeCheckpointServesOnceTheLinkHasCarriedIt() throws Exception {
+    assertPassesAndTakes(103, Round.LARGE_CHECKPOINT, RarePath.QUORUM_WAITED_LONG_FOR_A_CHECKPOINT);
+  }
+
+  @Test
+  void aGroupWithASlowDiskServesWithinTenSecondsOfItsLeadersCrash() throws Exception {
+    assertPassesAndTakes(104, Round.SLOW_ELECTIONS, RarePath.ELECTED_WITH_A_SLOW_DISK);
+  }
+
   private static void assertPassesAndTakes(long seed, Round round, RarePath path) throws Exception {
     Outcome outcome = launcher.play(seed, new Rules(List.of(), DiskRule.GOOD_COPY, List.of(round)));
 

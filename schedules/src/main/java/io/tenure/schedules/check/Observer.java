@@ -147,6 +147,14 @@ public final class Observer {
     }
   }
 
+  void beginsDownload(int group, String peer, long bytes) {
+    Replica replica = latestReplicas.get(new Seat(group, Scheduler.currentProcess().name()));
+    if (replica != null) {
+      replica.transfer =
+          new CheckpointTransfer(replica, cluster.route(cluster.node(peer), replica.node), bytes);
+    }
+  }
+
   void isOfferedCheckpoint(Replica replica) {
     trace.event("%s: %s is offered a checkpoint", replica.group, replica);
     replica.isFetchingCheckpoint = true;

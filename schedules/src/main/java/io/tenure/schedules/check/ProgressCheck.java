@@ -21,7 +21,8 @@ import java.util.function.ToLongFunction;
 /**
  * P5, while faults go on: if the same quorum of a group's voters has been up, let in and connected
  * for ten seconds, the group has acknowledged something in those ten seconds. It does not matter
- * what befalls the other nodes meanwhile. Over slow links the limit is longer.
+ * what befalls the other nodes meanwhile. Over slow links the limit is 30 s. If every such quorum
+ * needs a checkpoint, it is at least ten seconds more than the link takes to carry that.
  *
  * <p>If all voters are up and connected, and no quorum of them has yet to be let in, P6 has no
  * reason to hold any back, so the same is then demanded. That includes a group of two voters, and a
@@ -60,10 +61,40 @@ public final class ProgressCheck {
       }
       demand(group, allVoters(group), LIMIT_FOR_THE_GATE);
       demandShrinking(group, clear);
-      if (demand(group, open, LIMIT_ON_SLOW_LINKS) && !hasLasted(clear.sinceNanos, LIMIT)) {
+      if (hasLasted(open.sinceNanos, LIMIT_ON_SLOW_LINKS) && !hasLasted(clear.sinceNanos, LIMIT)) {
         countOnce(RarePath.PROGRESS_DEMANDED_ON_SLOW_LINKS, group, open);
       }
+      demandOnSlowLinks(group);
     }
+  }
+
+  /**
+   * Each quorum is judged by itself, so one that needs no checkpoint gets no time for another's.
+   */
+  private void demandOnSlowLinks(GroupHistory group) {
+    for (Replica replica : group.running) {
+      if (replica.transfer != null) {
+        replica.transfer.watch();
+      }
+    }
+    for (Quorum quorum : quorumsOf(group, Route::openSinceNanos)) {
+      long waitingSinceNanos = Math.max(quorum.sinceNanos, group.register.acknowledgedNanos());
+      if (hasLasted(waitingSinceNanos, LIMIT_ON_SLOW_LINKS)) {
+        Duration limit = LIMIT.plus(timeForCheckpoints(group, quorum, waitingSinceNanos));
+        demand(group, quorum, limit);
+        if (!hasLasted(waitingSinceNanos, limit)) {
+          countOnce(RarePath.QUORUM_WAITED_LONG_FOR_A_CHECKPOINT, group, quorum);
+        }
+      }
+    }
+  }
+
+  private static Duration timeForCheckpoints(GroupHistory group, Quorum quorum, long sinceNanos) {
+    return group.running.stream()
+        .filter(replica -> quorum.peers.contains(replica.peer) && replica.transfer != null)
+        .map(replica -> replica.transfer.timeNeededAfter(sinceNanos))
+        .max(Duration::compareTo)
+        .orElse(Duration.ZERO);
   }
 
   /** Returns whether the quorum has lasted long enough for anything to be demanded. */
@@ -107,19 +138,27 @@ public final class ProgressCheck {
   }
 
   private Quorum steadiestQuorum(GroupHistory group, ToLongFunction<Route> connectedSinceNanos) {
+    var best = new Quorum(List.of(), Clock.nowNanos());
+    for (Quorum quorum : quorumsOf(group, connectedSinceNanos)) {
+      best = quorum.sinceNanos < best.sinceNanos ? quorum : best;
+    }
+    return best;
+  }
+
+  private List<Quorum> quorumsOf(GroupHistory group, ToLongFunction<Route> connectedSinceNanos) {
     List<PeerId> candidates =
         group.letInNanos.keySet().stream().filter(group.voters.all()::contains).toList();
-    var best = new Quorum(List.of(), Clock.nowNanos());
+    List<Quorum> quorums = new ArrayList<>();
     for (List<PeerId> peers : subsetsOf(candidates)) {
       if (group.voters.isQuorum(peers)) {
         long sinceNanos = togetherSinceNanos(group, peers, connectedSinceNanos);
         for (PeerId peer : peers) {
           sinceNanos = Math.max(sinceNanos, group.letInNanos.get(peer));
         }
-        best = sinceNanos < best.sinceNanos ? new Quorum(peers, sinceNanos) : best;
+        quorums.add(new Quorum(peers, sinceNanos));
       }
     }
-    return best;
+    return quorums;
   }
 
   private Quorum allVoters(GroupHistory group) {

@@ -32,6 +32,9 @@ final class Replica {
   /** The lowest speed that each peer's link to it has had since it last kept up. */
   final Map<Node, Long> slowestBytesPerSecond = new HashMap<>();
 
+  /** The latest checkpoint that it has begun to fetch, or null. */
+  CheckpointTransfer transfer;
+
   boolean hasMachine;
   boolean isFetchingCheckpoint;
 

@@ -3,9 +3,12 @@ package io.tenure.schedules.check;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.storage.LogManager;
+import io.tenure.raft.ReplicaContext;
 import io.tenure.raft.api.Machine;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.RarePath;
+import io.tenure.wire.CheckpointMessage;
+import java.lang.reflect.Field;
 import java.util.List;
 
 /** What patched code calls to be watched. No hook blocks, or takes any of JRaft's locks. */
@@ -33,6 +36,23 @@ public final class ReplicaHooks {
   public static void isHandedLeadership(NodeImpl raft) {
     observer.replicaOf(raft).ifPresent(replica -> replica.group.handOverNanos = Clock.nowNanos());
     observer.trace.count(RarePath.LEADERSHIP_HANDED_OVER);
+  }
+
+  public static void beginsDownload(Object download, CheckpointMessage.Listing listing) {
+    observer.beginsDownload(
+        ((ReplicaContext) read(download, "context")).group(),
+        (String) read(download, "peer"),
+        listing.getFilesList().stream().mapToLong(CheckpointMessage.File::getSizeBytes).sum());
+  }
+
+  private static Object read(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(name, e);
+    }
   }
 
   public static void isOfferedCheckpoint(NodeImpl raft) {

@@ -26,6 +26,10 @@ public final class Disk {
   private static final Duration SLOW_SYNC = Duration.ofMillis(400);
 
   int slowdowns;
+
+  /** Null unless every sync is to take exactly this long. */
+  Duration exactSync;
+
   final OpenFiles openFiles = new OpenFiles();
   private final Path home;
   private final Duration usualSync;
@@ -85,7 +89,8 @@ public final class Disk {
   void sync(Path file) throws IOException {
     var atStart = SyncedSizes.stateOf(file);
     long usualNanos = (isSlow() ? SLOW_SYNC : usualSync).toNanos();
-    Scheduler.sleep(Duration.ofNanos(random.nextLong(usualNanos / 2, usualNanos * 2)));
+    Duration drawn = Duration.ofNanos(random.nextLong(usualNanos / 2, usualNanos * 2));
+    Scheduler.sleep(exactSync != null ? exactSync : drawn);
     var atEnd = SyncedSizes.stateOf(file);
     if (atStart.isPresent() && atEnd.isPresent()) {
       syncedSizes.synced(file, atStart.get(), atEnd.get());

@@ -51,7 +51,7 @@ public final class DiskHooks {
     return disk().openFiles.add(RocksDB.open(options, folder, families, handles));
   }
 
-  private static Disk disk() {
+  static Disk disk() {
     return nodes.apply(Scheduler.currentProcess().name()).disk();
   }
 

@@ -96,6 +96,16 @@ public final class Node {
     };
   }
 
+  /** The same, but every sync takes this long. */
+  public Runnable slowDisk(Duration sync) {
+    disk.exactSync = sync;
+    Runnable mend = slowDisk();
+    return () -> {
+      disk.exactSync = null;
+      mend.run();
+    };
+  }
+
   /** Sends SIGTERM. */
   public void terminate() {
     isStopping = true;

@@ -48,9 +48,10 @@ public record Topology(
   }
 
   /** The same machines with the server's own defaults, under which a log grows to 128 MiB. */
-  public Topology withDefaultTuning() {
-    return new Topology(
-        founders, spares, roundTripsMillis, syncTime, DEFAULT_SHRINK_AFTER, SIZE_FLAGS);
+  public Topology withDefaultTuning(String... exceptions) {
+    List<String> all = new ArrayList<>(SIZE_FLAGS);
+    all.addAll(List.of(exceptions));
+    return new Topology(founders, spares, roundTripsMillis, syncTime, DEFAULT_SHRINK_AFTER, all);
   }
 
   long delayNanos(String from, String to) {

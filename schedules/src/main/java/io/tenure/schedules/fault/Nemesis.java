@@ -97,6 +97,8 @@ public final class Nemesis {
       case AMNESIA -> new ForgetfulQuorums(stage).play();
       case LONG_LOG -> new LongLog(stage, workload).play();
       case VOUCHING -> new VouchedRestarts(stage).play();
+      case LARGE_CHECKPOINT -> new LargeCheckpoint(stage, workload).play();
+      case SLOW_ELECTIONS -> new SlowElections(stage).play();
     }
     while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
       Scheduler.sleep(POLL_INTERVAL);

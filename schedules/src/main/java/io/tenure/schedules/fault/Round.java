@@ -28,7 +28,13 @@ public enum Round {
   /**
    * Survivors restart, and are vouched for: see {@link VouchedRestarts}. Played only on request.
    */
-  VOUCHING;
+  VOUCHING,
+
+  /** The only quorum needs a checkpoint: see {@link LargeCheckpoint}. Played only on request. */
+  LARGE_CHECKPOINT,
+
+  /** Leaders crash beside a slow disk: see {@link SlowElections}. Played only on request. */
+  SLOW_ELECTIONS;
 
   /** The others tell a story of their own. */
   boolean drawsFromTheMix() {

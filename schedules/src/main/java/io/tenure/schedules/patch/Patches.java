@@ -10,6 +10,7 @@ import static io.tenure.schedules.patch.Patch.watchMethod;
 import io.netty.channel.local.LocalIoHandler;
 import io.tenure.schedules.check.ReplicaHooks;
 import io.tenure.schedules.cluster.DiskHooks;
+import io.tenure.schedules.cluster.TrackedFile;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.JdkHooks;
 import io.tenure.schedules.net.SimulatedChannel;
@@ -104,6 +105,7 @@ final class Patches {
         redirectCalls(
             SERVER + "|" + JRAFT + ANY, ".*/FileChannel.force", Hook.of(DiskHooks.class, "sync")),
         redirectCalls(SERVER, ".*/FileChannel.open\\(", Hook.of(DiskHooks.class, "openFile")),
+        substituteClass("io/tenure/raft/.*", "java/io/RandomAccessFile", TrackedFile.class),
         redirectCalls(SERVER, "org/rocksdb/RocksDB.open\\(", Hook.of(DiskHooks.class, "openTable")),
         redirectCalls(
             SERVER,
@@ -125,6 +127,8 @@ final class Patches {
         watchMethod(RAFT_NODE, "becomeLeader(", replica("becomesLeader")),
         watchMethod(RAFT_NODE, "handleTimeoutNowRequest(", replica("isHandedLeadership")),
         watchMethod(RAFT_NODE, "handleInstallSnapshot(", replica("isOfferedCheckpoint")),
+        watchMethod(
+            "io/tenure/raft/snapshot/CheckpointDownload", "fetch(", replica("beginsDownload")),
         watchMethod(log, "appendEntries(", replica("appends")),
         watchMethod(log, "unsafeTruncateSuffix(", replica("dropsTail")),
         redirectCalls(

@@ -15,6 +15,7 @@ public enum Violation {
   NO_CATCH_UP,
   LEADER_DEPOSED,
   NO_CONVERGENCE,
+  LEAKED_FILES,
   HARNESS_FAILED;
 
   /** After one of these the replicas' histories cannot be compared, and the schedule ends. */
