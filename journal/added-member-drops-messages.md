@@ -36,6 +36,7 @@ An effect's result and the arguments of an undelivered message reach their hooks
 `ChangedJarMessagesTest`, and both scripts.
 
 A callee whose jar cannot read its own state now ends its failure with "Another jar may succeed". A message whose turn throws that failure waits too, and has the callee run again in its next attempt.
+`messageCallsAnObjectThatCannotReadItsState_itWaits` tests that later fix, and fails if the caller ignores those words. It does not test the first fix.
 
 ## What cannot be fixed
 

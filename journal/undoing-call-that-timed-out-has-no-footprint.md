@@ -22,5 +22,7 @@ A turn that passes over a timeout, throws, and later leaves out that call while 
 
 `FreshReadsTest.deskGaveTheSeatBackAndItsAnswerWasLost…` fails without the fix, and the script exits with 0.
 
+A reviewer found that no test needed one part of the fix: a turn does not insist on a rejected call if it would then leave out a call that has timed out. Without it, a wallet is charged for a seat that was given back. `FreshReadsTest.deskGaveTheSeatBackUnheard…` now shows that.
+
 Another tester had the alarm report the timeout to a monitor, and return after a success (`checks/defects/reported-timeout-hides-a-refund.js`). A timeout that is followed by another call that writes now counts too, and is the second case of that test.
 A third tester showed its price: an alarm that has made one call, reports the timeout of a second and throws, cannot then give up (`checks/defects/alarm-that-reports-a-timeout-cannot-give-up.js`, which is expected to fail). d105f5d5 let it.

@@ -24,4 +24,4 @@ A subclass whose constructor adds elements used to be refused, and is now stored
 
 `ValuesWithCodeTest.subclassChangesWhatItIsGiven…` and `theJdksOwnMethodCallsTheSubclass…` fail without the fix, and the script exits with 0.
 
-Another tester found that the first fix refused a queue which interns its strings, and took too long over a large `CopyOnWriteArrayList`. Both are mended, and `subclassChangesNothing…` has them.
+Another tester found that the first fix refused a queue which interns its strings, and took too long over a large `CopyOnWriteArrayList`. Both are mended. `subclassChangesNothing…` has the first, and `subclassCopiesItself…` bounds what the second allocates. Each fails without its fix.

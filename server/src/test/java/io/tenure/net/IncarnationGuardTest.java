@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Several processes say hello under one id. */
@@ -194,6 +195,48 @@ class IncarnationGuardTest {
     successor.answerChallenge();
 
     assertThat(isDismissed(FIRST)).isTrue();
+  }
+
+  /** An earlier version does not say when it started, and its hello then has a zero. */
+  @ParameterizedTest
+  @CsvSource({"0, 5", "5, 0", "5, 5"})
+  void rivalIsNotKnownToHaveStartedLater_itDoesNotDisplaceAProcessThatAnswers(
+      long incumbentsMillis, long rivalsMillis) {
+    Peer incumbent = new Peer().say(hello(FIRST).setStartedMillis(incumbentsMillis).build());
+    assertThat(incumbent.isHeard()).isTrue();
+    Hello rival = hello(SECOND).setStartedMillis(rivalsMillis).setIsEstablished(true).build();
+
+    assertThat(new Peer().say(rival).isHeard()).isFalse();
+    assertThat(incumbent.isHeard()).isTrue();
+    incumbent.answerChallenge();
+
+    assertThat(new Peer().say(rival).received())
+        .contains(Dismissal.newBuilder().setProcess(SECOND).build());
+    assertThat(incumbent.isHeard()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5", "5, 0", "5, 5"})
+  void replacedProcessIsNotKnownToHaveStartedLater_itIsDismissed(
+      long replacedMillis, long successorsMillis) {
+    Peer replaced = new Peer().say(hello(FIRST).setStartedMillis(replacedMillis).build());
+    assertThat(replaced.isHeard()).isTrue();
+    replaced.channel.close();
+
+    Peer successor = new Peer().say(hello(SECOND).setStartedMillis(successorsMillis).build());
+    assertThat(successor.isHeard()).isTrue();
+
+    assertThat(isDismissed(FIRST)).isTrue();
+  }
+
+  @Test
+  void turnedAwayProcessIsEstablishedButStartedEarlier_itStaysDismissed() {
+    Peer incumbent = established(SECOND);
+    new Peer().greet(FIRST);
+    incumbent.answerChallenge();
+    incumbent.channel.close();
+
+    assertThat(new Peer().say(hello(FIRST).setIsEstablished(true).build()).isHeard()).isFalse();
   }
 
   @Test

@@ -38,6 +38,7 @@ public final class Checkout extends DurableObject {
           case "closes the desk on a rejection" -> bookOrCloseTheDeskOnRejection();
           case "does not wait for the desk" -> bookOrGiveBackInAHurry();
           case "reports a slow desk" -> bookOrGiveBackAndReport();
+          case "hurries the desk on a rejection" -> bookOrGiveBackInAHurryOnRejection();
           case "charges first" -> chargeAndThenBook();
           case "tells the desk twice" -> chargeWhileTheDeskIsClosed();
           case "unless cancelled" -> bookUnlessCancelled();
@@ -152,6 +153,21 @@ public final class Checkout extends DurableObject {
         // The desk will finish by itself.
       }
       throw new IllegalStateException("the order is on hold");
+    }
+    return "booked";
+  }
+
+  private String bookOrGiveBackInAHurryOnRejection() {
+    at("seat").call(Checkout::take);
+    try {
+      at("wallet").call(Checkout::take);
+    } catch (Rejected rejected) {
+      try {
+        at("desk").within(Duration.ofSeconds(1)).call(Checkout::giveSeatBack);
+      } catch (CallFailed _) {
+        // The desk will finish by itself.
+      }
+      throw rejected;
     }
     return "booked";
   }

@@ -79,18 +79,7 @@ class FreshReadsTest {
   @ValueSource(strings = {"does not wait for the desk", "reports a slow desk"})
   void deskGaveTheSeatBackAndItsAnswerWasLost_theAlarmDoesNotBelieveInTheSeat(String way) {
     bench.call(ORDER, "setReady", Map.of("to", false));
-    bench.home = "c";
-    bench.call("checkout/desk", "setReady", Map.of("to", true));
-    Set<Long> ids = new HashSet<>();
-    bench.cluster.network.loses =
-        message -> {
-          if (message instanceof Call call && call.getMethod().equals("giveSeatBack")) {
-            ids.add(call.getId());
-          }
-          return message instanceof Reply reply
-              && reply.getFootprintCount() > 0
-              && ids.contains(reply.getId());
-        };
+    loseTheDesksAnswers();
     bench.call(ORDER, "begin", Map.of("way", way));
     bench.world.runFor(700_000);
     assertThat(count("seat")).isZero();
@@ -100,6 +89,21 @@ class FreshReadsTest {
     }
     bench.world.runFor(700_000);
 
+    assertThat(status()).isEqualTo("new");
+  }
+
+  @Test
+  void deskGaveTheSeatBackUnheardAndTheWalletIsFilled_nothingIsCharged() {
+    bench.call("checkout/wallet", "setReady", Map.of("to", false));
+    bench.call(ORDER, "setReady", Map.of("to", true));
+    loseTheDesksAnswers();
+    bench.call(ORDER, "begin", Map.of("way", "hurries the desk on a rejection"));
+    bench.world.runFor(10_000);
+    assertThat(count("seat")).isZero();
+
+    setReadyAndWait("wallet", true);
+
+    assertThat(count("wallet")).isZero();
     assertThat(status()).isEqualTo("new");
   }
 
@@ -126,6 +130,21 @@ class FreshReadsTest {
 
     long charges = count("wallet");
     assertThatThrownBy(() -> assertThat(charges).isZero()).isInstanceOf(AssertionError.class);
+  }
+
+  private void loseTheDesksAnswers() {
+    bench.home = "c";
+    bench.call("checkout/desk", "setReady", Map.of("to", true));
+    Set<Long> ids = new HashSet<>();
+    bench.cluster.network.loses =
+        message -> {
+          if (message instanceof Call call && call.getMethod().equals("giveSeatBack")) {
+            ids.add(call.getId());
+          }
+          return message instanceof Reply reply
+              && reply.getFootprintCount() > 0
+              && ids.contains(reply.getId());
+        };
   }
 
   private void beginWithAnEmptyWallet(String way) {

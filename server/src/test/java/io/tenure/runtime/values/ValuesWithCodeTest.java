@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
@@ -238,11 +240,21 @@ class ValuesWithCodeTest {
   void subclassChangesNothing_itIsStored() {
     var names = new Names();
     names.add("ann");
-    var listeners = new Listeners();
-    listeners.addAll(IntStream.range(0, 30_000).boxed().toList());
 
     assertThat((Names) storeAndRead(names)).containsExactly("ann");
+  }
+
+  /** To copy the list for each element would allocate 1.8 GB. */
+  @Test
+  void subclassCopiesItselfOnEveryWrite_itIsFilledAtOnce() {
+    var listeners = new Listeners();
+    listeners.addAll(IntStream.range(0, 30_000).boxed().toList());
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
     assertThat(storeAndRead(listeners)).isEqualTo(listeners);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(300_000_000);
   }
 
   @Test
