@@ -103,6 +103,23 @@ final class Clients {
     world.after(world.nanosBetween(0, 100), this::raceForLeases);
   }
 
+  /**
+   * Every few seconds, two hosts are asked for all objects at once. If their owner has been lost
+   * meanwhile, an heir runs turns ahead of its claims while its rival's claims are on their way.
+   */
+  void raceForAllLeases() {
+    if (stopped) {
+      return;
+    }
+    SimNode edge = world.pick(cluster.edges);
+    for (SimNode host : List.of(world.pick(cluster.hosts), world.pick(cluster.hosts))) {
+      for (String object : objects) {
+        world.after(world.nanosBetween(0, 400), () -> cluster.readAt(object, edge, host));
+      }
+    }
+    world.after(world.nanosBetween(500, 3000), this::raceForAllLeases);
+  }
+
   void stop() {
     stopped = true;
     sockets.stream().filter(SimSocket::isOpen).forEach(socket -> setReady(socket, true));

@@ -58,6 +58,14 @@ class PlantedBugTest {
     assertBreaks(ShareRace.class, PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", 1, scratch);
   }
 
+  /** About one seed in fifty does, so no change of timing can make all of these miss it. */
+  @Test
+  void withSharesThatExcludeNobody_randomFaultsRunTwoCopiesToo(@TempDir Path scratch)
+      throws Exception {
+    long first = Simulation.FIRST_SEED_WITH_BURSTS;
+    assertBreaks(Simulation.class, PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", first, 1500, scratch);
+  }
+
   @Test
   void withNoBug_theRaceForSharesRunsNoTwoCopies() {
     assertThat(LongStream.rangeClosed(1, 50).mapToDouble(ShareRace::run).sum()).isPositive();
@@ -73,6 +81,12 @@ class PlantedBugTest {
   private static void assertBreaks(
       Class<?> simulation, PlantedBug bug, String promise, long firstSeed, Path scratch)
       throws Exception {
+    assertBreaks(simulation, bug, promise, firstSeed, SEEDS, scratch);
+  }
+
+  private static void assertBreaks(
+      Class<?> simulation, PlantedBug bug, String promise, long firstSeed, int seeds, Path scratch)
+      throws Exception {
     String classPath = System.getProperty("java.class.path");
     List<URL> urls = new ArrayList<>();
     urls.add(bug.compile(Path.of(".."), classPath, scratch).toUri().toURL());
@@ -84,7 +98,7 @@ class PlantedBugTest {
     try (var loader =
         new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
       Method run = loader.loadClass(simulation.getName()).getMethod("run", long.class);
-      for (long seed = firstSeed; seed < firstSeed + SEEDS && !broken.contains(promise); seed++) {
+      for (long seed = firstSeed; seed < firstSeed + seeds && !broken.contains(promise); seed++) {
         try {
           run.invoke(null, seed);
         } catch (InvocationTargetException failure) {

@@ -1,7 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.wire.Address;
-import io.tenure.wire.Call;
 import java.time.Duration;
 
 /**
@@ -43,20 +41,11 @@ public final class ShareRace {
     world.runFor(3000);
     for (String object : clients.objects) {
       for (SimNode host : cluster.hosts.subList(2, 4)) {
-        world.after(world.nanosBetween(0, RACE_MILLIS), () -> readAt(host, object));
+        world.after(world.nanosBetween(0, RACE_MILLIS), () -> cluster.readAt(object, edge, host));
       }
     }
     world.runFor(3000);
     return cluster.meters.counter("tenure.host.claims.inherited").count();
-  }
-
-  /** As an edge would that has chosen this host. */
-  private void readAt(SimNode host, String object) {
-    Call.Builder call = Call.newBuilder().setObject(object).setMethod("read").setChosen(true);
-    cluster
-        .network
-        .outbox(Address.edgeLane(edge.id(), 0))
-        .send(Address.host(host.id()), call.setShard(cluster.homeOf(object)).build());
   }
 
   private void write(String object) {

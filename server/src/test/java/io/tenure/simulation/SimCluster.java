@@ -334,6 +334,17 @@ final class SimCluster {
     }
   }
 
+  /** As an edge would that has chosen this host. Nobody waits for the answer. */
+  void readAt(String object, SimNode edge, SimNode host) {
+    Integer home = homeOf(object);
+    if (home != null) {
+      Call.Builder call = Call.newBuilder().setObject(object).setMethod("read").setChosen(true);
+      network
+          .outbox(Address.edgeLane(edge.id(), 0))
+          .send(Address.host(host.id()), call.setShard(home).build());
+    }
+  }
+
   /** Only a lease in the name's home counts, and so none before it has one. */
   private void turnStarts(SimNode host, String object) {
     if (!checksLeases) {

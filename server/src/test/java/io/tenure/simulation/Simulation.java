@@ -30,6 +30,9 @@ public final class Simulation {
   /** From this seed on, the objects lie in only two shares, so that hosts inherit them. */
   static final long FIRST_SEED_WITH_SHARES = 11_000_000_000L;
 
+  /** From this seed until the next kind, the races for leases come in bursts, for all at once. */
+  static final long FIRST_SEED_WITH_BURSTS = 11_500_000_000L;
+
   /** From this seed on, objects also move between the shards. Every other seed has no shares. */
   static final long FIRST_SEED_WITH_MOVES = 12_000_000_000L;
 
@@ -53,6 +56,7 @@ public final class Simulation {
   private final boolean isShortOfMemory;
   private final boolean hasRaces;
   private final boolean hasShares;
+  private final boolean hasBursts;
 
   /** Null if no object moves. */
   private final Mover mover;
@@ -74,6 +78,7 @@ public final class Simulation {
             ? new Mover(world, cluster, () -> List.copyOf(clients.objects))
             : null;
     hasShares = seed >= FIRST_SEED_WITH_SHARES && (mover == null || seed % 2 == 0);
+    hasBursts = seed >= FIRST_SEED_WITH_BURSTS && mover == null;
     if (hasShares) {
       clients.useNamesOfTwoShares();
     }
@@ -117,7 +122,9 @@ public final class Simulation {
     if (weather.clocksAreSound() && !weather.hasFlood() && !isShortOfMemory) {
       new RecoveryWatch(world, cluster, clients, nemesis::hasFaultsOutstanding).start();
     }
-    if (hasShares) {
+    if (hasBursts) {
+      clients.raceForAllLeases();
+    } else if (hasShares) {
       clients.raceForLeases();
     }
     if (mover != null) {

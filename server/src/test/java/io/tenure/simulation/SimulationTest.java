@@ -110,6 +110,14 @@ class SimulationTest {
   }
 
   @Test
+  void withBurstsOfRivalClaims_everyPromiseHolds() {
+    long first = Simulation.FIRST_SEED_WITH_BURSTS;
+    assertTakes(
+        List.of("tenure.host.claims.inherited"),
+        LongStream.range(first, first + Long.getLong("seeds", 3000) / 10));
+  }
+
+  @Test
   void withObjectsMovingBetweenShards_everyPromiseHolds() {
     long first = Simulation.FIRST_SEED_WITH_MOVES;
     assertTakes(
