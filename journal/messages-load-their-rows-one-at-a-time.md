@@ -28,6 +28,10 @@ An object may have 128 reads of 2 KiB out at once, and some of their pages overl
 A cold host that is short of cores is still slow, and a refused write still gains nothing by its wait. The run that showed the bug needs ten cores, and has not been repeated with this fix.
 `checks/defects/busy-object-goes-to-a-cold-host.js` hands objects back to such a host, and is expected to fail. With a fiftieth of a core, writes waited for 13.9 s, though the busiest object had not moved yet. With a sixteenth they waited for 6.2 s.
 
+A reviewer who had not written it checked the last change to that script, 799d8e3d. Its verdict is as strict as before: it keeps the limit of 10 s and the busy object's writes, and adds all other writes and ten seconds of watching.
+But the same commit cut the host's share from a sixteenth of a core to a fiftieth, so the script now plays another case. In the reviewer's run, other objects waited for 13.6 s, and the busy one never left its warm host.
+So the script shows the bug for ordinary objects only. It does not check that the busy object moves, and a pass would say nothing about that one.
+
 ## Tests
 
 `ManySendersTest` fails without the fix. With it, the longest write takes 1.9 s of simulated time.

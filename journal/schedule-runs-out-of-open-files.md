@@ -14,7 +14,7 @@ That seed [does not replay exactly](schedule-does-not-always-replay.md), and no 
   With the seed's 16 KiB, that is up to 16,384 files. In one replay a single log held 8,818 descriptors. A real node with so small a flag would have done the same. By default a file holds 16 MiB.
 - **The schedules.** At a crash they closed a node's channels and tables, but not the second descriptor of each log file. One replay had 1,229 of those. A real crash closes them.
 
-The server leaks none: once the schedules closed theirs, no deleted file was open at the end of any of 40 schedules.
+The server leaks none: once the schedules closed theirs, no deleted file was open at the end of any of 50 schedules.
 
 ## Fix
 
@@ -29,3 +29,4 @@ With a small flag, up to 1 MiB more of a long log stays on disk until its file c
 ## Tests
 
 `RaftLogTest.logOfSmallFilesGrowsLong_itHasFewFiles` fails without the first fix. Without the second, seeds 1 and 2 of `SchedulesTest` report `leaked-files`.
+With both, two replays of seed 3600 had at most 1,001 descriptors open.
