@@ -30,7 +30,7 @@ public final class BackupRelay implements Receiver {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** For all questions that have arrived only in part. The largest single row has 16 MiB. */
-  private static final int MOST_UPLOADED_BYTES = 48 << 20;
+  public static final int MOST_UPLOADED_BYTES = 48 << 20;
 
   private static final Answer ASK_AGAIN =
       Answer.newBuilder().setDeclined(Leader.getDefaultInstance()).build();

@@ -1,6 +1,7 @@
 package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
+import io.tenure.admin.BackupRelay;
 import io.tenure.wire.Answer;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
@@ -13,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLHandshakeException;
@@ -30,6 +32,10 @@ final class HttpRelay {
   /** Well within the limit on a request's body. */
   private static final int PART_BYTES = 768 << 10;
 
+  /** The rest of what a node keeps is for the parts of questions that have been given up. */
+  private static final int MOST_BYTES_IN_PARTS = BackupRelay.MOST_UPLOADED_BYTES * 3 / 4;
+
+  private final Semaphore roomForParts = new Semaphore(MOST_BYTES_IN_PARTS, /* fair= */ true);
   private final List<URI> urls;
   private final HttpClient client;
   private final Optional<String> token;
@@ -59,6 +65,20 @@ final class HttpRelay {
             .setNode(node)
             .setTotalBytes(bytes.size())
             .setUpload(ThreadLocalRandom.current().nextLong());
+    if (bytes.size() <= PART_BYTES) {
+      return sendInParts(request, bytes);
+    }
+    int permits = Math.min(bytes.size(), MOST_BYTES_IN_PARTS);
+    roomForParts.acquire(permits);
+    try {
+      return sendInParts(request, bytes);
+    } finally {
+      roomForParts.release(permits);
+    }
+  }
+
+  private Answer sendInParts(RelayRequest.Builder request, ByteString bytes)
+      throws IOException, BackupException, InterruptedException {
     for (int offset = 0; ; offset += PART_BYTES) {
       int end = Math.min(offset + PART_BYTES, bytes.size());
       request.setOffset(offset).setPart(bytes.substring(offset, end));

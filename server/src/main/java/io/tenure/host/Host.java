@@ -375,7 +375,8 @@ public final class Host implements Receiver {
 
   private static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
     String method = call.getMethod();
-    if (type == null) {
+    // An operator's methods run none of the type's code, so they also serve one that is gone.
+    if (type == null && (call.hasOrigin() || !Methods.isOperators(method))) {
       return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
     }
     if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {

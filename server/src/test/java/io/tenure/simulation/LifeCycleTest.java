@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -105,6 +106,16 @@ class LifeCycleTest {
           .isEqualTo(new Receipt(step.getValue().number(), ids.size(), puts));
     }
     return ids;
+  }
+
+  @Test
+  void jarHasDroppedTheType_anOperatorCanStillDeleteItsObjects() {
+    bench.call(X, "put", Map.of("id", "a"));
+    bench.cluster.otherTypes = _ -> Optional.empty();
+    assertThat(bench.await(X, "ids", Map.of(), "").code()).isEqualTo(Code.UNKNOWN_TYPE);
+
+    assertThat(bench.await(X, Methods.DELETE, Map.of(), "").code()).isEqualTo(Code.OK);
+    assertThat(list(bench, "", "", 10).names()).isEmpty();
   }
 
   @Test

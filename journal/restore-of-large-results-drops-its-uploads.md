@@ -1,0 +1,23 @@
+# A restore of several very large results failed over a slow link
+
+It was found by a tester of the operator's tools.
+
+## How it showed
+
+A backup held twelve results of 14 MB under their keys. Over a link of 50 Mbit/s, `restore` sent over 300 MB and gave up, blaming a missing leader (`checks/defects/restore-of-large-results-drops-its-uploads.js`). Nothing was lost.
+
+## Cause
+
+The command sends eight files at once, and a large question in parts. A node keeps 48 MiB of unfinished questions, and drops the oldest to make room. Each that was dropped began again, and pushed out the others.
+
+## Fix
+
+The command has at most 36 MiB of such questions under way (`HttpRelay`).
+
+## Cost
+
+Only two of the very largest rows travel at a time.
+
+## Tests
+
+`LargeQuestionsTest` fails without the fix, and the script exits with 0.
