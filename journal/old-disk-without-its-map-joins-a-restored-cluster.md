@@ -45,4 +45,4 @@ This costs one more reading of that log, at such a start only. A coordinator who
 
 `ClusterMarkTest` and `ClusterFilterTest.nodeHasLostItsMapButNotItsReplicas_…`. `checks/defects/old-disk-without-its-map-joins-a-restored-cluster.js` failed without the fix.
 `checks/defects/nodes-lose-their-own-maps.js` checks that the nodes of a sound cluster still come back.
-`checks/defects/old-coordinators-forget-their-cluster.js` showed the first two of the later ways on real processes.
+`checks/defects/old-coordinators-forget-their-cluster.js` has the first two of the later ways on real processes, and showed the first with `--only-restore`.

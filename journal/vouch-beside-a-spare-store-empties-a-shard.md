@@ -43,3 +43,4 @@ With `SHRINK RETURNS_TO_A_ONLY DISK_FAULTS=2 MISSING_VOLUMES`, it elects a retir
 These fail without the fix: `DerivedDataTest.…besideASpare_…` and `…aThirdThatIsLeaving…`, `ForgetfulPairTest.theMapHasGiven…`, `RestartGateTest.…DuringAMove_…` and `aPeerThatWasGivenUp…`, and `ShrunkGroupsTest.oneOfTheTwoIsGone_…`.
 `checks/defects/vouch-beside-a-spare-store-empties-a-shard.js` passed with the gate's part alone, and passes with both.
 Among three voters, `NewcomersCopyTest` and `RestartGateTest.…andANewcomerHas…` fail without the fix. The model holds with `VOUCH_FOR_A_COPY`, and loses an entry with `NEWCOMER_IS_IGNORED`.
+`checks/defects/vouch-passes-over-a-newcomer.js` shows it on real processes, where the shard read 0 without the fix.
