@@ -27,3 +27,6 @@ Two voters with old disks wait for a newer disk or for `vouch`, even if the thir
 
 The second tester reran that script, also with a third that stays up, and the shard waited and lost nothing. To give the missing writes up, an operator must `vouch` at all three replicas, and each of them asks for that.
 A later review found [three more such cases](third-that-is-behind-in-three-more-ways.md).
+
+That script sometimes could not be set up, and said that c had got its vote back. A leader takes a replica for caught up once it lacks at most 1,000 entries, and the script counted only bytes. On a busy machine many writes share an entry, so the whole log could be within that margin.
+Larger batches reproduced it. The script now ends its backlog with 1,000 single writes. Its faults and its verdict are unchanged.

@@ -18,6 +18,8 @@ check(async () => {
   await outvoted(c, a, 40);
   const putOldDiskBack = copyDisk(b), oldBytes = bytesIn(b);
   while (bytesIn(a) < oldBytes + 900000) await together(30, async () => { for (let i = 0; i < 10; i++) await add(); });
+  // A leader takes a replica for caught up once it lacks at most 1,000 entries, and many of the writes above share one.
+  for (let i = 0; i < 1000; i++) await add();
 
   say(`${total} is acknowledged. c returns over a slow link, and dies before it has caught up`);
   cluster.bytesPerSecond = 40000;
