@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** The newcomer d decides to stand beside two emptied voters, and only then makes a checkpoint. */
@@ -30,11 +31,18 @@ class PartialVotersCheckpointTest extends GroupTestBase {
       group.awaitAllSavedOn("d");
     }
     var mayApply = new CompletableFuture<Void>();
-    long checkpoints;
+    long checkpoints = group.status("d").checkpoints();
     try {
-      group.beforeApplying.put("d", _ -> mayApply.join());
-      group.write("a", 40);
-      await().pollDelay(Duration.ofSeconds(2)).until(() -> true);
+      var isApplying = new AtomicBoolean();
+      group.beforeApplying.put(
+          "d",
+          _ -> {
+            isApplying.set(true);
+            mayApply.join();
+          });
+      // One large entry makes a checkpoint due.
+      group.notebook("a").propose("x".repeat(40 << 10));
+      await().untilTrue(isApplying);
       group.stop("a", "b");
       group.wipe("a");
       group.wipe("b");
@@ -42,7 +50,6 @@ class PartialVotersCheckpointTest extends GroupTestBase {
       group.tell("d");
       group.start("a", "b");
       await().pollDelay(Duration.ofSeconds(4)).until(() -> true);
-      checkpoints = group.status("d").checkpoints();
     } finally {
       mayApply.complete(null);
     }
