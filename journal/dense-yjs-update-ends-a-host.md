@@ -22,6 +22,12 @@ An update that is to be saved may have 100,000 structs in one call, which is mor
 A larger update that is sent over HTTP, or by an edge of d105f5d5, is refused. Over a socket of this version it is divided, as before. `lacks` no longer refuses an update for a flaw that lies beyond its answer.
 The package `yjs` may now use `runtime`, for the stop checks.
 
+## What is open
+
+An edit that stays within that limit still costs much, since its turn reads it several times and compacts it. A writer sent edits of 99,000 structs to 64 rooms at once, in a cluster of three nodes with 1 GiB each on three cores.
+No node ended, and those rooms were quarantined for their memory. But a write to another object waited 12.9 s (`checks/defects/writer-slows-a-host-with-dense-yjs-edits.js`, which is expected to fail).
+A far lower limit would need smaller parts from the edges, and would refuse honest updates from older ones. That was not tried.
+
 ## Tests
 
-Five cases of `DenseUpdatesTest` and both of `YjsStopTest` fail without the fix.
+Five cases of `DenseUpdatesTest` and both of `YjsStopTest` fail without the fix. The script exits with 0, also with one room and with JSON values, and no honest write took over 1 s.

@@ -28,6 +28,7 @@ Both can still end if the twin hears of its dismissal after a node that is cut o
 `IncarnationGuardTest.newTwinHearsItsDismissal…` shows it, and is expected to fail. To the second node this is just what the replacement of a lost machine looks like.
 Two fixes were weighed, and neither was built. To let a process overrule its dismissal does not help while the peer refuses to hear it. To dismiss a process only while its rival answers
 gives up rule 4, on which the safety of nodes of d105f5d5 rests. It would also let a replaced store that wakes in a partition send its successor back through the restart gate.
+A third is to let a dismissed twin go on dialling until it could have become established. But a twin that is started by mistake, perhaps on an empty disk, would then displace a sound process in cases where it now just ends.
 
 ## Tests
 
