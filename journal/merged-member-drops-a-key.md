@@ -13,7 +13,7 @@ Merging enters a reader by another method. [An earlier fix](declared-names-are-r
 
 ## Fix
 
-The readers of maps, of times and of other texts now check there too. A merged map may hold entries already, so its reader compares the keys that were given, and not the map's size.
+The readers of maps, of times and of other texts now check there too. A merged map may hold entries already, so its reader compares the keys that were given, and not the map's size. A tester showed that it must use a sorted map's own order for that.
 
 ## Cost
 
@@ -21,4 +21,4 @@ Requests that relied on these conversions get a 400. A copy that is made to look
 
 ## Tests
 
-Six cases of `MergedMembersTest` fail without the fix. The others show that merging still keeps the defaults.
+Seven cases of `MergedMembersTest` fail without the fix. The others show that merging still keeps the defaults.

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonMerge;
 import io.tenure.api.DurableObject;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.time.Instant;
 import java.util.EnumMap;
@@ -51,6 +52,7 @@ class MergedMembersTest {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   static final class Order {
     @JsonMerge Map<Integer, String> numbered = new TreeMap<>();
+    @JsonMerge Map<BigDecimal, String> priced = new TreeMap<>();
     @JsonMerge Map<Byte, String> narrow = new TreeMap<>();
     @JsonMerge EnumMap<Size, String> sized = new EnumMap<>(Size.class);
 
@@ -84,6 +86,7 @@ class MergedMembersTest {
   @ValueSource(
       strings = {
         "'numbered':{'7':'a','07':'b'}",
+        "'priced':{'1.0':'a','1.00':'b'}",
         "'narrow':{'200':'a'}",
         "'sized':{'s':'a','SMALL':'b'}",
         "'custom':{'x':'a','y':'b'}"

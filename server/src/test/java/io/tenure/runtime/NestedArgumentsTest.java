@@ -81,7 +81,31 @@ class NestedArgumentsTest {
   void jsonIsFarLargerThanAnArgument_itMayStillBeCopiedOnce() {
     String json = "{'inner':null,'marks':[" + "1,".repeat(3_000_000) + "1],'@type':'Branch'}";
 
-    assertThat(Json.parse(json.replace('\'', '"')).as(Branch.class).marks()).hasSize(3_000_001);
+    assertThat(JsonMapping.ARGUMENTS.readValue(json.replace('\'', '"'), Branch.class).marks())
+        .hasSize(3_000_001);
+  }
+
+  @Test
+  void suchJsonWasSavedOrIsAResult_itIsStillRead() {
+    String json = branches(60);
+
+    assertThat(Json.parse(json).as(Branch.class)).isNotNull();
+    assertThat(JsonMapping.SENT_ARGUMENTS.readValue(json, Branch.class)).isNotNull();
+    assertThat(JsonMapping.VALUES.readValue(json, Branch.class)).isNotNull();
+  }
+
+  /** Expected to fail: see journal/nested-variants-exhaust-the-heap.md. */
+  @Test
+  void suchJsonIsReadByTheObjectsCode_itsDepthCostsLittle_expectedToFail() {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Json json = Json.parse(branches(100));
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(json.as(Branch.class)).isNotNull();
+
+    long bytes = threads.getCurrentThreadAllocatedBytes() - beforeBytes;
+    assertThatThrownBy(() -> assertThat(bytes).isLessThan(10 << 20))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static String branches(int depth) {

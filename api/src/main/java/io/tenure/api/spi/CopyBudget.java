@@ -4,6 +4,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.util.JsonParserDelegate;
+import tools.jackson.databind.cfg.ContextAttributes;
 
 /**
  * Bounds the tokens that Jackson copies in one reading. It copies the members that come before a
@@ -11,6 +12,10 @@ import tools.jackson.core.util.JsonParserDelegate;
  * depth.
  */
 final class CopyBudget {
+  /** For the mapper of a caller's arguments. What was saved or returned must stay readable. */
+  static final ContextAttributes MARK =
+      ContextAttributes.getEmpty().withSharedAttribute(CopyBudget.class, true);
+
   private static final long LEAST_TOKENS = 2 << 20;
 
   /** Every token takes a byte or more, so any input may be copied twice. */

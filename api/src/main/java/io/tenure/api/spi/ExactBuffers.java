@@ -55,13 +55,16 @@ final class ExactBuffers extends DeserializationContexts {
 
       @Override
       public TokenBuffer bufferForInputBuffering(JsonParser source) {
-        return new Buffer(source, this, first, budget);
+        return new Buffer(
+            source, this, first, getAttribute(CopyBudget.class) == null ? null : budget);
       }
     };
   }
 
   private static final class Buffer extends TokenBuffer {
     private final JsonParser original;
+
+    /** Null if this reading has none. */
     private final CopyBudget budget;
 
     Buffer(JsonParser source, ObjectReadContext context, JsonParser original, CopyBudget budget) {
@@ -72,7 +75,8 @@ final class ExactBuffers extends DeserializationContexts {
 
     @Override
     public void copyCurrentStructure(JsonParser in) {
-      super.copyCurrentStructure(budget.counting(in, original == null ? in : original));
+      super.copyCurrentStructure(
+          budget == null ? in : budget.counting(in, original == null ? in : original));
     }
 
     /** Jackson would keep an integer as an int, which has no negative zero. */

@@ -2,9 +2,13 @@ package io.tenure.api.spi;
 
 import java.math.BigDecimal;
 import java.time.Month;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
@@ -182,13 +186,21 @@ final class ExactReaders extends ValueDeserializerModifier {
       List<String> names = Lookahead.at(object).names();
       Object read = super.deserialize(object, context, earlier);
       KeyDeserializer keyReader = keyReader(context);
-      var keys = new HashSet<Object>();
+      Set<Object> keys = emptyKeysLike(read);
       for (String name : names) {
         if (!keys.add(keyReader.deserializeKey(name, context))) {
           throw new MergedKeys(in);
         }
       }
       return read;
+    }
+
+    /** A sorted map takes keys for the same that are not equal, such as 1.0 and 1.00. */
+    @SuppressWarnings("unchecked") // The set gets only keys of that map.
+    private static Set<Object> emptyKeysLike(Object map) {
+      return map instanceof SortedMap<?, ?> sorted
+          ? new TreeSet<>((Comparator<Object>) sorted.comparator())
+          : new HashSet<>();
     }
 
     private KeyDeserializer keyReader(DeserializationContext context) {

@@ -66,6 +66,7 @@ public final class JsonMapping {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .annotationIntrospector(new RequiredUnlessOptional())
+          .defaultAttributes(CopyBudget.MARK)
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
