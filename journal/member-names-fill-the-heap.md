@@ -13,12 +13,13 @@ A factory of Jackson keeps the names that its parsers have seen in a table. That
 
 ## Fix
 
-A parser of text now has no table, and a parser of bytes has one of its own, which goes with it (`ForgetfulJsonFactory`). That holds for arguments, for `Json`, for a socket's frames, for the edge's other inputs and for the Java client.
-Jackson's switch for the table would not do for bytes. They are then read by another parser, which replaces malformed UTF-8 and lacks the byte offsets by which an edge cuts arguments out of a frame.
+No parser has such a table now (`ForgetfulJsonFactory`). That holds for arguments, for `Json`, for a socket's frames, for the edge's other inputs and for the Java client.
+A first fix gave each parser of bytes a table of its own. A tester showed that each drew a new seed, under some of which a sound map had too many collisions, and got a 400.
+Jackson's switch for the table would not do for bytes by itself. They are then read by another parser, which replaces malformed UTF-8 and lacks the byte offsets by which an edge cuts arguments out of a frame.
 
 ## Cost
 
-Each parser makes its own string of each name. One of bytes allocates a few KiB more, and a tiny text took it 1.2 µs instead of 0.3 µs. The effect on throughput was not measured. `edge.http` may now use the package `api.spi`.
+Each parser makes its own string of each name. The body of a request to move an object must be UTF-8 without a byte order mark. The effect on throughput was not measured. `edge.http` may now use the package `api.spi`.
 
 ## Tests
 

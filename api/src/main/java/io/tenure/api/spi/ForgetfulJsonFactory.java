@@ -1,17 +1,19 @@
 package io.tenure.api.spi;
 
+import tools.jackson.core.JsonEncoding;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.io.IOContext;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.UTF8StreamJsonParser;
 
 /**
  * Makes parsers that share no table of member names. Jackson's own factory keeps thousands of the
  * names that its parsers have seen, however long they are, so a client could fill the heap.
  *
- * <p>For text, the table is switched off. Without one, Jackson would read bytes with its parser for
- * text, which knows no byte offsets and replaces malformed UTF-8. So each parser of an array of
- * bytes gets a table of its own.
+ * <p>So the table is switched off. Jackson would then read bytes with its parser for text, which
+ * knows no byte offsets and replaces malformed UTF-8. So the parser of bytes is made here, unless
+ * the encoding is to be detected.
  */
 public final class ForgetfulJsonFactory extends JsonFactory {
   private static final long serialVersionUID = 1;
@@ -31,20 +33,22 @@ public final class ForgetfulJsonFactory extends JsonFactory {
   @Override
   protected JsonParser _createParser(
       ObjectReadContext context, IOContext io, byte[] text, int offset, int length) {
-    return new SingleUse(settings).parserOf(context, io, text, offset, length);
-  }
-
-  /** A copy of a factory starts with an empty table. */
-  private static final class SingleUse extends JsonFactory {
-    private static final long serialVersionUID = 1;
-
-    SingleUse(JsonFactory settings) {
-      super(settings);
+    if (isEnabled(Feature.CHARSET_DETECTION)) {
+      return super._createParser(context, io, text, offset, length);
     }
-
-    JsonParser parserOf(
-        ObjectReadContext context, IOContext io, byte[] text, int offset, int length) {
-      return _createParser(context, io, text, offset, length);
-    }
+    _checkRangeBoundsForByteArray(text, offset, length);
+    io.setEncoding(JsonEncoding.UTF8);
+    return new UTF8StreamJsonParser(
+        context,
+        io,
+        context.getStreamReadFeatures(_streamReadFeatures),
+        context.getFormatReadFeatures(_formatReadFeatures),
+        null,
+        _byteSymbolCanonicalizer.makeChildOrPlaceholder(_factoryFeatures),
+        text,
+        offset,
+        offset + length,
+        0,
+        false);
   }
 }

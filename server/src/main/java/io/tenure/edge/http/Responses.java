@@ -14,7 +14,10 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 final class Responses {
-  static final JsonMapper JSON = new JsonMapper(new ForgetfulJsonFactory(new JsonFactory()));
+  static final JsonMapper JSON =
+      new JsonMapper(
+          new ForgetfulJsonFactory(
+              JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build()));
 
   private static final Map<Code, String> FIRST_LINES = new EnumMap<>(Code.class);
 

@@ -56,6 +56,19 @@ class MemberNamesTest {
         .hasMessageContaining("UTF-8");
   }
 
+  @ParameterizedTest
+  @MethodSource("factories")
+  void aNameComesTwiceInOneText_noTableWasConsulted(TokenStreamFactory factory) {
+    byte[] bytes = "{\"a rather long name\":{\"a rather long name\":0}}".getBytes(UTF_8);
+
+    try (JsonParser parser = factory.createParser(ObjectReadContext.empty(), bytes)) {
+      parser.nextToken();
+      String first = parser.nextName();
+      parser.nextToken();
+      assertThat(parser.nextName()).isEqualTo(first).isNotSameAs(first);
+    }
+  }
+
   private static String nameIn(JsonParser parser) {
     try (parser) {
       parser.nextToken();
