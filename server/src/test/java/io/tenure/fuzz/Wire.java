@@ -10,6 +10,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalServerChannel;
 import java.io.ByteArrayOutputStream;
 import java.net.SocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A connection with no network, whose every buffer is accounted for. */
 public final class Wire {
@@ -73,6 +74,15 @@ public final class Wire {
     // What no handler takes, such as bytes sent ahead of an upgrade, a real channel drops itself.
     channel.releaseInbound();
     assertThat(heldBytes()).as("bytes in buffers that leaked").isZero();
+  }
+
+  /** Closes the connection, and says what its buffers held before Netty's cleanup began. */
+  public long bytesHeldOnClosing() {
+    var held = new AtomicLong(-1);
+    channel.closeFuture().addListener(_ -> held.set(heldBytes()));
+    channel.pipeline().firstContext().close();
+    hangUp();
+    return held.get();
   }
 
   private long heldBytes() {

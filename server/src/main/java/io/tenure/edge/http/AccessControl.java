@@ -89,7 +89,11 @@ public final class AccessControl {
 
   /** The session counts among its caller's sockets until it is ended. */
   SocketSession admitSocket(
-      HttpRequest request, String query, String object, Channel channel, CryptoQueue crypto)
+      HttpRequest request,
+      Map<String, String> query,
+      String object,
+      Channel channel,
+      CryptoQueue crypto)
       throws Refusal {
     String text = socketTokenIn(request, query);
     AccessToken token = tokens == null ? null : verify(text, channel);
@@ -146,7 +150,8 @@ public final class AccessControl {
     try {
       int mark = request.uri().indexOf('?');
       String query = mark < 0 ? "" : request.uri().substring(mark + 1);
-      return isUnchecked(bearerIn(request)) || isUnchecked(socketTokenIn(request, query));
+      return isUnchecked(bearerIn(request))
+          || isUnchecked(socketTokenIn(request, Inputs.parameters(query)));
     } catch (Refusal _) {
       return false;
     }
@@ -205,7 +210,7 @@ public final class AccessControl {
         : null;
   }
 
-  private static String socketTokenIn(HttpRequest request, String query) throws Refusal {
+  private static String socketTokenIn(HttpRequest request, Map<String, String> query) {
     for (String header : request.headers().getAll(SEC_WEBSOCKET_PROTOCOL)) {
       for (String offered : header.split(",", -1)) {
         if (offered.strip().startsWith(SUBPROTOCOL_BEARER)) {

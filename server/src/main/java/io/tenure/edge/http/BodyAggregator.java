@@ -46,6 +46,11 @@ final class BodyAggregator extends HttpObjectAggregator {
     }
   }
 
+  /** Frees the part of a body that has come. Its request is never passed on. */
+  void drop() {
+    releaseCurrentMessage();
+  }
+
   @Override
   protected Object newContinueResponse(HttpMessage start, int limit, ChannelPipeline pipeline) {
     // Any other expectation is ignored. Netty would refuse it ahead of the responses still owed.

@@ -66,6 +66,16 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
     context.pipeline().addBefore(context.name(), null, throttle);
+    channel.closeFuture().addListener(_ -> dropInput(context));
+  }
+
+  /** What a closed connection holds is not counted, so it must not wait for Netty's cleanup. */
+  private void dropInput(ChannelHandlerContext context) {
+    decoderMeter.connectionClosed(context);
+    BodyAggregator body = channel.pipeline().get(BodyAggregator.class);
+    if (body != null) {
+      body.drop();
+    }
   }
 
   /** Counts the buffer of this decoder from now on, in place of any earlier one's. */
@@ -87,8 +97,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
       isReading = true;
       gather(sizeOf(message) + PART_OVERHEAD_BYTES);
     }
-    context.fireChannelRead(message);
-    undecodedBytes = decoderMeter.endRead();
+    undecodedBytes = decoderMeter.read(context, message);
     report();
   }
 

@@ -104,7 +104,7 @@ final class Inputs {
     if (header == null) {
       return List.of();
     }
-    String[] encoded = header.split(",", -1);
+    String[] encoded = header.split(",", MAX_STRINGS + 1);
     if (header.length() > MAX_STRINGS_LENGTH || encoded.length > MAX_STRINGS) {
       throw Refusal.badRequest("Tenure-Strings is too long");
     }
@@ -125,16 +125,17 @@ final class Inputs {
     return "quorum".equalsIgnoreCase(header);
   }
 
-  static OptionalLong after(String query) throws Refusal {
+  static OptionalLong after(Map<String, String> query) throws Refusal {
     return number(query, "after", "the number of an event");
   }
 
-  static OptionalLong generation(String query) throws Refusal {
+  static OptionalLong generation(Map<String, String> query) throws Refusal {
     return number(query, "generation", "the one in a hello frame, or 0 if that had none");
   }
 
-  private static OptionalLong number(String query, String name, String meaning) throws Refusal {
-    String text = parameters(query).get(name);
+  private static OptionalLong number(Map<String, String> query, String name, String meaning)
+      throws Refusal {
+    String text = query.get(name);
     if (text != null && !text.matches("[0-9]{1,18}")) {
       throw Refusal.badRequest("'" + name + "' must be " + meaning);
     }
@@ -164,12 +165,12 @@ final class Inputs {
   }
 
   /** Null if none was given. */
-  static String accessToken(String query) throws Refusal {
-    return parameters(query).get("access_token");
+  static String accessToken(Map<String, String> query) {
+    return query.get("access_token");
   }
 
-  static boolean wantsPresence(String query) throws Refusal {
-    String presence = parameters(query).getOrDefault("presence", "false");
+  static boolean wantsPresence(Map<String, String> query) throws Refusal {
+    String presence = query.getOrDefault("presence", "false");
     if (!Set.of("", "1", "true", "0", "false").contains(presence)) {
       throw Refusal.badRequest("'presence' needs no value, or else true or false");
     }
@@ -184,8 +185,8 @@ final class Inputs {
   }
 
   /** The parameters of a socket's URL that are meant for its object, as a JSON object. */
-  static ByteString socketParameters(String query) throws Refusal {
-    Map<String, String> parameters = parameters(query);
+  static ByteString socketParameters(Map<String, String> query) {
+    Map<String, String> parameters = new LinkedHashMap<>(query);
     parameters.keySet().removeAll(Set.of("after", "generation", "presence", "access_token"));
     return UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(parameters));
   }

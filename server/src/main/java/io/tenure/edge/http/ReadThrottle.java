@@ -25,6 +25,9 @@ final class ReadThrottle extends ChannelDuplexHandler {
   /** Some steps are dear, such as a request with many headers. */
   private static final long TURN_NANOS = 500_000;
 
+  /** Enough for the frames that open a connection of HTTP/2, and for an ordinary request. */
+  private static final int UNTIMED_STEPS = 12;
+
   private BacklogQueue queue;
   private ChannelHandlerContext context;
   private BooleanSupplier hasUnreadAnswers = () -> false;
@@ -38,6 +41,9 @@ final class ReadThrottle extends ChannelDuplexHandler {
 
   /** The handlers behind learn that the input has ended only after the backlog. */
   private boolean owesEnd;
+
+  /** Decrypts the records of TLS that wait for a turn. It is null if none do. */
+  private Runnable deferredRecords;
 
   ReadThrottle(BacklogQueue queue) {
     this.queue = queue;
@@ -57,18 +63,32 @@ final class ReadThrottle extends ChannelDuplexHandler {
   }
 
   /**
-   * A decoder asks this before each step. After a no, it is called again when it may go on. Time is
-   * judged only between requests, so that a client with just one never has to queue for lack of it.
+   * A decoder asks this before each step. After a no, it is called again when it may go on. The
+   * first steps of a turn are not timed unless they begin a second request, so that a client with
+   * one ordinary request never has to queue for lack of time.
    */
   boolean mayDecode(boolean beginsRequest) {
+    turnBeganNanos = steps == 0 ? nowNanos() : turnBeganNanos;
     hasBacklog |= !isWanted || ++steps > STEPS_PER_TURN;
-    if (beginsRequest) {
-      long nowNanos = context.channel().eventLoop().ticker().nanoTime();
-      turnBeganNanos = hasBegunRequest ? turnBeganNanos : nowNanos;
-      hasBegunRequest = true;
-      hasBacklog |= nowNanos - turnBeganNanos > TURN_NANOS;
+    if (steps > UNTIMED_STEPS || (beginsRequest && hasBegunRequest)) {
+      hasBacklog |= nowNanos() - turnBeganNanos > TURN_NANOS;
     }
+    hasBegunRequest |= beginsRequest;
     return !hasBacklog;
+  }
+
+  private long nowNanos() {
+    return context.channel().eventLoop().ticker().nanoTime();
+  }
+
+  /** The task is run in a later turn, once all that is decrypted has been decoded. */
+  void deferRecords(Runnable decrypt) {
+    deferredRecords = decrypt;
+    adjust();
+  }
+
+  boolean hasDeferredRecords() {
+    return deferredRecords != null;
   }
 
   /** Whatever else has come waits for the next turn. */
@@ -95,7 +115,7 @@ final class ReadThrottle extends ChannelDuplexHandler {
   }
 
   boolean hasBacklog() {
-    return hasBacklog;
+    return hasBacklog || hasDeferredRecords();
   }
 
   /** Call it on the loop that the connection is leaving, and {@link #setWanted} on the next. */
@@ -142,8 +162,8 @@ final class ReadThrottle extends ChannelDuplexHandler {
   }
 
   private void adjust() {
-    context.channel().config().setAutoRead(isWanted && !hasBacklog && !hasInputEnded);
-    if (isWanted && hasBacklog) {
+    context.channel().config().setAutoRead(isWanted && !hasBacklog() && !hasInputEnded);
+    if (isWanted && hasBacklog()) {
       queue.add(this, context.channel().eventLoop());
     }
   }
@@ -156,16 +176,21 @@ final class ReadThrottle extends ChannelDuplexHandler {
       context.fireChannelRead(Unpooled.EMPTY_BUFFER);
       isInTurn = false;
       endTurn();
+      if (isWanted && !hasBacklog && hasDeferredRecords()) {
+        Runnable decrypt = deferredRecords;
+        deferredRecords = null;
+        decrypt.run();
+      }
       adjust();
       passOnEnd();
-      if (!hasBacklog) {
+      if (!hasBacklog()) {
         context.fireUserEventTriggered(new BacklogEnded());
       }
     }
   }
 
   private void passOnEnd() {
-    if (owesEnd && !hasBacklog) {
+    if (owesEnd && !hasBacklog()) {
       owesEnd = false;
       context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
     }

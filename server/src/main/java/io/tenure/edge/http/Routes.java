@@ -90,7 +90,7 @@ final class Routes {
     String path = mark < 0 ? uri : uri.substring(0, mark);
     String query = mark < 0 ? "" : uri.substring(mark + 1);
     if (path.startsWith(OBJECTS)) {
-      serveObject(request, path.substring(OBJECTS.length()).split("/", -1), query, client);
+      serveObject(request, segmentsOf(path, OBJECTS), query, client);
       return;
     }
     if (path.startsWith(YJS)) {
@@ -143,12 +143,15 @@ final class Routes {
       }
       default -> {
         String[] segments =
-            path.startsWith(ADMIN_OBJECTS)
-                ? path.substring(ADMIN_OBJECTS.length()).split("/", -1)
-                : new String[0];
+            path.startsWith(ADMIN_OBJECTS) ? segmentsOf(path, ADMIN_OBJECTS) : new String[0];
         serveAdminObjects(request, segments, query, client);
       }
     }
+  }
+
+  /** No path has over three segments after its prefix, so the rest is left in one piece. */
+  private static String[] segmentsOf(String path, String prefix) {
+    return path.substring(prefix.length()).split("/", 4);
   }
 
   private void serveAdminObjects(
@@ -220,15 +223,16 @@ final class Routes {
     String home = Inputs.home(headers.get(HOME, ""));
     Lane edge = edge();
     if (segments.length == 2) {
-      OptionalLong after = Inputs.after(query);
+      Map<String, String> parameters = Inputs.parameters(query);
+      OptionalLong after = Inputs.after(parameters);
       var socket =
           request.uri().startsWith(YJS)
               ? new YjsSocket(request, client, flusher, yjsLoads)
-              : new Socket(request, client, flusher, Inputs.wantsPresence(query));
-      socket.setParameters(Inputs.socketParameters(query));
-      socket.setHistory(edge, Inputs.generation(query));
+              : new Socket(request, client, flusher, Inputs.wantsPresence(parameters));
+      socket.setHistory(edge, Inputs.generation(parameters));
       socket.admitted(
-          access.admitSocket(request, query, object, client.context().channel(), crypto));
+          access.admitSocket(request, parameters, object, client.context().channel(), crypto));
+      socket.setParameters(Inputs.socketParameters(parameters));
       socket.seated(edge.join(object, home, after, socket));
       return;
     }

@@ -22,15 +22,27 @@ final class TlsMeter extends ChannelDuplexHandler {
   /** Puts TLS in front of the channel's other handlers. */
   static void install(Channel channel, SslHandler tls, CryptoQueue handshakes) {
     var meter = new TlsMeter(channel.pipeline().get(Holding.class));
-    var gate = new TlsRecordGate(tls, handshakes);
+    var gate = new TlsRecordGate(tls, handshakes, meter.holding.throttle);
     gate.setCumulator(meter.decoderMeter);
     channel.pipeline().addFirst(meter, gate, tls);
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.channel().closeFuture().addListener(_ -> decoderMeter.connectionClosed(context));
+  }
+
+  /** TLS asks for more whenever a read has yielded nothing, though reading has been stopped. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (!holding.throttle.hasDeferredRecords()) {
+      context.read();
+    }
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    context.fireChannelRead(bytes);
-    int changeBytes = decoderMeter.endRead() - keptBytes;
+    int changeBytes = decoderMeter.read(context, bytes) - keptBytes;
     keptBytes += changeBytes;
     holding.keep(changeBytes);
     holding.report();

@@ -9,10 +9,12 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 
 /**
- * Decides when TLS may read the records that have come. It holds them back for two reasons.
+ * Decides when TLS may read the records that have come. It holds them back for three reasons.
  *
  * <ul>
  *   <li>A handshake is dear, so it takes its turn in the {@link CryptoQueue}.
+ *   <li>One read can bring thousands of tiny records. So only some are decrypted in one turn of the
+ *       {@link ReadThrottle}, which cannot see those that yield little or nothing.
  *   <li>The TLS engine sends nothing more once it has read a client's {@code close_notify}. That
  *       alert is encrypted, but nothing follows it. So the latest record waits for as long as the
  *       client is owed an answer. If it is part of a request, that would have had to wait anyway.
@@ -25,9 +27,14 @@ final class TlsRecordGate extends ByteToMessageDecoder {
   private static final int LOWEST_TYPE = 20;
   private static final int HIGHEST_TYPE = 23;
 
+  /** Full records of this number are as much as Netty reads from a socket at a time. */
+  private static final int RECORDS_PER_TURN = 64;
+
   private final SslHandler tls;
   private final CryptoQueue handshakes;
+  private final ReadThrottle throttle;
   private ChannelHandlerContext context;
+  private int recordsLeft = RECORDS_PER_TURN;
   private boolean isQueued;
   private boolean isInTurn;
   private boolean isHolding;
@@ -35,9 +42,10 @@ final class TlsRecordGate extends ByteToMessageDecoder {
   /** The handlers behind learn that the input has ended only after its last record. */
   private boolean owesEnd;
 
-  TlsRecordGate(SslHandler tls, CryptoQueue handshakes) {
+  TlsRecordGate(SslHandler tls, CryptoQueue handshakes, ReadThrottle throttle) {
     this.tls = tls;
     this.handshakes = handshakes;
+    this.throttle = throttle;
   }
 
   @Override
@@ -47,7 +55,13 @@ final class TlsRecordGate extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-    int bytes = bytesOfWholeRecordsIn(in);
+    Batch batch = wholeRecordsIn(in, Math.max(recordsLeft, 1));
+    if (batch.records() > recordsLeft) {
+      isHolding = true;
+      throttle.deferRecords(this::readAgain);
+      return;
+    }
+    int bytes = batch.bytes();
     boolean mayPass =
         bytes > 0
             && (tls.handshakeFuture().isDone()
@@ -55,26 +69,37 @@ final class TlsRecordGate extends ByteToMessageDecoder {
                 : mayShakeHands());
     isHolding = bytes > 0 && !mayPass;
     if (mayPass) {
+      recordsLeft -= batch.records();
       out.add(in.readRetainedSlice(bytes));
     }
   }
 
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    recordsLeft = RECORDS_PER_TURN;
+    super.channelReadComplete(context);
+  }
+
+  private record Batch(int records, int bytes) {}
+
   /** A record that ends the input is left out, unless it is the only one. */
-  private static int bytesOfWholeRecordsIn(ByteBuf in) {
+  private static Batch wholeRecordsIn(ByteBuf in, int mostRecords) {
+    int records = 0;
     int bytes = 0;
-    while (in.readableBytes() - bytes >= HEADER_BYTES) {
+    while (records < mostRecords && in.readableBytes() - bytes >= HEADER_BYTES) {
       int start = in.readerIndex() + bytes;
       if (in.getByte(start) < LOWEST_TYPE || in.getByte(start) > HIGHEST_TYPE) {
         // This is not TLS, as the engine will say.
-        return in.readableBytes();
+        return new Batch(records, in.readableBytes());
       }
       int end = bytes + HEADER_BYTES + in.getUnsignedShort(start + LENGTH_OFFSET);
       if (end > in.readableBytes() || (end == in.readableBytes() && bytes > 0)) {
         break;
       }
+      records++;
       bytes = end;
     }
-    return bytes;
+    return new Batch(records, bytes);
   }
 
   private boolean waitsForAnswers() {

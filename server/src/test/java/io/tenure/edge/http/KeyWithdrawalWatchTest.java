@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,7 +66,8 @@ class KeyWithdrawalWatchTest {
   private SocketSession admit(String secret) throws Exception {
     var request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
     request.headers().set("Authorization", "Bearer " + token(secret));
-    return access.admitSocket(request, "", "chat/x", channel, new CryptoQueue(channel.eventLoop()));
+    return access.admitSocket(
+        request, Map.of(), "chat/x", channel, new CryptoQueue(channel.eventLoop()));
   }
 
   private static String token(String secret) throws Exception {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,14 +86,8 @@ class TlsHalfCloseTest {
   void manyRequestsAndTheEndComeInOneRead_allAreAnsweredAndThenTheConnectionCloses() {
     client.writeOutbound(Unpooled.copiedBuffer(REQUEST.repeat(199), ISO_8859_1));
     client.pipeline().get(SslHandler.class).closeOutbound();
-    ByteBuf all = Unpooled.buffer();
-    while (!client.outboundMessages().isEmpty()) {
-      ByteBuf part = client.readOutbound();
-      all.writeBytes(part);
-      part.release();
-    }
 
-    server.writeInbound(all);
+    server.writeInbound(allThatWasSent());
     server.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
 
     assertThat(RequestMemoryTest.count("HTTP/1.1 200", answer())).isEqualTo(200);
@@ -102,6 +99,70 @@ class TlsHalfCloseTest {
     client.writeOutbound(Unpooled.copiedBuffer(REQUEST, ISO_8859_1));
 
     assertThat(RequestMemoryTest.count("HTTP/1.1 200", answer())).isEqualTo(2);
+  }
+
+  @Test
+  void oneReadBringsThousandsOfTinyRecordsAndTheEnd_theyAreDecryptedInTurnsAndAllAnswered() {
+    sendInRecordsOfOneByte(REQUEST.repeat(50));
+    client.pipeline().get(SslHandler.class).closeOutbound();
+    var decrypted = new AtomicInteger();
+    var counter =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) {
+            decrypted.addAndGet(((ByteBuf) bytes).readableBytes());
+            context.fireChannelRead(bytes);
+          }
+        };
+    server.pipeline().addAfter(server.pipeline().context(SslHandler.class).name(), null, counter);
+
+    server.pipeline().fireChannelRead(allThatWasSent()).fireChannelReadComplete();
+    server.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+
+    assertThat(decrypted).hasValueLessThan(REQUEST.length() + 64);
+    assertThat(RequestMemoryTest.count("HTTP/1.1 200", answer())).isEqualTo(51);
+    assertThat(server.isOpen()).isFalse();
+  }
+
+  @Test
+  void recordsWaitForTheirTurn_nothingIsReadUntilTheyAreDecrypted() {
+    answer();
+    sendInRecordsOfOneByte(REQUEST.replace("/get", "/get?" + "&".repeat(200)));
+
+    server.pipeline().fireChannelRead(allThatWasSent()).fireChannelReadComplete();
+
+    assertThat(server.config().isAutoRead()).isFalse();
+    assertThat(RequestMemoryTest.count("HTTP/1.1 200", answer())).isEqualTo(2);
+    assertThat(server.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void recordsWaitWhenTheConnectionCloses_theyAreFreedBeforeAnyTaskRuns() {
+    sendInRecordsOfOneByte(REQUEST.repeat(5));
+    ByteBuf read = allThatWasSent();
+    server.pipeline().fireChannelRead(read).fireChannelReadComplete();
+    var references = new AtomicInteger(-1);
+    server.closeFuture().addListener(_ -> references.set(read.refCnt()));
+
+    server.pipeline().firstContext().close();
+
+    assertThat(references).hasValue(0);
+  }
+
+  private void sendInRecordsOfOneByte(String text) {
+    for (byte each : text.getBytes(ISO_8859_1)) {
+      client.writeOutbound(Unpooled.buffer(1).writeByte(each));
+    }
+  }
+
+  private ByteBuf allThatWasSent() {
+    ByteBuf all = Unpooled.buffer();
+    while (!client.outboundMessages().isEmpty()) {
+      ByteBuf part = client.readOutbound();
+      all.writeBytes(part);
+      part.release();
+    }
+    return all;
   }
 
   private String answer() {
