@@ -27,10 +27,16 @@ final class RequestDecoder extends ByteToMessageDecoder {
   /** A parser keeps room for its longest line, so it is replaced after a larger request. */
   private static final int MOST_BYTES_FOR_REUSE = 2 << 10;
 
+  /**
+   * A body is parsed 8 KiB at a time. A larger step in one is a chunk's extensions, or trailers.
+   */
+  private static final int MOST_BYTES_OF_CHEAP_STEP = 12 << 10;
+
   private final Holding holding;
   private Parser parser = new Parser();
   private long requestBytes;
   private int headers;
+  private boolean isInBody;
 
   /** What is being parsed. It is null between steps. */
   private ByteBuf input;
@@ -51,6 +57,10 @@ final class RequestDecoder extends ByteToMessageDecoder {
     int start = in.readerIndex();
     parse(context, in, out);
     int parsedBytes = in.readerIndex() - start;
+    if (isInBody && parsedBytes > MOST_BYTES_OF_CHEAP_STEP) {
+      holding.throttle.yieldTurn();
+    }
+    isInBody = out.isEmpty() ? isInBody : !(out.getLast() instanceof LastHttpContent);
     requestBytes += parsedBytes;
     holding.gather(parsedBytes + out.size() * Holding.PART_OVERHEAD_BYTES);
     if (!out.isEmpty() && endsSoundRequest((HttpObject) out.getLast())) {

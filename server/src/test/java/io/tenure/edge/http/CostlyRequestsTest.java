@@ -96,6 +96,17 @@ class CostlyRequestsTest {
   }
 
   @Test
+  void chunksHaveThousandsOfExtensions_theLoopTurnsToOthersAfterOne() {
+    client.send(ADD + CHUNKED);
+    AtomicInteger steps = slowDownAfter(RequestDecoder.class);
+
+    client.sendOnly(("4" + ";a=b".repeat(5000) + "\r\n    \r\n").repeat(5));
+
+    assertThat(steps).hasValue(1);
+    assertThat(client.send("8\r\n{\"by\":1}\r\n0\r\n\r\n")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void theStepsOfOneOrdinaryRequestAreSlow_itDoesNotQueue() {
     client.send("GET /healthz HTTP/1.1\r\n\r\n");
     slowDownAfter(RequestDecoder.class);
