@@ -160,7 +160,7 @@ class CostlyRequestsTest {
   }
 
   private static String settings(int count) {
-    return RawClient.bytes(0, 6 * count >> 8, 6 * count, 4, 0, 0, 0, 0, 0)
+    return RawClient.bytes(0, (6 * count) >> 8, 6 * count, 4, 0, 0, 0, 0, 0)
         + IntStream.range(0, count)
             .mapToObj(i -> RawClient.bytes(1, i, 0, 0, 0, 1))
             .collect(joining());
