@@ -123,6 +123,7 @@ final class ReplicaHealth {
         .setLeaderlessMillis(NANOSECONDS.toMillis(nowNanos - episode.hadLeaderNanos))
         .setLacksOnlyLeader(lacksOnlyLeader(replica))
         .setStuck(isStuck)
+        .setIsFailing(replica.isFailing())
         .setDetail(detail(replica, isStuck))
         .build();
   }

@@ -75,7 +75,7 @@ final class Replica {
             runner,
             new AtomicLong(),
             new AtomicLong());
-    waitingFor("Opening its files.");
+    waitingFor("Opening its files.", false);
     loop.execute(
         () -> {
           folderIsFree.join();
@@ -184,7 +184,7 @@ final class Replica {
 
   private void recover(Throwable cause) {
     if (cause instanceof Divergence) {
-      waitingFor(cause.getMessage());
+      waitingFor(cause.getMessage(), true);
       LOG.error("Group {}: {}", context.group(), cause.getMessage());
       closeEngine();
       return;
@@ -196,7 +196,8 @@ final class Replica {
     waitingFor(
         mayBeDamaged
             ? "Its files may be damaged (%s). It is checking them.".formatted(why)
-            : "It failed (%s), and will try again.".formatted(why));
+            : "It failed (%s), and will try again.".formatted(why),
+        true);
     if (cause instanceof DiskException || cause instanceof IOException) {
       LOG.error("Group {}: {}", context.group(), status.waitingFor());
     } else {
@@ -232,7 +233,7 @@ final class Replica {
     }
   }
 
-  private void waitingFor(String what) {
+  private void waitingFor(String what, boolean isFailing) {
     isReadyToStop = true;
     long made = context.checkpoints().get();
     long installed = context.checkpointsInstalled().get();
@@ -248,6 +249,7 @@ final class Replica {
             0,
             made,
             installed,
-            Optional.empty());
+            Optional.empty(),
+            isFailing);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param checkpoints how many it has made since the process started
  * @param checkpointsInstalled how many have replaced its table since the process started
  * @param catchUp its progress, if it knows that it is behind its leader
+ * @param isFailing whether it has stopped, or stops again and again, as on a full or failed disk
  */
 public record ReplicaStatus(
     int group,
@@ -28,7 +29,8 @@ public record ReplicaStatus(
     long appliedIndex,
     long checkpoints,
     long checkpointsInstalled,
-    Optional<CatchUp> catchUp) {
+    Optional<CatchUp> catchUp,
+    boolean isFailing) {
   /** See {@link RestartGate#roundedTerm}. */
   public long roundedTerm() {
     return RestartGate.roundedTerm(term);
@@ -47,6 +49,7 @@ public record ReplicaStatus(
         appliedIndex,
         checkpoints,
         checkpointsInstalled,
-        Optional.empty());
+        Optional.empty(),
+        true);
   }
 }

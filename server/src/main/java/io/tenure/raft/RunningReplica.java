@@ -216,7 +216,8 @@ final class RunningReplica {
         engine.appliedIndex(),
         context.checkpoints().get(),
         context.checkpointsInstalled().get(),
-        engine.transfers.catchUp());
+        engine.transfers.catchUp(),
+        false);
   }
 
   /** Until the third member of a group votes again, the group cannot lose either of the others. */

@@ -8,10 +8,12 @@ import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class ShrunkGroupsTest {
   private final Planner planner = new Planner(new Policy(3, 1, 1, Duration.ofSeconds(60)));
   private final Census census = new Census(0);
+  private Optional<ReplicaTrouble> troubleOfTheThird = Optional.empty();
   private ClusterMap map =
       ClusterMap.newBuilder()
           .addAllNodes(
@@ -54,16 +57,40 @@ class ShrunkGroupsTest {
 
   @Test
   void theThirdDrains_andItsOnlySuccessorIsGone_itGetsItsSeatBack() {
-    map =
-        map.toBuilder()
-            .setNodes(3, store("c1").toBuilder().setState(NodeInfo.State.DRAINING))
-            .build();
-    run(10, "b1", "c1", "d1");
-    assertThat(group().getArriving()).isEqualTo("d1");
+    drainTheThird();
 
     run(90, "b1", "c1");
 
     assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "c1");
+  }
+
+  @Test
+  void theDrainingThirdIsStuckForWantOfALeader_itGetsItsSeatBack_andKeepsIt() {
+    drainTheThird();
+    troubleOfTheThird = Optional.of(ReplicaTrouble.newBuilder().setStuck(true).build());
+
+    run(90, "b1", "c1");
+    Group restored = group();
+    run(300, "b1", "c1");
+
+    assertThat(restored.getMembersList()).containsExactlyInAnyOrder("a1", "b1", "c1");
+    assertThat(group().getRevision()).isEqualTo(restored.getRevision());
+  }
+
+  /** A replica on a full disk looks well again once no leader sends it anything. */
+  @Test
+  void theDrainingThirdKeptFailing_itGetsItsSeatBackOnlyAnHourLater() {
+    drainTheThird();
+    troubleOfTheThird =
+        Optional.of(ReplicaTrouble.newBuilder().setStuck(true).setIsFailing(true).build());
+    run(20, "b1", "c1");
+    troubleOfTheThird = Optional.of(ReplicaTrouble.newBuilder().setStuck(true).build());
+
+    run(3500, "b1", "c1");
+    assertThat(group().getMembersList()).doesNotContain("c1");
+
+    run(200, "b1", "c1");
+    assertThat(group().getMembersList()).contains("c1");
   }
 
   @Test
@@ -101,6 +128,23 @@ class ShrunkGroupsTest {
     assertThat(group().getMembersList()).containsExactlyInAnyOrder("a1", "b1", "c1");
   }
 
+  private void drainTheThird() {
+    map =
+        map.toBuilder()
+            .setNodes(3, store("c1").toBuilder().setState(NodeInfo.State.DRAINING))
+            .build();
+    run(10, "b1", "c1", "d1");
+    assertThat(group().getArriving()).isEqualTo("d1");
+  }
+
+  private Report reportOf(String id) {
+    Report.Builder report = Report.newBuilder().setNode(store(id));
+    troubleOfTheThird
+        .filter(_ -> id.equals("c1"))
+        .ifPresent(report.getVitalsBuilder()::addTroubledReplicas);
+    return report.build();
+  }
+
   private void run(int seconds, String... othersAlive) {
     for (int i = 0; i < seconds; i++) {
       census.advanceTo(census.nowNanos() + SECONDS.toNanos(1));
@@ -110,8 +154,7 @@ class ShrunkGroupsTest {
               .addVoters("b1")
               .setRevision(group().getRevision());
       census.note(Report.newBuilder().setNode(store("a1")).addLed(led).build());
-      Stream.of(othersAlive)
-          .forEach(id -> census.note(Report.newBuilder().setNode(store(id)).build()));
+      Stream.of(othersAlive).map(this::reportOf).forEach(census::note);
       map = planner.plan(map, census);
     }
   }

@@ -52,6 +52,7 @@ class CatchUpWatchTest {
 
   private static ReplicaStatus replica(
       boolean isAdmitted, String waitingFor, Optional<CatchUp> catchUp) {
-    return new ReplicaStatus(1, isAdmitted, waitingFor, "b", 1, List.of(), 0, 1, 0, 0, catchUp);
+    return new ReplicaStatus(
+        1, isAdmitted, waitingFor, "b", 1, List.of(), 0, 1, 0, 0, catchUp, false);
   }
 }

@@ -103,6 +103,18 @@ class ReplicaHealthTest {
         .matches(it -> it.getLacksOnlyLeader() && !it.getStuck() && it.getMillis() == 1000);
   }
 
+  @Test
+  void oneReplicaWaitsAndAnotherHasStopped_onlyThatOneIsFailing() {
+    var stopped =
+        new ReplicaStatus(
+            1, false, "It failed.", "", 0, List.of(), 0, 0, 0, 0, Optional.empty(), true);
+
+    assertThat(watchFor(20, _ -> replica("Catching up to index 4.", "", 3)))
+        .singleElement()
+        .matches(it -> it.getStuck() && !it.getIsFailing());
+    assertThat(watchFor(1, _ -> stopped)).singleElement().matches(ReplicaTrouble::getIsFailing);
+  }
+
   private List<ReplicaTrouble> watchFor(int looks, IntFunction<ReplicaStatus> bySecond) {
     List<ReplicaTrouble> troubles = List.of();
     for (int second = 0; second < looks; second++) {
@@ -123,7 +135,8 @@ class ReplicaHealthTest {
         appliedIndex,
         0,
         0,
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   /** It is through the restart gate and has a leader, so that only its lag tells of trouble. */
@@ -135,6 +148,7 @@ class ReplicaHealthTest {
             900_000_000,
             Duration.ofSeconds(behindSeconds),
             Duration.ofSeconds(idleSeconds));
-    return new ReplicaStatus(1, true, "", "a", 1, List.of(), 0, 5, 0, 0, Optional.of(catchUp));
+    return new ReplicaStatus(
+        1, true, "", "a", 1, List.of(), 0, 5, 0, 0, Optional.of(catchUp), false);
   }
 }

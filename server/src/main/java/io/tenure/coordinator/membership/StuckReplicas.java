@@ -22,11 +22,17 @@ public final class StuckReplicas {
   /** A replica has to work for this many seconds to make up for one in which it was stuck. */
   private static final int RECOVERY_FACTOR = 4;
 
+  /** A replica on a full disk looks well again once no leader sends it anything to write. */
+  private static final long FAILURE_MEMORY_NANOS = Duration.ofHours(1).toNanos();
+
   private final Duration repairAfter;
   private Set<Replica> stuck = Set.of();
 
   /** For how long each has been stuck, less what it has made up for since. */
   private final Map<Replica, Long> stuckNanos = new HashMap<>();
+
+  /** When each was last stuck and failing, rather than waiting for others. */
+  private final Map<Replica, Long> failingAtNanos = new HashMap<>();
 
   private Census census;
   private long notedNanos;
@@ -44,12 +50,17 @@ public final class StuckReplicas {
     }
     census = latest;
     notedNanos = census.nowNanos();
+    failingAtNanos.values().removeIf(nanos -> notedNanos - nanos > FAILURE_MEMORY_NANOS);
     stuck = new HashSet<>();
     for (Report report : census.reports()) {
       String node = report.getNode().getId();
       for (ReplicaTrouble trouble : report.getVitals().getTroubledReplicasList()) {
         if (trouble.getStuck() && census.isAlive(node)) {
-          stuck.add(new Replica(trouble.getGroup(), node));
+          var replica = new Replica(trouble.getGroup(), node);
+          stuck.add(replica);
+          if (trouble.getIsFailing()) {
+            failingAtNanos.put(replica, notedNanos);
+          }
         }
       }
     }
@@ -68,6 +79,11 @@ public final class StuckReplicas {
 
   public boolean isStuck(GroupOrBuilder group, String member) {
     return stuck.contains(new Replica(group.getId(), member));
+  }
+
+  /** Whether it has lately been stuck through a fault of its own, such as its disk. */
+  public boolean wasFailing(GroupOrBuilder group, String member) {
+    return failingAtNanos.containsKey(new Replica(group.getId(), member));
   }
 
   /** Whether this member is stuck, while the others are sound and one of them leads. */

@@ -125,7 +125,9 @@ public final class Evacuation {
           "%s cannot be replaced while %s is silent".formatted(member, silent.get()));
     } else if (successor.isEmpty() && mayVoteAgain(group, group.getLeaving())) {
       // Nobody else can be the third voter, so call the move off.
-      moves.start(group, member, group.getLeaving());
+      if (moves.hasRoomToRelieve(group.getLeaving())) {
+        moves.start(group, member, group.getLeaving());
+      }
     } else if (successor.isEmpty()) {
       group.setHindrance(noSuccessorFor(member, seats.role));
     } else if (mayLose(group, member) && moves.hasRoomToRelieve(successor.get())) {
@@ -133,12 +135,15 @@ public final class Evacuation {
     }
   }
 
-  /** Whether the group has only two voters, and this member that was leaving could be the third. */
+  /**
+   * Whether the group has only two voters, and this member that was leaving could be the third. No
+   * leader sends it anything, so being stuck is not held against it.
+   */
   private boolean mayVoteAgain(Group.Builder group, String leaving) {
     Role role = moves.seatsOf(group).role;
     return goesOnWithout(group, leaving)
         && workforce.isAlive(leaving)
-        && !stuck.isStuck(group, leaving)
+        && !stuck.wasFailing(group, leaving)
         && workforce.layout.node(leaving).orElseThrow().getRolesList().contains(role);
   }
 
