@@ -30,7 +30,7 @@ So does such a node if its map is missing at its first start after d105f5d5.
 
 ## Coordinators that have lost both files
 
-Reviewers found three more ways by reading, and tests then showed each.
+Reviewers found three more ways by reading. Only the first was shown by a test before the fix.
 
 1. A coordinator that found no seed with a map began founding, and from then on trusted its replicas. If the other seeds got a new cluster without it, it joined that with them.
 2. If all three lost both files while another node ran, they took that node's map, and set every replica aside. The shards then waited, with nothing but empty disks.
@@ -46,3 +46,6 @@ This costs one more reading of that log, at such a start only. A coordinator who
 `ClusterMarkTest` and `ClusterFilterTest.nodeHasLostItsMapButNotItsReplicas_…`. `checks/defects/old-disk-without-its-map-joins-a-restored-cluster.js` failed without the fix.
 `checks/defects/nodes-lose-their-own-maps.js` checks that the nodes of a sound cluster still come back.
 `checks/defects/old-coordinators-forget-their-cluster.js` has the first two of the later ways on real processes, and showed the first with `--only-restore`.
+The second was never seen on real processes. The cases of `ClusterMarkTest` for the second and the third were run against the earlier `ClusterMark` and `DataFolder` only after the fix.
+There `unmarkedFounderIsOffered…` fails (the first way), as do all four cases of `coordinatorHasLostBothFiles_…`, which stop at the missing id (the second), and `founderCrashesWithAFirstMap…` with another cluster (the third).
+`formerStoreHasBegunToFound_…` passes there too. It only keeps the fix from claiming too much.
