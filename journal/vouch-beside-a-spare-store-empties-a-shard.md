@@ -33,8 +33,17 @@ At first only the logs of *three* voters counted. A newcomer that had caught up,
 Now the rule is the same for two voters and for three. If two of them are not witnesses, the floor is the highest log of all possible voters. The newcomer stands as if the group were dropping it: the new voters are the three, and the old ones are itself and two that are behind.
 So no set has four members, and every quorum still has two of the three. Its log does not open a gate: if it knows of commits that no voter has had, the group still waits for a disk or for `vouch`.
 
-This costs an election after a power cut in which only a newcomer has kept the leader's last entries. That newcomer must run this version, and the group needs it until it has passed its log on.
-A learner's log still does not count, and neither does that of a replica which is in neither set of a joint configuration at the end of the highest log.
+This costs an election after a power cut in which only a newcomer has kept the leader's last entries. The group needs that newcomer until it has passed its log on, which [one of d105f5d5 cannot do](old-newcomer-with-a-tail-stops-a-partition.md).
+
+## What is open
+
+`vouch` still passes over two kinds of copy: the log of a partition's learner, and that of a replica which is in neither set of a joint configuration at the end of the highest log.
+It matters only if every voter that had the last writes has lost them. If that replica knows them to be committed, the group waits and says so, and `vouch` then loses them although a copy exists.
+
+We believe that both can be fixed, and have tried neither. Such a replica would have to stand as a newcomer does.
+A learner is no possible voter, so a gate does not wait for its answer. To be sure of its copy, every gate without witnesses would have to wait for a store in every region.
+In a joint configuration the replica would need a quorum of both sets, and the entry that it adds has no room for a third set. `models/moves.pml` has neither rule, and we did not change elections without a model.
+The two cases `RestartGateTest.aVoterIsVouchedFor_…_expectedToFail` show what is open.
 
 ## Tests
 

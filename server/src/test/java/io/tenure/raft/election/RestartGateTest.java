@@ -1,6 +1,7 @@
 package io.tenure.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
@@ -513,6 +514,58 @@ class RestartGateTest {
     probeUntilOverdue();
 
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  /** The disk of b may be old, so that a and b may have committed what only d has now. */
+  @Test
+  void aNewcomerOfAnEarlierVersionHasATail_itIsGivenUpOnlyOnceItIsStopped() {
+    gate = start("b", moving("bcd", "a", ""), standing(2, 2, 10, "abc", ""));
+    Testimony behind = restarted(standing(2, 2, 10, "abc", ""));
+    hear("c", behind);
+    hear("d", new Testimony(standing(2, 2, 20, "abc", ""), Memory.UNPROVEN, 0, Map.of()));
+
+    gate.vouch();
+    probeUntilOverdue();
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+    assertThat(gate.waitingFor().orElseThrow()).contains("only d can supply", "upgrade it");
+
+    hear("c", behind);
+    probeUntilOverdue();
+    gate.vouch();
+    assertThat(gate.mayStand()).isTrue();
+  }
+
+  /** Expected to fail: see journal/vouch-beside-a-spare-store-empties-a-shard.md. */
+  @Test
+  void aVoterIsVouchedFor_andALearnerHasTheOnlyCopy_thatIsItsFloor_expectedToFail() {
+    var withLearner =
+        new Placement(
+            1, FOUNDED.members(), true, 1, List.of("d"), Map.of("d", 0), 0, FOUNDED.timeouts());
+
+    vouchBesideTheOnlyCopy(withLearner, standing(2, 2, 20, "abc", ""));
+
+    assertThatThrownBy(() -> assertThat(gate.floor()).isEqualTo(new Position(2, 20)))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: see journal/vouch-beside-a-spare-store-empties-a-shard.md. */
+  @Test
+  void aVoterIsVouchedFor_andAReplicaInNeitherSetHasTheOnlyCopy_thatIsItsFloor_expectedToFail() {
+    vouchBesideTheOnlyCopy(moving("abd", "c", ""), standing(2, 2, 20, "ab", "abc"));
+
+    assertThatThrownBy(() -> assertThat(gate.floor()).isEqualTo(new Position(2, 20)))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private void vouchBesideTheOnlyCopy(Placement placement, Standing ofD) {
+    gate = start("b", placement, EMPTY);
+    hear("d", hasCommitted(ofD));
+    hear("a", EMPTY);
+    hear("c", standing(2, 2, 10, "abc", ""));
+    assertThat(gate.isAdmitted()).isFalse();
+
+    gate.vouch();
+    assertThat(gate.isAdmitted()).isTrue();
   }
 
   @Test
