@@ -13,31 +13,35 @@ A run with fresh inputs could add a call as soon as any one run of a rehearsal s
 
 ## Fix
 
-A run now counts only if it returns, or has been given no invented result. A turn that would throw anyway gains nothing from the new call, and finishes with its old inputs once its real obstacle has gone.
-The call is also not sent if such a run leaves out the applied calls, unless that run was given zeros (`Rehearsal.Rule.TELLING_RUN`).
+A run that is given an invented result and then throws no longer counts, unless an old read or failure may be why it threw. A turn that would throw anyway gains nothing from the new call, and finishes with its old inputs once its real obstacle has gone.
+The call is also not sent if a run that counts leaves out the applied calls, unless that run was given zeros (`Rehearsal.Rule.TELLING_RUN`).
 
-A rehearsal could not return while it was given the old answer of a second read. So it is now cut short at such a read, which the host makes afresh.
+Two earlier attempts were undone, each after a tester had broken it:
 
-The first attempt was to guess better, with large numbers and with records of zeros. A tester showed that this charged a card twice, stopped sound alarms, and filled the heap
-(`read-of-a-changed-card-pays-beside-the-fallback.js`, `alarm-that-checks-its-results-never-ends.js` and `invented-million-quarantines-an-object.js`). It was undone.
+- **Guessing better,** with large numbers and with records of zeros. It charged a card twice, stopped sound alarms, and filled the heap
+  (`read-of-a-changed-card-pays-beside-the-fallback.js`, `alarm-that-checks-its-results-never-ends.js` and `invented-million-quarantines-an-object.js`).
+- **Making a rehearsal's old reads afresh.** A read that failed there led to a second charge (`read-that-fails-in-a-rehearsal-pays-both.js`).
 
 ## Cost
 
-- An attempt with fresh inputs may make each of its old reads once more, and has up to three runs of a rehearsal where it had one.
-- An alarm that still has a reason to throw no longer adds a call whose result has to be invented. It makes that call once it can finish.
-- An alarm that returns only if the added call gives a certain word fails in every attempt, unless another object has given that word from the same method. d105f5d5 made that call.
+Such a rehearsal has up to three runs where it had one. An alarm that still has another reason to throw no longer adds a call whose result has to be invented.
+
+Some alarms that d105f5d5 finished now fail in every attempt, if fresh inputs would add a call before an applied one (`checks/defects/alarm-with-two-obstacles-never-ends.js`, which is expected to fail):
+
+- One that returns early if the added call gives a one, a full optional or a full list, because it takes that for an error.
+- One that throws unless the added call gives a certain word, or unless a third object shows that call's effect. It gets on if another object has answered the same method.
+
+The fix was kept, since a second charge is worse than an alarm that keeps failing and says so.
 
 ## What cannot be fixed
 
-Only the call itself shows its result, and code can depend on a result that no rehearsal guesses, such as a certain word. Two cases are left.
+Only the call itself shows its result. The first of those alarms makes the same calls, for each invented result, as one that takes a one for a success and skips its fallback. The second looks just like one that skips its fallback after that word, and waits for something else.
+The host must treat each pair alike, and makes no call.
 
-- A turn that throws on every invented result may go on to its applied calls after the real one, or may leave them out. The host cannot tell, and prefers a turn that keeps failing to a second charge.
-- A turn that returns on every invented result, and makes its applied calls, looks just like one that ignores the result. So the host makes the call, and if the real result then skips a fallback, both have been paid.
-  This needs a turn that failed because of a read which it made before its calls. Otherwise it finishes with its old inputs first.
-
-The host could avoid the second case only by never adding a call, which [left ordinary alarms failing for ever](alarm-never-sees-that-it-may-go-on.md).
+A turn that makes its applied calls after every invented result, and then returns or has an old answer, looks just like one that ignores the result. So the host makes the call, and if the real result then skips a fallback, both have been paid.
+The host could avoid that only by never adding a call, which [left ordinary alarms failing for ever](alarm-never-sees-that-it-may-go-on.md).
 
 ## Tests
 
-The cases of `FurtherAttemptsTest.fallbackWasPaid…` that end in "accepts", "thanks" and "ann has enough" fail without the fix, and all the scripts above exit with 0. `twoOldReadsAreOutOfDate…` fails if a rehearsal is given old reads.
+The cases of `FurtherAttemptsTest.fallbackWasPaid…` that end in "accepts", "thanks" and "ann has enough" fail without the fix, and the other scripts above exit with 0. `twoOldAnswersAreOutOfDate…` fails if old answers are no excuse.
 `freshReadAddsACallThatHasToAnswerWithAWord…` and `theSameButTheFallbackDependsOnAWord…` show what is left, and are expected to fail.

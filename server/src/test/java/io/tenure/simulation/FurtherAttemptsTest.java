@@ -133,9 +133,11 @@ class FurtherAttemptsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  @Test
-  void twoOldReadsAreOutOfDate_theRehearsalOfTheFirstCallSeesBoth() {
-    rejectTwoAndRecover("pays two that are ready, and tells cy");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"pays two that are ready, and tells cy", "asks ann, and notes bob's rejection"})
+  void twoOldAnswersAreOutOfDate_theSecondDoesNotHoldUpTheFirstCall(String way) {
+    rejectTwoAndRecover(way);
 
     assertFinishesWithPayments(1, 1, 1);
   }

@@ -140,6 +140,17 @@ public final class Payroll extends DurableObject {
         }
         requireReady("bob");
       }
+      case "asks ann, and notes bob's rejection" -> {
+        boolean isAnnReady = at("ann").call(Payroll::isReady);
+        if (isAnnReady) {
+          at("ann").call(Payroll::payAndThank);
+        }
+        boolean isBobPaid = isAccepted(() -> at("bob").call(Payroll::pay));
+        at("cy").call(Payroll::pay);
+        if (!isAnnReady || !isBobPaid) {
+          throw new IllegalStateException("an account is not paid");
+        }
+      }
       case "demands ann's thanks" -> {
         boolean hasThanked =
             at("ann").call(Payroll::isReady)

@@ -11,27 +11,24 @@ import java.util.Set;
 final class PastAnswers {
   private final Map<CallId, CallAnswer> byCall;
   private final Map<String, CallAnswer> resultsByMethod = new HashMap<>(0);
-  private final Set<CallId> loggedReads = new HashSet<>(0);
-  private final RunInputs inputs;
 
-  PastAnswers(RunInputs inputs) {
-    this.inputs = inputs;
-    this.byCall = new HashMap<>(inputs.loggedAnswers());
+  /** The calls whose answers only the turn's log has given. */
+  private final Set<CallId> unconfirmed;
+
+  PastAnswers(Map<CallId, CallAnswer> logged) {
+    this.byCall = new HashMap<>(logged);
+    this.unconfirmed = new HashSet<>(logged.keySet());
   }
 
-  /** Its answer has come from the turn's log, and not from its callee. */
-  void addLoggedRead(CallId id, ObjectCall call, CallAnswer answer) {
-    add(id, call, answer);
-    loggedReads.add(id);
+  /** Whether its callee may answer otherwise by now. */
+  boolean mayBeOutOfDate(CallId call) {
+    return unconfirmed.contains(call) || !(byCall.get(call) instanceof CallAnswer.Returned);
   }
 
-  /** Whether the present run would get a newer answer. */
-  boolean isOutOfDate(CallId read) {
-    return loggedReads.contains(read) && inputs.readsAfresh(read);
-  }
-
-  void add(CallId id, ObjectCall call, CallAnswer answer) {
-    loggedReads.remove(id);
+  void add(CallId id, ObjectCall call, CallAnswer answer, boolean isFromCallee) {
+    if (isFromCallee) {
+      unconfirmed.remove(id);
+    }
     byCall.put(id, answer);
     if (answer instanceof CallAnswer.Returned) {
       resultsByMethod.put(methodOf(call), answer);

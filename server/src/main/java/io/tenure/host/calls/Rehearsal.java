@@ -11,15 +11,15 @@ import java.util.function.Predicate;
 
 /**
  * Finds out whether a turn would make certain calls if some others succeeded, without making any.
- * Repeats and reads get their {@link PastAnswers}, but a read that is out of date is made again.
- * Other results have to be invented, and the turn may go astray because of one. So there is a run
- * for each kind of {@link Guess}, and a {@link Rule} weighs what they show. The last run is given
- * what another object has really returned from the same method, if any has.
+ * Repeats and reads get their {@link PastAnswers}. Other results have to be invented, and the turn
+ * may go astray because of one. So there is a run for each kind of {@link Guess}, and a {@link
+ * Rule} weighs what they show. The last run is given what another object has really returned from
+ * the same method, if any has.
  *
  * <p>A past answer is of no use for reading an object that the rehearsal has just changed. That
  * result is invented too, and the calls then have to follow from several guesses.
  */
-final class Rehearsal implements CallJournal.KnownAnswers {
+final class Rehearsal {
   enum Finding {
     FOLLOWS,
     LEFT_OUT,
@@ -35,16 +35,18 @@ final class Rehearsal implements CallJournal.KnownAnswers {
     ANY_RUN,
     /**
      * Some telling run makes them, and none leaves them out unless it was given zeros. A run tells
-     * nothing if it is given an invented result and throws: its calls may be a fallback for that.
+     * nothing if it is given an invented result and throws, since its calls may be a fallback for
+     * that result. It does tell if an old answer may be why it threw.
      */
     TELLING_RUN,
     /** Some run returns, and all that do have made them. */
     ON_RETURN
   }
 
-  private record Run(Guess guess, boolean shows, boolean hasReturned, boolean hasInvented) {
+  private record Run(
+      Guess guess, boolean shows, boolean hasReturned, boolean hasInvented, boolean hasOldAnswer) {
     boolean isTelling() {
-      return hasReturned || !hasInvented;
+      return hasReturned || !hasInvented || hasOldAnswer;
     }
 
     boolean speaksAgainst() {
@@ -61,6 +63,7 @@ final class Rehearsal implements CallJournal.KnownAnswers {
   private final List<Run> runs = new ArrayList<>();
   private Guess guess;
   private boolean hasReadChangedObject;
+  private boolean hasOldAnswer;
 
   Rehearsal(
       CallJournal journal,
@@ -80,14 +83,15 @@ final class Rehearsal implements CallJournal.KnownAnswers {
 
   private Finding begin(Guess next) {
     guess = next;
-    journal.beginRehearsal(this, guess);
+    hasOldAnswer = false;
+    journal.beginRehearsal(this::answerToLastOf, guess);
     return Finding.NOT_YET;
   }
 
   Finding after(Outcome outcome) {
     boolean shows = showsTheCalls.test(CallId.ofAll(journal.endRehearsal()));
-    runs.add(
-        new Run(guess, shows, outcome instanceof Outcome.Returned, journal.hasInventedResult()));
+    boolean hasReturned = outcome instanceof Outcome.Returned;
+    runs.add(new Run(guess, shows, hasReturned, journal.hasInventedResult(), hasOldAnswer));
     boolean hasGuessesLeft = runs.getFirst().hasInvented && guess != Guess.FILLED;
     if (follows() && (!hasGuessesLeft || isSettledByOneRun())) {
       return Finding.FOLLOWS;
@@ -118,29 +122,24 @@ final class Rehearsal implements CallJournal.KnownAnswers {
     return runs.stream().anyMatch(Run::hasReturned);
   }
 
-  /** Runs on the turn's thread, while the host leaves the turn alone. So does the next method. */
-  @Override
-  public CallAnswer answerToLastOf(List<ObjectCall> calls) {
+  /** Runs on the turn's thread, while the host leaves the turn alone. */
+  private CallAnswer answerToLastOf(List<ObjectCall> calls) {
     List<Long> ids = CallId.idsOf(calls);
     CallId call = CallId.withId(calls.getLast(), ids.getLast());
     CallAnswer answer = succeeding.contains(call) ? null : past.answerTo(call);
-    if (answer != null && readsChangedObject(call, ids)) {
+    if (answer == null) {
+      return guess == Guess.FILLED ? past.resultLike(calls.getLast()) : null;
+    }
+    boolean isCalleeChanged =
+        succeeding.stream().anyMatch(it -> it.callee() == call.callee() && ids.contains(it.id()));
+    if (isCalleeChanged && !applied.wasMade(call.id())) {
       hasReadChangedObject = true;
       return null;
     }
-    return answer == null && guess == Guess.FILLED ? past.resultLike(calls.getLast()) : answer;
-  }
-
-  @Override
-  public boolean mustRepeatLastOf(List<ObjectCall> calls) {
-    List<Long> ids = CallId.idsOf(calls);
-    CallId call = CallId.withId(calls.getLast(), ids.getLast());
-    return past.isOutOfDate(call) && !succeeding.contains(call) && !readsChangedObject(call, ids);
-  }
-
-  private boolean readsChangedObject(CallId call, List<Long> run) {
-    return !applied.wasMade(call.id())
-        && succeeding.stream()
-            .anyMatch(it -> it.callee() == call.callee() && run.contains(it.id()));
+    // A read that has led to a change of its callee is hardly what the turn waits for.
+    hasOldAnswer |=
+        past.mayBeOutOfDate(call)
+            && !(answer instanceof CallAnswer.Returned && applied.mayHaveChanged(call.callee()));
+    return answer;
   }
 }

@@ -86,7 +86,7 @@ final class Replay {
     this.inputs =
         new RunInputs(
             log, applied, olderHostsReads, isSavedWork ? Limits.VALUE_BYTES : CLIENTS_ANSWER_BYTES);
-    this.past = new PastAnswers(inputs);
+    this.past = new PastAnswers(inputs.loggedAnswers());
     this.substitution = new SubstitutionCheck(request, log, history, applied, process);
     this.alarm = request.alarm;
   }
@@ -229,15 +229,7 @@ final class Replay {
 
   /** Takes the answer to the wanted call. The reply is empty if the callee gave none. */
   void answered(CallId call, CallAnswer answer, Reply reply, Source source) {
-    // A call that may write counts as a read only if its method is known to be one.
-    if (source == Source.LOG && reply.getIsReadOnly() && journal.wanted().mayWrite()) {
-      past.addLoggedRead(call, journal.wanted(), answer);
-    } else {
-      past.add(call, journal.wanted(), answer);
-    }
-    if (journal.isRehearsal()) {
-      return;
-    } else if (source == Source.LOG) {
+    if (source == Source.LOG) {
       inputs.note(call, answer);
     } else if (source == Source.CALLEE) {
       boolean isFromOwner = reply.getEpoch() != 0;
@@ -253,6 +245,7 @@ final class Replay {
       }
       applied.hasReached(call, reply.getFootprintList(), CallHistory.isTimeout(answer));
     }
+    past.add(call, journal.wanted(), answer, source == Source.CALLEE);
     wasSentBefore = false;
     if (applied.areAllIn(Stream.concat(history.ids().stream(), Stream.of(call.id())).toList())) {
       journal.dropUnusedClockReadings();

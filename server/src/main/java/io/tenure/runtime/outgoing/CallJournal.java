@@ -16,9 +16,9 @@ import tools.jackson.databind.JavaType;
  * turn again from the start. That run must make the same calls in the same order, so it is also
  * given the same readings of the clock.
  *
- * <p>In a <em>rehearsal</em> calls are only noted, and get answers that are known or else invented.
- * That shows the host which calls the run would make, and it is then thrown away. It is cut short
- * only for a read whose known answer is out of date.
+ * <p>In a <em>rehearsal</em> the run is not cut short. Its calls are only noted, and get answers
+ * that are known or else invented. That shows the host which calls it would make, and the run is
+ * then thrown away.
  *
  * <p>One run uses it at a time, and between runs only the host does.
  */
@@ -41,9 +41,6 @@ public final class CallJournal {
   public interface KnownAnswers {
     /** For the last of the run's calls so far. Null if a result has to be invented. */
     CallAnswer answerToLastOf(List<ObjectCall> calls);
-
-    /** Whether the last of them is a read that has to be made again first. */
-    boolean mustRepeatLastOf(List<ObjectCall> calls);
   }
 
   private record Thrown(Throwable failure, int call) {}
@@ -114,7 +111,8 @@ public final class CallJournal {
 
   /** How many calls of the same method of the same object came before the wanted one. */
   public long earlierCallsLikeWanted() {
-    return (isRehearsal() ? rehearsed.stream() : answered.stream().map(Answered::call))
+    return answered.stream()
+        .map(Answered::call)
         .filter(it -> it.callee().equals(wanted.callee()) && it.method().equals(wanted.method()))
         .count();
   }
@@ -225,12 +223,9 @@ public final class CallJournal {
           "a turn may make %d calls, with %d MiB of results"
               .formatted(MAX_CALLS, Limits.RESULT_BYTES >> 20));
     }
-    if (isRehearsal() && wanted == null) {
+    if (isRehearsal()) {
       rehearsed.add(call);
-      if (!known.mustRepeatLastOf(rehearsed)) {
-        return known.answerToLastOf(rehearsed);
-      }
-      rehearsed.removeLast();
+      return known.answerToLastOf(rehearsed);
     }
     wanted = wanted != null ? wanted : call;
     throw new TurnState.NotLoaded();
