@@ -14,10 +14,12 @@ The command sends eight files at once, and a large question in parts. A node kee
 
 The command has at most 36 MiB of such questions under way (`HttpRelay`).
 
+Another tester showed that a question then gave up at its first failure, since its time in that queue had used up `--patience` (`checks/defects/restore-gives-up-after-one-reset.js`). The patience now begins at the first failure.
+
 ## Cost
 
-Only two of the very largest rows travel at a time.
+Only two of the very largest rows travel at a time. On a link so slow that one try outlasts `--patience`, a question gets only two tries.
 
 ## Tests
 
-`LargeQuestionsTest` fails without the fix, and the script exits with 0.
+`LargeQuestionsTest` and `StartingClusterTest.aQuestionFails…` fail without the fix, and the scripts exit with 0.

@@ -152,10 +152,10 @@ final class ClusterClient {
 
   private Answer ask(int group, Question question, Map<Integer, String> lastToAnswer)
       throws BackupException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    long deadlineNanos = 0;
     Set<String> lackSnapshot = new HashSet<>();
     String node = lastToAnswer.getOrDefault(group, memberAfter("", group));
-    while (true) {
+    for (int tries = 1; ; tries++) {
       String trouble = "it has no leader, or is overloaded";
       try {
         Answer answer = relay.ask(view.layout.map().getCluster(), group, node, question);
@@ -170,6 +170,10 @@ final class ClusterClient {
         refresh();
       } catch (IOException e) {
         trouble = e.getMessage();
+      }
+      if (tries == 1) {
+        // A large question may have taken long to send, although nothing was wrong.
+        deadlineNanos = System.nanoTime() + patience.toNanos();
       }
       if (!lackSnapshot.isEmpty()
           && (lackSnapshot.containsAll(membersOf(group)) || isPast(deadlineNanos))) {

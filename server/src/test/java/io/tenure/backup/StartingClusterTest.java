@@ -10,6 +10,8 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.MapOffered;
+import io.tenure.wire.Question;
+import io.tenure.wire.RelayRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,7 @@ class StartingClusterTest {
         exchange -> {
           boolean isQuestion = exchange.getRequestBody().readAllBytes().length > 0;
           var map = ClusterMap.newBuilder().addGroups(Group.newBuilder().addMembers("a"));
+          map.addGroups(Group.newBuilder().setId(1).addMembers("a"));
           map.setVersion(asked.incrementAndGet() < 3 ? 0 : 1);
           Message answer =
               isQuestion
@@ -78,12 +82,38 @@ class StartingClusterTest {
         .hasMessageContaining("has not joined a cluster yet");
   }
 
+  @Test
+  void aQuestionFailsAfterAnUploadThatOutlastsThePatience_itIsAskedAgain() throws Exception {
+    Duration patience = Duration.ofSeconds(3);
+    var questions = new AtomicInteger();
+    node.createContext(
+        "/v1/admin/backup/relay",
+        exchange -> {
+          boolean isSlow = RelayRequest.parseFrom(exchange.getRequestBody()).getGroup() == 1;
+          boolean fails = isSlow && questions.incrementAndGet() == 1;
+          long endNanos = System.nanoTime() + (fails ? patience.toNanos() : 0);
+          while (System.nanoTime() - endNanos < 0) {
+            LockSupport.parkNanos(endNanos - System.nanoTime());
+          }
+          exchange.sendResponseHeaders(fails ? 503 : 200, 0);
+          Answer.newBuilder().setMapVersion(1).build().writeTo(exchange.getResponseBody());
+          exchange.close();
+        });
+    ClusterClient cluster = clientWith(patience);
+    cluster.awaitStart(progress::add);
+
+    assertThat(cluster.askLeader(1, Question.newBuilder()).getMapVersion()).isOne();
+  }
+
+  private ClusterClient clientWith(Duration patience) {
+    URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    return new ClusterClient(new HttpRelay(List.of(url), client, Optional.empty()), patience);
+  }
+
   private void restoreWith(Duration patience) throws Exception {
     var manifest = new Manifest("backup", "2026-01-01T00:00:00Z", "old", 1, List.of());
     Files.write(folder.resolve(Manifest.FILE), manifest.encode());
-    URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    var cluster =
-        new ClusterClient(new HttpRelay(List.of(url), client, Optional.empty()), patience);
+    ClusterClient cluster = clientWith(patience);
     new Restorer(new BackupReader(new FolderStorage(folder)), cluster, progress::add)
         .restore(Map.of(), Duration.ZERO);
   }
