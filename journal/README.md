@@ -21,7 +21,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An alarm that collected its callees' rejections never asked them again](alarm-that-collects-failures-never-recovers.md)
 - [An alarm that collected two failures got over neither](alarm-that-collects-two-failures-never-ends.md)
 - [An alarm with two calls could not give up on the second after a timeout](alarm-that-has-booked-cannot-give-up.md)
-- [An alarm that had reported a timeout could not give up](alarm-that-reports-a-timeout-cannot-give-up.md)
+- [An alarm that had reported a timeout could not give up](alarm-that-reports-a-timeout-cannot-give-up.md) †
 - [An alarm that stumbled over a null balance or an empty list failed for ever](alarm-that-stumbles-in-rehearsals-never-ends.md)
 - [An alarm that chose its callee by the clock, and threw, made its call in every attempt](alarm-that-throws-books-in-every-attempt.md)
 - [An alarm that used a `BigDecimal`, an enum or an `Optional` never saw that it could go on](alarm-that-uses-a-result-never-goes-on.md) †
@@ -59,6 +59,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A closed socket stayed in memory, uncounted, until its calls ended](closed-sockets-are-in-no-budget.md)
 - [Connections kept memory that nobody counted](connections-keep-uncounted-buffers.md)
 - [A folder that was copied file by file stopped its replica](copied-folder-stops-its-replica.md)
+- [A stranger stalled an edge with requests that are dear to parse](costly-requests-stall-an-edge.md)
 - [A call that had failed with `cycle` was applied afterwards](cycle-call-is-applied-afterwards.md)
 - [Damage to an older file hid the sound end of a former log](damaged-older-file-hides-a-former-log.md)
 - [A damaged table made a replica discard its sound log](damaged-tables-discard-sound-logs.md) †
@@ -66,9 +67,11 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A region that sends but does not hear gives up its objects sooner](deaf-region-keeps-objects-down.md)
 - [Names that an author had declared were refused, and two conversions remained](declared-names-are-refused.md)
 - [A socket could get an object's events after the object had been deleted](deleted-events-are-handed-out.md)
+- [A reader's Yjs questions ended a host, and quarantined rooms](dense-yjs-update-ends-a-host.md) †
 - [A deposed leader answered lookups, listings and reads of state from its old table](deposed-leader-answers-an-operator.md)
 - [Anybody on the machine could read the tokens of a secure development cluster](dev-cluster-file-is-readable-by-all.md)
 - [A download whose sync had failed was resumed and trusted](download-with-a-failed-sync-is-trusted.md)
+- [A draining third replica whose successor had died left two voters](draining-third-leaves-two-voters.md)
 - [A call that its edge had given up ran when its paused host woke](dropped-call-runs-later.md) †
 - [A claim that had been put off was answered early, and two hosts answered under one epoch](early-answer-to-a-deferred-claim.md)
 - [A standby that was founded early restored with lower epochs than the lost cluster's](early-standby-restores-lower-epochs.md)
@@ -125,6 +128,8 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A stall that had passed left a tenancy of 12 s, so the next crash took too long](long-tenancy-outlasts-a-stall.md)
 - [An idle host took a longer way to its quorum for overload](longer-commits-pass-for-overload.md)
 - [A route that loses a third of its packets counts as cut](lossy-region-keeps-its-objects.md) †
+- [A reader filled a node's heap with the names of JSON members](member-names-fill-the-heap.md)
+- [A member with `@JsonMerge` lost an entry of its map](merged-member-drops-a-key.md)
 - [A message's argument was changed on its way by its own class](message-arrives-changed-by-its-own-class.md)
 - [Waiting messages loaded their rows one at a time, and starved clients' writes](messages-load-their-rows-one-at-a-time.md) †
 - [A move over a slow link never ended](move-over-a-slow-link-never-ends.md)
@@ -134,7 +139,8 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [One argument with nested variants quarantined its object](nested-variants-exhaust-the-heap.md) †
 - [A group went on without writes that its newest voter had in the log that it had set aside](new-voters-former-log-is-ignored.md)
 - [Nothing measured free disk space](nothing-measures-free-disk-space.md) †
-- [An old disk without its map overwrote a restored cluster](old-disk-without-its-map-joins-a-restored-cluster.md) †
+- [An operator could not delete an object whose type the jar had dropped](object-of-a-dropped-type-cannot-be-deleted.md)
+- [An old disk without its map overwrote a restored cluster](old-disk-without-its-map-joins-a-restored-cluster.md)
 - [An effect that d105f5d5 had saved with a subclass waited for good](old-effect-with-a-subclass-waits-for-good.md) †
 - [One old node took over a cluster that awaited a restore](old-node-takes-over-the-new-cluster.md) †
 - [An older backup overwrote a newer one, and both succeeded](older-backup-overwrites-a-newer.md)
@@ -187,14 +193,15 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [After a restore, an alarm's calls were applied a second time](restore-doubles-an-alarms-call.md)
 - [After a move and a restore, a retry could say `applied: "no"` although its first attempt had called another object](restore-forgets-an-unfinished-call.md)
 - [A restore dropped results that were well within their window](restore-forgets-fresh-results.md)
+- [A restore of several very large results failed over a slow link](restore-of-large-results-drops-its-uploads.md)
 - [The results of one object's effects ended one host after another](results-of-effects-fill-every-host.md)
 - [Sockets that resumed and hung up ended their edge](resuming-sockets-that-hang-up-kill-an-edge.md)
 - [Three retried keys stopped all loads of a tenancy](retried-keys-stop-all-loads.md)
 - [A retry failed because a member that had been served had left](retry-fails-because-a-member-left.md)
 - [Links send no packet that is larger than a hello](route-that-drops-only-jumbo-frames.md) †
 - [A schedule replays on any number of processors, but not every time](schedule-does-not-always-replay.md)
-- [A schedule ran out of open files](schedule-runs-out-of-open-files.md) †
-- [The schedules report no progress while a checkpoint crosses a slow link](schedules-allow-no-time-for-a-large-checkpoint.md) †
+- [A schedule ran out of open files](schedule-runs-out-of-open-files.md)
+- [The schedules report no progress while a checkpoint crosses a slow link](schedules-allow-no-time-for-a-large-checkpoint.md)
 - [The schedules had short logs, and no operator who vouches for a restart](schedules-had-short-logs-and-no-vouch.md)
 - [The schedules reported lost writes in groups that nobody could have used](schedules-judged-groups-that-nobody-could-use.md)
 - [The schedules no longer played a node's hand-over on SIGTERM](schedules-skip-the-hand-over.md)
@@ -220,6 +227,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A host calls itself deaf only while its present questions go unanswered](sound-host-says-that-it-is-deaf.md)
 - [A stack overflow in one type broke a shared class for all](stack-overflow-breaks-other-types-for-good.md)
 - [Two voters that waited for the third's log did not say so](status-does-not-name-the-third.md)
+- [`status` said ok although no node was a host any more](status-overlooks-a-cluster-without-hosts.md)
 - [`status` said that nothing was wrong when every edge was drained](status-overlooks-drained-edges.md)
 - [`status` overstated an outage after hosts were removed](status-overstates-an-outage-after-a-removal.md)
 - [An orderly stop during another node's short pause stopped every shard](stop-during-a-short-pause-stops-every-shard.md) †
@@ -246,6 +254,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [Torture fell back to plain names without a word](torture-fell-back-to-plain-names.md)
 - [A turn that had cancelled after a timeout was told of success in its next attempt](turn-forgets-that-it-cancelled.md)
 - [A turn that left out its call when it ran again succeeded](turn-that-drops-its-call-succeeds.md)
+- [Turns with very many small writes cost their host its tenancy](turn-with-many-small-writes-ends-a-tenancy.md) †
 - [A retry was applied twice while tokens were turned on or off](turning-tokens-on-doubles-a-retry.md) †
 - [A second process under one id ended both, even with no partition](twin-reaches-a-node-without-a-link.md) †
 - [On an S3 store without conditional puts, two backups could replace each other](two-backups-end-in-the-same-moment.md)
@@ -263,8 +272,8 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A pattern, a shared wrapped list and a JSON tree came back with another meaning](value-changes-its-meaning.md)
 - [A stored subclass of a map changed at every read](value-is-changed-by-its-own-put.md)
 - [A sorted collection behind a wrapper came back unsorted](value-loses-its-comparator.md)
-- [`vouch` beside a spare store emptied a shard](vouch-beside-a-spare-store-empties-a-shard.md) †
-- [`vouch` cut short the search for where a former log meets a peer's](vouch-cuts-the-search-of-a-former-log-short.md) †
+- [`vouch` beside a spare store emptied a shard](vouch-beside-a-spare-store-empties-a-shard.md)
+- [`vouch` cut short the search for where a former log meets a peer's](vouch-cuts-the-search-of-a-former-log-short.md)
 - [`vouch` gave up a former log that a peer could have taken](vouch-gives-up-a-former-log.md) †
 - [After damage to two logs, the `vouch` that `status` advised stopped both replicas](vouch-stops-replicas-with-damaged-logs.md)
 - [Coordinators that were vouched for numbered the map from 1, and were ignored](vouched-coordinators-are-ignored.md)
@@ -282,4 +291,5 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A Yjs document took no offline edit of over 4 MiB, and takes no edit past 750 KiB of deletions](yjs-limits-on-deletions-and-offline-edits.md) †
 - [Merely opening a large Yjs document erased its formatting for everybody](yjs-opening-a-large-document-erases-formatting.md)
 - [After a Yjs room was deleted, clients got parts of documents and of updates](yjs-room-is-deleted-under-its-clients.md)
+- [A Yjs socket that missed the notice of a deletion brought the document back](yjs-socket-misses-its-rooms-deletion.md)
 - [An upgrade closed a Yjs room's editors for a deletion from before they came](yjs-upgrade-reports-an-old-deletion.md)
