@@ -7,8 +7,8 @@ const ROUNDS = 6, AT_ONCE = 4;
 
 check(async () => {
   const tree = process.env.TREE ?? '.';
-  const { a, b, c } = await Cluster.start(THREE_NODES, { tree, flags: ['--partitions', '1'], heap: '512m', apps: [await jar('Shopper.java', tree)] });
-  const get = (name, what) => must(read(b, `shopper/${name}/${what}`)), call = (name, method, args) => must(write(b, `shopper/${name}/${method}`, args));
+  const { a, b, c } = await Cluster.start(THREE_NODES, { tree, flags: ['--partitions', '1'], heap: '512m', apps: [await jar('Diner.java', tree)] });
+  const get = (name, what) => must(read(b, `diner/${name}/${what}`)), call = (name, method, args) => must(write(b, `diner/${name}/${method}`, args));
   const nodes = [a, b, c];
   for (let round = 0; round < ROUNDS; round++) {
     const began = Date.now();
@@ -19,7 +19,7 @@ check(async () => {
       await until(30, () => get(`${name}-b`, 'count'), 'a first attempt');
       for (const it of ['c', 'a']) await call(`${name}-${it}`, 'suffer', { what: '' });
       await until(30, async () => {
-        const answer = await read(b, `shopper/${name}/count`);
+        const answer = await read(b, `diner/${name}/count`);
         const line = nodes.flatMap(it => fs.readFileSync(`${it.data}.log`, 'utf8').split('\n')).find(it => /is quarantined/.test(it));
         if (line && answer.status !== 200) defect(`${name} answers ${JSON.stringify(answer).slice(0, 300)}. The log says: ${line}`);
         return get(name, 'count').catch(() => 0);

@@ -4,8 +4,8 @@ const { check, defect, control, until, say, Cluster, THREE_NODES, jar, write, re
 
 check(async () => {
   const tree = process.env.TREE ?? '.';
-  const { b } = await Cluster.start(THREE_NODES, { tree, flags: ['--partitions', '1'], heap: '512m', apps: [await jar('Shopper.java', tree)] });
-  const get = (name, what) => must(read(b, `shopper/${name}/${what}`)), call = (name, method, args) => must(write(b, `shopper/${name}/${method}`, args));
+  const { b } = await Cluster.start(THREE_NODES, { tree, flags: ['--partitions', '1'], heap: '512m', apps: [await jar('Diner.java', tree)] });
+  const get = (name, what) => must(read(b, `diner/${name}/${what}`)), call = (name, method, args) => must(write(b, `diner/${name}/${method}`, args));
   await call('x-gate', 'suffer', { what: 'rejects' });
   await call('x-desk', 'suffer', { what: control ? '' : 'slow' });
   await call('x', 'begin', { way: 'ships-anyway' });

@@ -6,8 +6,8 @@ const WAYS = ['looks-it-up', 'switches', 'compares'];
 
 check(async () => {
   const tree = process.env.TREE ?? '.';
-  const { b } = await Cluster.start(THREE_NODES, { tree, flags: ['--partitions', '1'], heap: '512m', apps: [await jar('Shopper.java', tree)] });
-  const get = (name, what) => must(read(b, `shopper/${name}/${what}`)), call = (name, method, args) => must(write(b, `shopper/${name}/${method}`, args));
+  const { b } = await Cluster.start(THREE_NODES, { tree, flags: ['--partitions', '1'], heap: '512m', apps: [await jar('Diner.java', tree)] });
+  const get = (name, what) => must(read(b, `diner/${name}/${what}`)), call = (name, method, args) => must(write(b, `diner/${name}/${method}`, args));
   const found = [];
   await Promise.all(WAYS.map(async way => {
     for (const it of ['a', 'gate']) await call(`${way}-${it}`, 'suffer', { what: 'rejects' });
