@@ -28,6 +28,9 @@ An edit that stays within that limit still costs much, since its turn reads it s
 No node ended, and those rooms were quarantined for their memory. But a write to another object waited 12.9 s (`checks/defects/writer-slows-a-host-with-dense-yjs-edits.js`, which is expected to fail).
 A far lower limit would need smaller parts from the edges, and would refuse honest updates from older ones. That was not tried.
 
+A tester showed that `editAll` counts each of its updates alone, so one call can hold 380,000 structs. Other writes then waited 14 s, and no node ended (`writer-fills-a-host-round-the-limit-on-yjs-structs.js`, which still fails).
+Counting across the call could refuse an edge's batch of honest updates, so it was left.
+
 ## Tests
 
 Five cases of `DenseUpdatesTest` and both of `YjsStopTest` fail without the fix. The script exits with 0, also with one room and with JSON values, and no honest write took over 1 s.

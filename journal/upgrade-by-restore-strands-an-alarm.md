@@ -22,6 +22,7 @@ A reviewer saw that the window still ran on during that run, so a restore that t
 ## Cost
 
 A client's key of that shape is remembered for longer after a restore too. The results of all such keys in a backup stay on disk for a week after its restore.
+By a tester's reading, an object that moves in that week leaves the rest of it behind, and its keys get one window from the move.
 
 ## What cannot be fixed
 
