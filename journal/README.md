@@ -19,10 +19,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An alarm failed for ever if fresh inputs added a call before an applied one](alarm-never-sees-that-it-may-go-on.md)
 - [An alarm or a hook that was tried again after the key window never succeeded](alarm-outlasts-its-calls-key.md)
 - [An alarm that collected its callees' rejections never asked them again](alarm-that-collects-failures-never-recovers.md)
-- [An alarm that collected two failures got over neither](alarm-that-collects-two-failures-never-ends.md)
+- [An alarm that collected two failures gets over neither](alarm-that-collects-two-failures-never-ends.md) †
 - [An alarm with two calls could not give up on the second after a timeout](alarm-that-has-booked-cannot-give-up.md)
 - [An alarm that had reported a timeout could not give up](alarm-that-reports-a-timeout-cannot-give-up.md) †
-- [An alarm that stumbled over a null balance or an empty list failed for ever](alarm-that-stumbles-in-rehearsals-never-ends.md)
+- [An alarm that stumbled over a null balance or an empty list failed for ever](alarm-that-stumbles-in-rehearsals-never-ends.md) †
 - [An alarm that chose its callee by the clock, and threw, made its call in every attempt](alarm-that-throws-books-in-every-attempt.md)
 - [An alarm that used a `BigDecimal`, an enum or an `Optional` never saw that it could go on](alarm-that-uses-a-result-never-goes-on.md) †
 - [An alarm that gave up by the machine's clock got `key_reused` for ever](alarm-with-a-deadline-is-taken-for-erratic.md)
@@ -142,6 +142,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An operator could not delete an object whose type the jar had dropped](object-of-a-dropped-type-cannot-be-deleted.md)
 - [An old disk without its map overwrote a restored cluster](old-disk-without-its-map-joins-a-restored-cluster.md)
 - [An effect that d105f5d5 had saved with a subclass waited for good](old-effect-with-a-subclass-waits-for-good.md) †
+- [A newcomer of d105f5d5 with the highest log stops its group](old-newcomer-with-a-tail-stops-a-partition.md) †
 - [One old node took over a cluster that awaited a restore](old-node-takes-over-the-new-cluster.md) †
 - [An older backup overwrote a newer one, and both succeeded](older-backup-overwrites-a-newer.md)
 - [One random Yjs document ended with an author and a visitor differing](one-random-yjs-document-diverged.md)
@@ -272,7 +273,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A pattern, a shared wrapped list and a JSON tree came back with another meaning](value-changes-its-meaning.md)
 - [A stored subclass of a map changed at every read](value-is-changed-by-its-own-put.md)
 - [A sorted collection behind a wrapper came back unsorted](value-loses-its-comparator.md)
-- [`vouch` beside a spare store emptied a shard](vouch-beside-a-spare-store-empties-a-shard.md)
+- [`vouch` beside a spare store emptied a shard](vouch-beside-a-spare-store-empties-a-shard.md) †
 - [`vouch` cut short the search for where a former log meets a peer's](vouch-cuts-the-search-of-a-former-log-short.md)
 - [`vouch` gave up a former log that a peer could have taken](vouch-gives-up-a-former-log.md) †
 - [After damage to two logs, the `vouch` that `status` advised stopped both replicas](vouch-stops-replicas-with-damaged-logs.md)

@@ -1,4 +1,4 @@
-# An alarm that collected two failures got over neither
+# An alarm that collected two failures gets over neither
 
 The author of [the fix for a card that was charged beside its fallback](invented-null-pays-beside-the-fallback.md) found it. With rejections d105f5d5 did the same, but it got over timeouts.
 
@@ -10,15 +10,16 @@ An alarm paid three accounts, noted that two of them had rejected their payments
 
 A turn insisted on a failed call only if a rehearsal returned in which that one call succeeded. Here the other failure still made it throw.
 
-## Fix
+## What was tried
 
-If no single success helps, the host takes all the turn's old failures, and drops one after the other if a rehearsal returns in spite of it. The turn may have made up for such a failure by a fallback.
-It insists on those that are left if a last rehearsal returns and makes all the later calls (`Replay.keepThoseThatMatter`).
+If no single success helped, the host looked for the smallest set of old failures without which a rehearsal returned and made all the later calls, and insisted on those. That ended this alarm.
+But a tester showed that it charged a card beside its fallback, if the turn told success by a word, an amount, a status or a third object (`checks/defects/several-failures-pay-beside-the-fallback.js`).
+A second charge is worse than an alarm that keeps failing, so it was undone.
 
-## Cost
+## What is open
 
-An attempt that fails with several old failures is rehearsed up to four more times for each of them. No rehearsal makes a call.
+The alarm still fails in every attempt. To a rehearsal it looks just like the tester's, since each makes its later call after every invented result.
 
 ## Tests
 
-`FurtherAttemptsTest.alarmCollectsTwoRejections…` and `twoOfThreeRejections…` fail without the fix. The second has a fallback that must not be paid beside its first choice.
+`FurtherAttemptsTest.alarmCollectsTwoRejections…` is expected to fail. `alarmNotesTwoRejectionsAndFallsBackByAWord…` fails with the attempt, and the tester's script exits with 0 without it.

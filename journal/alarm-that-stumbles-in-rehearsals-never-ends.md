@@ -13,15 +13,17 @@ The calls that follow a read of a changed object have to show in the run with ze
 
 ## Fix
 
-That run now gives zero for a `BigDecimal` or a `BigInteger`, as for any other number, and an empty optional. The last run gives containers one element (`Guess`).
-Records of zeros were tried too, and [let a second charge through](fresh-read-pays-beside-the-fallback.md#fix). So a record that is read from a changed object is still null in that run.
+The last run now gives containers one element (`Guess.FILLED`). That mends the second alarm.
 
-## What cannot be fixed
+## What is open
 
-Code can throw on any value that is invented, as when it demands a certain word, or uses such a record. The host cannot know what it would do after the real result without making the call, and that may be the second of two charges.
-So such a turn [keeps failing](alarm-that-uses-a-result-never-goes-on.md#what-cannot-be-fixed).
+The first still fails, and so does one that reads an optional from an object which it has just changed (`alarm-that-checks-its-results-never-ends.js`). Both scripts are expected to fail.
+
+Two fixes ended them, and were undone because a tester showed that each charged a card beside its fallback. One repeated the run with a record of zeros if it had met a null (`read-of-a-changed-card-pays-beside-the-fallback.js`).
+The other gave zero for a `BigDecimal`, and an empty optional (`invented-zero-pays-beside-the-fallback.js`). To give those only to reads would narrow that risk, and not remove it.
+
+In general, code can throw on any value that is invented. The host cannot know what it would do after the real result without making the call, so such a turn [keeps failing](alarm-that-uses-a-result-never-goes-on.md#what-cannot-be-fixed).
 
 ## Tests
 
-The cases "reads each balance" and "takes the first receipt" of `FurtherAttemptsTest.freshInputsAddACall…` fail without the fix, and the script exits with 0.
-The case "pays cy unless ann's statement has enough" of `fallbackWasPaid…` shows that a fallback is still recognised.
+The case "takes the first receipt" of `FurtherAttemptsTest.freshInputsAddACall…` fails without the fix. `freshReadAddsACallWhoseCalleesBalanceIsRead…` is expected to fail.

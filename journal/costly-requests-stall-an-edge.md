@@ -23,11 +23,13 @@ A request with a folded header or trailer gets a 400, as RFC 9112 allows, and so
 The second fix is for the class:
 
 - After a turn's first 12 steps, time is judged before every frame and chunk. A step of over 12 KiB within a body ends the turn.
-- A turn decrypts at most 64 records of TLS. The socket is not read while others wait.
+- A turn decrypts at most 64 records of TLS that are under 1 KiB. The socket is not read while others wait.
 - A connection's undecoded input, its encrypted input and its half-read body are freed at the moment that it closes.
 - A socket's query is parsed once for its route, and once to see whether its token needs a check. A path is split into at most four parts.
 
 Ending the turn after any large step was tried first. That made an honest request with a large head queue, which `RequestMemoryTest` showed.
+
+A tester showed that counting every record kept an honest upload of 1 MB waiting for 13 s at a flooded edge (`checks/defects/large-upload-starves-at-a-busy-edge.js`). So only tiny ones count, as `TlsHalfCloseTest.oneReadBringsAnUpload…` shows.
 
 ## Cost
 

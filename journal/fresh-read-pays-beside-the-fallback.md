@@ -43,5 +43,5 @@ The host could avoid that only by never adding a call, which [left ordinary alar
 
 ## Tests
 
-The cases of `FurtherAttemptsTest.fallbackWasPaid…` that end in "accepts", "thanks" and "ann has enough" fail without the fix, and the other scripts above exit with 0. `twoOldAnswersAreOutOfDate…` fails if old answers are no excuse.
+The cases of `FurtherAttemptsTest.fallbackWasPaid…` that end in "accepts", "thanks" and "ann has enough" fail without the fix, and the scripts that show a second charge exit with 0. `twoOldAnswersAreOutOfDate…` fails if old answers are no excuse.
 `freshReadAddsACallThatHasToAnswerWithAWord…` and `theSameButTheFallbackDependsOnAWord…` show what is left, and are expected to fail.

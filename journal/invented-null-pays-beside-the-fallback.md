@@ -19,7 +19,7 @@ At first that rehearsal let all the turn's old failures succeed at once. Another
 
 ## Cost
 
-A turn that [collected two failures](alarm-that-collects-two-failures-never-ends.md), or that [stumbled over an invented result](alarm-that-stumbles-in-rehearsals-never-ends.md), then failed in every attempt. Those files tell how that was mended, and what is left.
+A turn that [collected two failures](alarm-that-collects-two-failures-never-ends.md), or that [stumbled over an invented result](alarm-that-stumbles-in-rehearsals-never-ends.md), then failed in every attempt. Those files tell what was tried, and what is left.
 
 ## Tests
 

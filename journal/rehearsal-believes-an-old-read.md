@@ -16,7 +16,7 @@ A later read of that object now gets an invented result, and the applied calls h
 
 ## Cost
 
-A turn that reads such an object, and throws on a zero, cannot have fresh inputs add a call before an applied one.
+A turn that reads such an object, and throws on a zero or a null, cannot have fresh inputs add a call before an applied one.
 
 ## Tests
 

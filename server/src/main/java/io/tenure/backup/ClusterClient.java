@@ -157,6 +157,7 @@ final class ClusterClient {
     String node = lastToAnswer.getOrDefault(group, memberAfter("", group));
     for (int tries = 1; ; tries++) {
       String trouble = "it has no leader, or is overloaded";
+      String next = memberAfter(node, group);
       try {
         Answer answer = relay.ask(view.layout.map().getCluster(), group, node, question);
         if (answer.hasRefusal()) {
@@ -169,7 +170,9 @@ final class ClusterClient {
         }
         refresh();
       } catch (IOException e) {
+        // The relay is in trouble, which says nothing about the replica.
         trouble = e.getMessage();
+        next = node;
       }
       if (tries == 1) {
         // A large question may have taken long to send, although nothing was wrong.
@@ -183,10 +186,10 @@ final class ClusterClient {
             "group %d has not answered for %d s: %s"
                 .formatted(group, patience.toSeconds(), trouble));
       }
-      node = memberAfter(node, group);
-      if (node.equals(memberAfter("", group))) {
+      if (next.equals(node) || next.equals(memberAfter("", group))) {
         Thread.sleep(PAUSE);
       }
+      node = next;
     }
   }
 

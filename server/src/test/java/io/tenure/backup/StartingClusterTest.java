@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -48,7 +49,7 @@ class StartingClusterTest {
         exchange -> {
           boolean isQuestion = exchange.getRequestBody().readAllBytes().length > 0;
           var map = ClusterMap.newBuilder().addGroups(Group.newBuilder().addMembers("a"));
-          map.addGroups(Group.newBuilder().setId(1).addMembers("a"));
+          map.addGroups(Group.newBuilder().setId(1).addMembers("a").addMembers("b"));
           map.setVersion(asked.incrementAndGet() < 3 ? 0 : 1);
           Message answer =
               isQuestion
@@ -85,12 +86,12 @@ class StartingClusterTest {
   @Test
   void aQuestionFailsAfterAnUploadThatOutlastsThePatience_itIsAskedAgain() throws Exception {
     Duration patience = Duration.ofSeconds(3);
-    var questions = new AtomicInteger();
+    List<String> asked = new CopyOnWriteArrayList<>();
     node.createContext(
         "/v1/admin/backup/relay",
         exchange -> {
-          boolean isSlow = RelayRequest.parseFrom(exchange.getRequestBody()).getGroup() == 1;
-          boolean fails = isSlow && questions.incrementAndGet() == 1;
+          asked.add(RelayRequest.parseFrom(exchange.getRequestBody()).getNode());
+          boolean fails = asked.size() == 1;
           long endNanos = System.nanoTime() + (fails ? patience.toNanos() : 0);
           while (System.nanoTime() - endNanos < 0) {
             LockSupport.parkNanos(endNanos - System.nanoTime());
@@ -103,6 +104,7 @@ class StartingClusterTest {
     cluster.awaitStart(progress::add);
 
     assertThat(cluster.askLeader(1, Question.newBuilder()).getMapVersion()).isOne();
+    assertThat(asked).containsExactly(asked.getFirst(), asked.getFirst());
   }
 
   private ClusterClient clientWith(Duration patience) {

@@ -221,12 +221,11 @@ public final class Payroll extends DurableObject {
       case "collects two rejections beside a fallback" -> {
         boolean isAnnPaid = isAccepted(() -> at("ann").call(Payroll::pay));
         List<String> words = new ArrayList<>();
-        var _ = isAccepted(() -> words.add(at("bob").call(Payroll::payAndThank)));
-        boolean isDanPaid = isAccepted(() -> at("dan").call(Payroll::pay));
+        boolean hasBobAnswered = isAccepted(() -> words.add(at("bob").call(Payroll::payAndThank)));
         if (!words.contains("thanks")) {
           at("cy").call(Payroll::pay);
         }
-        if (!isAnnPaid || !isDanPaid) {
+        if (!isAnnPaid || !hasBobAnswered) {
           throw new IllegalStateException("an account has rejected its payment");
         }
       }

@@ -27,8 +27,10 @@ final class TlsRecordGate extends ByteToMessageDecoder {
   private static final int LOWEST_TYPE = 20;
   private static final int HIGHEST_TYPE = 23;
 
-  /** Full records of this number are as much as Netty reads from a socket at a time. */
   private static final int RECORDS_PER_TURN = 64;
+
+  /** Larger records are not counted. The size of a read limits those, and uploads need them. */
+  private static final int TINY_RECORD_BYTES = 1024;
 
   private final SslHandler tls;
   private final CryptoQueue handshakes;
@@ -56,7 +58,7 @@ final class TlsRecordGate extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     Batch batch = wholeRecordsIn(in, Math.max(recordsLeft, 1));
-    if (batch.records() > recordsLeft) {
+    if (batch.tinyRecords() > recordsLeft) {
       isHolding = true;
       throttle.deferRecords(this::readAgain);
       return;
@@ -69,7 +71,7 @@ final class TlsRecordGate extends ByteToMessageDecoder {
                 : mayShakeHands());
     isHolding = bytes > 0 && !mayPass;
     if (mayPass) {
-      recordsLeft -= batch.records();
+      recordsLeft -= batch.tinyRecords();
       out.add(in.readRetainedSlice(bytes));
     }
   }
@@ -80,7 +82,7 @@ final class TlsRecordGate extends ByteToMessageDecoder {
     super.channelReadComplete(context);
   }
 
-  private record Batch(int records, int bytes) {}
+  private record Batch(int tinyRecords, int bytes) {}
 
   /** A record that ends the input is left out, unless it is the only one. */
   private static Batch wholeRecordsIn(ByteBuf in, int mostRecords) {
@@ -96,7 +98,7 @@ final class TlsRecordGate extends ByteToMessageDecoder {
       if (end > in.readableBytes() || (end == in.readableBytes() && bytes > 0)) {
         break;
       }
-      records++;
+      records += end - bytes < TINY_RECORD_BYTES ? 1 : 0;
       bytes = end;
     }
     return new Batch(records, bytes);

@@ -109,19 +109,11 @@ final class CallHistory {
         .toList();
   }
 
-  /** The later calls that may have changed an object. */
-  List<CallId> changesAfter(CallId call) {
+  boolean hasChangedAnotherAfter(CallId call) {
     return made.stream()
         .dropWhile(it -> !it.call.equals(call))
         .skip(1)
-        .filter(Made::mayHaveChanged)
-        .map(Made::call)
-        .toList();
-  }
-
-  /** The failures that earlier attempts have left, and that this one has not seen again. */
-  List<CallId> leftovers() {
-    return made.stream().filter(this::isUntriedLeftover).map(Made::call).toList();
+        .anyMatch(Made::mayHaveChanged);
   }
 
   long refusals() {
@@ -248,20 +240,13 @@ final class CallHistory {
                 partitioningBy(
                     it -> requiresAll || mayUndo.test(it), mapping(Made::call, toList())));
     var found = new Insistence(made.get(index).call, byNeed.get(true), byNeed.get(false));
-    rewindTo(found.call());
-    return found;
-  }
-
-  /** Has the next run make this call again, and all later ones. */
-  void rewindTo(CallId call) {
-    int index = ids().indexOf(call.id());
     made.subList(index, made.size()).clear();
     journal.keepAnswers(index);
+    return found;
   }
 
   void insistOn(CallId call) {
     insisted.add(call.id());
-    accepted.remove(call.id());
   }
 
   void acceptFailureOf(CallId call) {
@@ -269,11 +254,10 @@ final class CallHistory {
   }
 
   private boolean mayInsistOn(Made it) {
-    return isUntriedLeftover(it) && !accepted.contains(it.call.id());
-  }
-
-  private boolean isUntriedLeftover(Made it) {
-    return it.isLeftover && !insistsOn(it.call) && !failedBefore.contains(it.call);
+    return it.isLeftover
+        && !insistsOn(it.call)
+        && !accepted.contains(it.call.id())
+        && !failedBefore.contains(it.call);
   }
 
   /** A turn that caught a failure and changed another object instead must not end up with both. */

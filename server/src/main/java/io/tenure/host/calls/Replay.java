@@ -68,7 +68,6 @@ final class Replay {
   private Finding shown;
 
   private boolean hasLookedAtCaughtTimeouts;
-  private boolean hasLookedAtSeveralFailures;
   private boolean hasLookedAtGivingUp;
 
   /** Whether an earlier run or attempt may have applied the call that is under way. */
@@ -313,7 +312,7 @@ final class Replay {
   private boolean tryToInsist() {
     Insistence found = history.findLeftover();
     if (found == null) {
-      return tryToInsistOnSeveral();
+      return false;
     } else if (found.required().isEmpty()) {
       insistOrAccept(found, Finding.FOLLOWS);
     } else {
@@ -326,56 +325,10 @@ final class Replay {
     return true;
   }
 
-  /** For a turn that no single success would get to return. */
-  private boolean tryToInsistOnSeveral() {
-    List<CallId> failures = history.leftovers();
-    if (!isSavedWork || failures.size() < 2 || hasLookedAtSeveralFailures) {
-      return false;
-    }
-    hasLookedAtSeveralFailures = true;
-    keepThoseThatMatter(failures, 0);
-    return true;
-  }
-
-  /**
-   * Drops each failure, from the index on, in spite of which the turn would return. It may have
-   * made up for such a failure by another call.
-   */
-  private void keepThoseThatMatter(List<CallId> failures, int index) {
-    if (index == failures.size()) {
-      List<CallId> required = history.changesAfter(failures.getFirst());
-      rehearse(
-          failures,
-          Rule.ON_RETURN,
-          calls -> calls.containsAll(required),
-          finding -> {
-            if (finding == Finding.FOLLOWS) {
-              history.rewindTo(failures.getFirst());
-              failures.forEach(this::insistOn);
-            }
-          });
-    } else if (failures.size() > 1) {
-      List<CallId> others =
-          failures.stream().filter(it -> !it.equals(failures.get(index))).toList();
-      rehearse(
-          others,
-          Rule.ON_RETURN,
-          _ -> true,
-          finding ->
-              keepThoseThatMatter(
-                  finding == Finding.FOLLOWS ? others : failures,
-                  finding == Finding.FOLLOWS ? index : index + 1));
-    }
-  }
-
-  private void insistOn(CallId call) {
-    history.insistOn(call);
-    inputs.forget(call);
-  }
-
   private void insistOrAccept(Insistence it, Finding finding) {
     if (finding == Finding.FOLLOWS) {
-      insistOn(it.call());
+      history.insistOn(it.call());
+      inputs.forget(it.call());
       it.optional().forEach(call -> applied.setOptional(call.id(), true));
     } else {
       history.acceptFailureOf(it.call());
@@ -398,7 +351,7 @@ final class Replay {
         _ -> false,
         _ ->
             caught.stream()
-                .filter(call -> !rehearsal.hasReturned() || !history.changesAfter(call).isEmpty())
+                .filter(call -> !rehearsal.hasReturned() || history.hasChangedAnotherAfter(call))
                 .forEach(call -> applied.wasPassedOver(call.id())));
     return true;
   }

@@ -2,7 +2,7 @@ package io.tenure.runtime.outgoing;
 
 /** The kinds of result that a rehearsal invents. */
 public enum Guess {
-  /** Zero, false, an empty optional, or null. */
+  /** Zero, false or null. */
   ZEROS,
   /** One, true, "1", an empty container, the first constant or variant, or a record of these. */
   ONES,

@@ -31,12 +31,6 @@ final class InventedResults {
   /** A record may have a member of its own type. */
   private static final int MOST_LEVELS = 3;
 
-  private static final Map<Class<?>, Object> ZEROS =
-      Map.of(
-          BigDecimal.class, BigDecimal.ZERO,
-          BigInteger.class, BigInteger.ZERO,
-          Optional.class, Optional.empty());
-
   private static final Map<Class<?>, Object> ONES =
       Map.ofEntries(
           entry(boolean.class, true),
@@ -65,7 +59,7 @@ final class InventedResults {
   /** Null if there is no way to make such a value. */
   static Object of(JavaType type, Guess guess) {
     return guess == Guess.ZEROS
-        ? ZEROS.getOrDefault(type.getRawClass(), zeroOrNull(type.getRawClass()))
+        ? zeroOrNull(type.getRawClass())
         : new InventedResults(guess).valueOf(type, MOST_LEVELS);
   }
 

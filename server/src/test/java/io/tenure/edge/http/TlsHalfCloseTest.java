@@ -125,6 +125,30 @@ class TlsHalfCloseTest {
   }
 
   @Test
+  void oneReadBringsAnUploadInRecordsThatFitAPacket_noneWaitsToBeDecrypted() {
+    answer();
+    int records = 200;
+    int recordBytes = 1400;
+    for (int i = 0; i < records; i++) {
+      client.writeOutbound(Unpooled.buffer(recordBytes).writeZero(recordBytes));
+    }
+    var decrypted = new AtomicInteger();
+    var sink =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) {
+            decrypted.addAndGet(((ByteBuf) bytes).readableBytes());
+            ((ByteBuf) bytes).release();
+          }
+        };
+    server.pipeline().addAfter(server.pipeline().context(SslHandler.class).name(), null, sink);
+
+    server.pipeline().fireChannelRead(allThatWasSent());
+
+    assertThat(decrypted).hasValue(records * recordBytes);
+  }
+
+  @Test
   void recordsWaitForTheirTurn_nothingIsReadUntilTheyAreDecrypted() {
     answer();
     sendInRecordsOfOneByte(REQUEST.replace("/get", "/get?" + "&".repeat(200)));
