@@ -30,6 +30,7 @@ The second fix is for the class:
 Ending the turn after any large step was tried first. That made an honest request with a large head queue, which `RequestMemoryTest` showed.
 
 A tester showed that counting every record kept an honest upload of 1 MB waiting for 13 s at a flooded edge (`checks/defects/large-upload-starves-at-a-busy-edge.js`). So only tiny ones count, as `TlsHalfCloseTest.oneReadBringsAnUpload…` shows.
+The script then exited with 0, but its slowest upload still took 8.5 s, against 3.4 s at 65f5cc67. The steps of a body are now timed, which may be the rest.
 
 ## Cost
 
