@@ -157,7 +157,8 @@ final class ClusterClient {
     String node = lastToAnswer.getOrDefault(group, memberAfter("", group));
     for (int tries = 1; ; tries++) {
       String trouble = "it has no leader, or is overloaded";
-      String next = memberAfter(node, group);
+      // Trouble with the relay says nothing about the replica, which is then asked again.
+      String next = node;
       try {
         Answer answer = relay.ask(view.layout.map().getCluster(), group, node, question);
         if (answer.hasRefusal()) {
@@ -168,11 +169,10 @@ final class ClusterClient {
           lastToAnswer.put(group, node);
           return answer;
         }
+        next = memberAfter(node, group);
         refresh();
       } catch (IOException e) {
-        // The relay is in trouble, which says nothing about the replica.
         trouble = e.getMessage();
-        next = node;
       }
       if (tries == 1) {
         // A large question may have taken long to send, although nothing was wrong.

@@ -9,6 +9,7 @@ import io.tenure.backup.storage.FolderStorage;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
 import io.tenure.wire.RelayRequest;
@@ -105,6 +106,28 @@ class StartingClusterTest {
 
     assertThat(cluster.askLeader(1, Question.newBuilder()).getMapVersion()).isOne();
     assertThat(asked).containsExactly(asked.getFirst(), asked.getFirst());
+  }
+
+  @Test
+  void aReplicaDeclinesAndTheMapCannotBeFetched_theNextReplicaIsAsked() throws Exception {
+    ClusterClient cluster = clientWith(Duration.ofSeconds(10));
+    cluster.awaitStart(progress::add);
+    List<String> asked = new CopyOnWriteArrayList<>();
+    node.createContext(
+        "/v1/admin/backup/",
+        exchange -> {
+          String replica = RelayRequest.parseFrom(exchange.getRequestBody()).getNode();
+          asked.add(replica);
+          Answer.Builder answer = Answer.newBuilder().setMapVersion(1);
+          if (replica.equals(asked.getFirst())) {
+            answer.setDeclined(Leader.getDefaultInstance());
+          }
+          exchange.sendResponseHeaders(replica.isEmpty() ? 502 : 200, 0);
+          answer.build().writeTo(exchange.getResponseBody());
+          exchange.close();
+        });
+
+    assertThat(cluster.askLeader(1, Question.newBuilder()).getMapVersion()).isOne();
   }
 
   private ClusterClient clientWith(Duration patience) {

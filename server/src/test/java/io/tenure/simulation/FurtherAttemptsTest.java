@@ -104,9 +104,14 @@ class FurtherAttemptsTest {
     assertFinishesWithPayments(0, 0, 1);
   }
 
-  @Test
-  void oldReadsHideThatTheFirstChoiceAndTheObstacleHaveChanged_theFirstChoiceIsNotPaid() {
-    rejectTwoAndRecover("asks first, and pays cy unless ann accepts");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "asks first, and pays cy unless ann accepts",
+        "pays cy unless ann's first part is large"
+      })
+  void onlyTheFirstChoiceWouldLetItFinish_thatIsNotPaidBesideTheFallback(String way) {
+    rejectTwoAndRecover(way);
     bench.world.runFor(60_000);
 
     assertThat(bench.call("payroll/ann", "payments", Map.of()).asLong()).isZero();
@@ -114,7 +119,7 @@ class FurtherAttemptsTest {
 
   /** Expected to fail: see journal/fresh-read-pays-beside-the-fallback.md. */
   @Test
-  void theSameButTheFallbackDependsOnAWord_theFirstChoiceIsNotPaid_expectedToFail() {
+  void fallbackDependsOnAWordAndTheObstacleOnAnOldRead_theFirstChoiceIsNotPaid_expectedToFail() {
     rejectTwoAndRecover("asks first, and pays cy unless ann thanks");
     bench.world.runFor(60_000);
 
@@ -159,10 +164,11 @@ class FurtherAttemptsTest {
   }
 
   /** Expected to fail: see journal/alarm-that-stumbles-in-rehearsals-never-ends.md. */
-  @Test
-  void freshReadAddsACallWhoseCalleesBalanceIsRead_itIsMade_expectedToFail() {
+  @ParameterizedTest
+  @ValueSource(strings = {"reads each balance", "takes the first receipt"})
+  void alarmStumblesOverEveryInventedResult_itGoesOn_expectedToFail(String way) {
     setReady("ann", false);
-    begin("reads each balance");
+    begin(way);
     setReady("ann", true);
 
     assertThatThrownBy(() -> assertFinishesWithPayments(1, 1, 0))
@@ -220,7 +226,6 @@ class FurtherAttemptsTest {
         "those that are ready",
         "those that are ready, with receipts",
         "sums up",
-        "takes the first receipt",
         "calls by name",
         "collects rejections",
         "finally"

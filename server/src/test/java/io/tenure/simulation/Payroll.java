@@ -151,6 +151,17 @@ public final class Payroll extends DurableObject {
           throw new IllegalStateException("an account is not paid");
         }
       }
+      case "pays cy unless ann's first part is large" -> {
+        List<Long> cents = new ArrayList<>();
+        boolean hasAnswered =
+            isAccepted(() -> cents.add(at("ann").call(Payroll::payInParts).getFirst().number()));
+        if (!hasAnswered || cents.getFirst() < 50) {
+          at("cy").call(Payroll::pay);
+        }
+        if (!hasAnswered) {
+          throw new IllegalStateException("ann has rejected her payment");
+        }
+      }
       case "demands ann's thanks" -> {
         boolean hasThanked =
             at("ann").call(Payroll::isReady)
@@ -166,7 +177,7 @@ public final class Payroll extends DurableObject {
         boolean isPaid =
             at("ann").call(Payroll::isReady)
                 && (way.endsWith("accepts")
-                    ? !at("ann").call(Payroll::payInParts).isEmpty()
+                    ? at("ann").call(Payroll::tryToPay)
                     : "thanks".equals(at("ann").call(Payroll::payAndThank)));
         if (!isPaid) {
           at("cy").call(Payroll::pay);
@@ -385,7 +396,7 @@ public final class Payroll extends DurableObject {
   }
 
   public List<Receipt> payInParts() {
-    return List.of(pay());
+    return List.of(new Receipt(pay().number() * 100));
   }
 
   public List<String> assign() {

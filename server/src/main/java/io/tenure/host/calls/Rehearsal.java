@@ -3,7 +3,6 @@ package io.tenure.host.calls;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
-import io.tenure.runtime.outgoing.Guess;
 import io.tenure.runtime.outgoing.ObjectCall;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +12,7 @@ import java.util.function.Predicate;
  * Finds out whether a turn would make certain calls if some others succeeded, without making any.
  * Repeats and reads get their {@link PastAnswers}. Other results have to be invented, and the turn
  * may go astray because of one. So there is a run for each kind of {@link Guess}, and a {@link
- * Rule} weighs what they show. The last run is given what another object has really returned from
- * the same method, if any has.
+ * Rule} weighs what they show.
  *
  * <p>A past answer is of no use for reading an object that the rehearsal has just changed. That
  * result is invented too, and the calls then have to follow from several guesses.
@@ -41,6 +39,13 @@ final class Rehearsal {
     TELLING_RUN,
     /** Some run returns, and all that do have made them. */
     ON_RETURN
+  }
+
+  private enum Guess {
+    ZEROS,
+    ONES,
+    /** What another object has returned from the same method, or else ones. */
+    BORROWED
   }
 
   private record Run(
@@ -84,7 +89,7 @@ final class Rehearsal {
   private Finding begin(Guess next) {
     guess = next;
     hasOldAnswer = false;
-    journal.beginRehearsal(this::answerToLastOf, guess);
+    journal.beginRehearsal(this::answerToLastOf, /* inventsOnes= */ guess != Guess.ZEROS);
     return Finding.NOT_YET;
   }
 
@@ -92,11 +97,11 @@ final class Rehearsal {
     boolean shows = showsTheCalls.test(CallId.ofAll(journal.endRehearsal()));
     boolean hasReturned = outcome instanceof Outcome.Returned;
     runs.add(new Run(guess, shows, hasReturned, journal.hasInventedResult(), hasOldAnswer));
-    boolean hasGuessesLeft = runs.getFirst().hasInvented && guess != Guess.FILLED;
+    boolean hasGuessesLeft = runs.getFirst().hasInvented && guess != Guess.BORROWED;
     if (follows() && (!hasGuessesLeft || isSettledByOneRun())) {
       return Finding.FOLLOWS;
     } else if (hasGuessesLeft) {
-      return begin(guess == Guess.ONES ? Guess.FILLED : Guess.ONES);
+      return begin(guess == Guess.ONES ? Guess.BORROWED : Guess.ONES);
     }
     return hasReturned() || !runs.getFirst().hasInvented ? Finding.LEFT_OUT : Finding.NOTHING;
   }
@@ -110,7 +115,7 @@ final class Rehearsal {
     return runs.stream().anyMatch(it -> it.shows && (rule == Rule.ANY_RUN || it.isTelling()))
         && runs.stream().noneMatch(Run::speaksAgainst)
         && (!hasReadChangedObject
-            || runs.stream().allMatch(it -> it.shows || it.guess == Guess.FILLED));
+            || runs.stream().allMatch(it -> it.shows || it.guess == Guess.BORROWED));
   }
 
   private boolean isSettledByOneRun() {
@@ -128,7 +133,7 @@ final class Rehearsal {
     CallId call = CallId.withId(calls.getLast(), ids.getLast());
     CallAnswer answer = succeeding.contains(call) ? null : past.answerTo(call);
     if (answer == null) {
-      return guess == Guess.FILLED ? past.resultLike(calls.getLast()) : null;
+      return guess == Guess.BORROWED ? past.resultLike(calls.getLast()) : null;
     }
     boolean isCalleeChanged =
         succeeding.stream().anyMatch(it -> it.callee() == call.callee() && ids.contains(it.id()));

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.databind.JavaType;
 
 /**
  * Lets a turn wait for other objects without holding a thread. When the turn makes a call whose
@@ -60,7 +59,7 @@ public final class CallJournal {
   private List<ObjectCall> rehearsed;
 
   private KnownAnswers known;
-  private Guess guess;
+  private boolean inventsOnes;
   private boolean hasInventedResult;
 
   /** To be called before each further run. */
@@ -76,9 +75,10 @@ public final class CallJournal {
     }
   }
 
-  public void beginRehearsal(KnownAnswers known, Guess guess) {
+  /** See {@link InventedResults} for the two kinds. */
+  public void beginRehearsal(KnownAnswers known, boolean inventsOnes) {
     this.known = known;
-    this.guess = guess;
+    this.inventsOnes = inventsOnes;
     rehearsed = new ArrayList<>();
   }
 
@@ -99,9 +99,9 @@ public final class CallJournal {
   }
 
   /** What a call returns in a rehearsal. */
-  Object inventResult(JavaType type) {
-    hasInventedResult |= !type.hasRawClass(void.class) && !type.hasRawClass(Void.class);
-    return InventedResults.of(type, guess);
+  Object inventResult(Class<?> type) {
+    hasInventedResult |= type != void.class && type != Void.class;
+    return inventsOnes ? InventedResults.one(type) : InventedResults.zero(type);
   }
 
   /** The call at which the last run was cut short, or null. */

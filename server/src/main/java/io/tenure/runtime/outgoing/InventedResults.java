@@ -3,7 +3,6 @@ package io.tenure.runtime.outgoing;
 import static java.util.Map.entry;
 
 import io.tenure.api.Json;
-import io.tenure.api.spi.JsonMapping;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
@@ -23,101 +22,83 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import tools.jackson.databind.JavaType;
 
 /** What calls return in a rehearsal. To be used on the turn's thread, since it makes records. */
 final class InventedResults {
   /** A record may have a member of its own type. */
   private static final int MOST_LEVELS = 3;
 
-  private static final Map<Class<?>, Object> ONES =
+  private static final Map<Class<?>, Supplier<Object>> ONES =
       Map.ofEntries(
-          entry(boolean.class, true),
-          entry(byte.class, (byte) 1),
-          entry(short.class, (short) 1),
-          entry(int.class, 1),
-          entry(long.class, 1L),
-          entry(float.class, 1f),
-          entry(double.class, 1d),
-          entry(String.class, "1"),
-          entry(BigDecimal.class, BigDecimal.ONE),
-          entry(BigInteger.class, BigInteger.ONE),
-          entry(Number.class, 1),
-          entry(UUID.class, new UUID(1, 1)),
-          entry(Instant.class, Instant.EPOCH),
-          entry(LocalDate.class, LocalDate.EPOCH),
-          entry(Duration.class, Duration.ofSeconds(1)),
-          entry(Json.class, Json.parse("1")));
+          entry(String.class, () -> "1"),
+          entry(BigDecimal.class, () -> BigDecimal.ONE),
+          entry(BigInteger.class, () -> BigInteger.ONE),
+          entry(Number.class, () -> 1),
+          entry(UUID.class, () -> new UUID(1, 1)),
+          entry(Instant.class, () -> Instant.EPOCH),
+          entry(LocalDate.class, () -> LocalDate.EPOCH),
+          entry(Duration.class, () -> Duration.ofSeconds(1)),
+          entry(Json.class, () -> Json.parse("1")),
+          entry(Optional.class, Optional::empty),
+          entry(Collection.class, ArrayList::new),
+          entry(List.class, ArrayList::new),
+          entry(Set.class, LinkedHashSet::new),
+          entry(Map.class, LinkedHashMap::new));
 
-  private final Guess guess;
+  private InventedResults() {}
 
-  private InventedResults(Guess guess) {
-    this.guess = guess;
-  }
-
-  /** Null if there is no way to make such a value. */
-  static Object of(JavaType type, Guess guess) {
-    return guess == Guess.ZEROS
-        ? zeroOrNull(type.getRawClass())
-        : new InventedResults(guess).valueOf(type, MOST_LEVELS);
-  }
-
-  private static Object zeroOrNull(Class<?> type) {
+  /** Zero, false or null. */
+  static Object zero(Class<?> type) {
     Class<?> unboxed = unboxed(type);
     return unboxed == void.class ? null : Array.get(Array.newInstance(unboxed, 1), 0);
   }
 
-  private Object valueOf(JavaType type, int levels) {
-    Class<?> raw = type.getRawClass();
-    if (ONES.containsKey(unboxed(raw))) {
-      return ONES.get(unboxed(raw));
-    } else if (raw == Optional.class) {
-      return elementsOf(type.containedTypeOrUnknown(0), levels).stream().findFirst();
-    } else if (raw == List.class || raw == Collection.class) {
-      return new ArrayList<>(elementsOf(type.getContentType(), levels));
-    } else if (raw == Set.class) {
-      return new LinkedHashSet<>(elementsOf(type.getContentType(), levels));
-    } else if (raw == Map.class) {
-      Map<Object, Object> map = new LinkedHashMap<>();
-      for (Object key : elementsOf(type.getKeyType(), levels)) {
-        elementsOf(type.getContentType(), levels).forEach(value -> map.put(key, value));
-      }
-      return map;
-    } else if (raw.isArray()) {
-      List<Object> elements = elementsOf(type.getContentType(), levels);
-      Object array = Array.newInstance(raw.getComponentType(), elements.size());
-      elements.forEach(element -> Array.set(array, 0, element));
-      return array;
-    } else if (raw.isEnum()) {
-      return Stream.of(raw.getEnumConstants()).findFirst().orElse(null);
-    } else if (raw.isPrimitive() || levels == 0) {
-      return zeroOrNull(raw);
+  /**
+   * One, true, "1", an empty container, the first constant or variant, or a value made of these.
+   * Null if there is no way to make one.
+   */
+  static Object one(Class<?> type) {
+    return one(type, MOST_LEVELS);
+  }
+
+  private static Object one(Class<?> type, int levels) {
+    Class<?> unboxed = unboxed(type);
+    if (unboxed == boolean.class) {
+      return true;
+    } else if (unboxed.isPrimitive() && unboxed != char.class && unboxed != void.class) {
+      Object holder = Array.newInstance(unboxed, 1);
+      Array.setByte(holder, 0, (byte) 1);
+      return Array.get(holder, 0);
+    } else if (ONES.containsKey(type)) {
+      return ONES.get(type).get();
+    } else if (type.isArray()) {
+      return Array.newInstance(type.getComponentType(), 0);
+    } else if (type.isEnum()) {
+      return Stream.of(type.getEnumConstants()).findFirst().orElse(null);
+    } else if (type.isPrimitive() || levels == 0) {
+      return zero(type);
     }
-    return raw.isSealed()
-        ? valueOf(JsonMapping.VALUES.constructType(raw.getPermittedSubclasses()[0]), levels - 1)
-        : construct(raw, levels);
+    return type.isSealed()
+        ? one(type.getPermittedSubclasses()[0], levels - 1)
+        : construct(type, levels);
   }
 
-  /** At most one. */
-  private List<Object> elementsOf(JavaType type, int levels) {
-    Object element = guess == Guess.FILLED && levels > 0 ? valueOf(type, levels - 1) : null;
-    return element == null ? List.of() : List.of(element);
-  }
-
-  /** A record, or what a class's constructor without parameters makes. Null if that fails. */
-  private Object construct(Class<?> type, int levels) {
-    List<RecordComponent> members =
-        type.isRecord() ? List.of(type.getRecordComponents()) : List.of();
+  /**
+   * A record of ones, or what a class's constructor without parameters makes. Null if that fails.
+   */
+  private static Object construct(Class<?> type, int levels) {
+    Class<?>[] types =
+        type.isRecord()
+            ? Stream.of(type.getRecordComponents())
+                .map(RecordComponent::getType)
+                .toArray(Class[]::new)
+            : new Class<?>[0];
     try {
-      Constructor<?> constructor =
-          type.getDeclaredConstructor(
-              members.stream().map(RecordComponent::getType).toArray(Class[]::new));
-      Object[] values =
-          members.stream()
-              .map(it -> valueOf(JsonMapping.VALUES.constructType(it.getGenericType()), levels - 1))
-              .toArray();
-      return constructor.trySetAccessible() ? constructor.newInstance(values) : null;
+      Constructor<?> constructor = type.getDeclaredConstructor(types);
+      Object[] members = Stream.of(types).map(it -> one(it, levels - 1)).toArray();
+      return constructor.trySetAccessible() ? constructor.newInstance(members) : null;
     } catch (InvocationTargetException failure) {
       if (failure.getCause() instanceof Error error) {
         throw error;

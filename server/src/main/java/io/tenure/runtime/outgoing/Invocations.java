@@ -217,7 +217,9 @@ public final class Invocations {
     }
     CallJournal journal = state.callJournal();
     return switch (state.answerTo(call)) {
-      case null -> journal.inventResult(JsonMapping.VALUES.constructType(invocation.resultType()));
+      case null ->
+          journal.inventResult(
+              JsonMapping.VALUES.constructType(invocation.resultType()).getRawClass());
       case CallAnswer.Returned(var json) -> decode(json, invocation.resultType(), call);
       case CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data)) ->
           throw journal.failedWith(
