@@ -22,7 +22,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An alarm that collected two failures gets over neither](alarm-that-collects-two-failures-never-ends.md) †
 - [An alarm with two calls could not give up on the second after a timeout](alarm-that-has-booked-cannot-give-up.md)
 - [An alarm that had reported a timeout could not give up](alarm-that-reports-a-timeout-cannot-give-up.md) †
-- [An alarm that stumbled over a null balance or an empty list failed for ever](alarm-that-stumbles-in-rehearsals-never-ends.md) †
+- [An alarm that stumbles over a null balance or an empty list fails for ever](alarm-that-stumbles-in-rehearsals-never-ends.md) †
 - [An alarm that chose its callee by the clock, and threw, made its call in every attempt](alarm-that-throws-books-in-every-attempt.md)
 - [An alarm that used a `BigDecimal`, an enum or an `Optional` never saw that it could go on](alarm-that-uses-a-result-never-goes-on.md) †
 - [An alarm that gave up by the machine's clock got `key_reused` for ever](alarm-with-a-deadline-is-taken-for-erratic.md)
@@ -197,6 +197,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A restore of several very large results failed over a slow link](restore-of-large-results-drops-its-uploads.md)
 - [The results of one object's effects ended one host after another](results-of-effects-fill-every-host.md)
 - [Sockets that resumed and hung up ended their edge](resuming-sockets-that-hang-up-kill-an-edge.md)
+- [An alarm that pays a fallback and then throws the rejection pays both](rethrown-rejection-pays-beside-the-fallback.md) †
 - [Three retried keys stopped all loads of a tenancy](retried-keys-stop-all-loads.md)
 - [A retry failed because a member that had been served had left](retry-fails-because-a-member-left.md)
 - [Links send no packet that is larger than a hello](route-that-drops-only-jumbo-frames.md) †

@@ -1,4 +1,4 @@
-# An alarm that stumbled over a null balance or an empty list failed for ever
+# An alarm that stumbles over a null balance or an empty list fails for ever
 
 It was found by a tester who tried to break [the stricter rehearsals](invented-null-pays-beside-the-fallback.md), which had caused it.
 
@@ -9,21 +9,23 @@ The script's third alarm had [another cause](alarm-that-reports-a-timeout-cannot
 
 ## Cause
 
-The calls that follow a read of a changed object have to show in the run with zeros too, and that run gave null for a `BigDecimal` or an optional. No run ever gave a container an element.
+The calls that follow a read of a changed object have to show in the run with zeros too, and that run gives null for a `BigDecimal` or an optional. No run gives a container an element.
 
-## Fix
+## What was tried
 
-The last run now gives containers one element (`Guess.FILLED`). That mends the second alarm.
+Three fixes ended such alarms. Each was undone, because a tester showed that it charged a card beside its fallback:
+
+- To repeat the run with a record of zeros if it had met a null (`read-of-a-changed-card-pays-beside-the-fallback.js`).
+- To give zero for a `BigDecimal`, and an empty optional (`invented-zero-pays-beside-the-fallback.js`).
+- To give containers one element in the last run (`filled-container-pays-beside-the-fallback.js`).
+
+A better guess lets more turns get past a result, and among them are those that take it for a failure and fall back. A second charge is worse than an alarm that keeps failing.
 
 ## What is open
 
-The first still fails, and so does one that reads an optional from an object which it has just changed (`alarm-that-checks-its-results-never-ends.js`). Both scripts are expected to fail.
-
-Two fixes ended them, and were undone because a tester showed that each charged a card beside its fallback. One repeated the run with a record of zeros if it had met a null (`read-of-a-changed-card-pays-beside-the-fallback.js`).
-The other gave zero for a `BigDecimal`, and an empty optional (`invented-zero-pays-beside-the-fallback.js`). To give those only to reads would narrow that risk, and not remove it.
-
-In general, code can throw on any value that is invented. The host cannot know what it would do after the real result without making the call, so such a turn [keeps failing](alarm-that-uses-a-result-never-goes-on.md#what-cannot-be-fixed).
+Both alarms still fail, and so does one that reads an optional from an object which it has just changed (`alarm-that-checks-its-results-never-ends.js`). d105f5d5 finished them.
+The host cannot know what a turn would do after the real result without making the call, so such a turn [keeps failing](alarm-that-uses-a-result-never-goes-on.md#what-cannot-be-fixed).
 
 ## Tests
 
-The case "takes the first receipt" of `FurtherAttemptsTest.freshInputsAddACall…` fails without the fix. `freshReadAddsACallWhoseCalleesBalanceIsRead…` is expected to fail.
+Both scripts, and `FurtherAttemptsTest.alarmStumblesOverEveryInventedResult…`, are expected to fail. The three scripts of second charges exit with 0.

@@ -28,7 +28,7 @@ Such a rehearsal has up to three runs where it had one. An alarm that still has 
 
 Some alarms that d105f5d5 finished now fail in every attempt, if fresh inputs would add a call before an applied one (`checks/defects/alarm-with-two-obstacles-never-ends.js`, which is expected to fail):
 
-- One that returns early if the added call gives a one, a full optional or a full list, because it takes that for an error.
+- One that returns early if the added call gives a one, because it takes that for an error.
 - One that throws unless the added call gives a certain word, or unless a third object shows that call's effect. It gets on if another object has answered the same method.
 
 The fix was kept, since a second charge is worse than an alarm that keeps failing and says so.
@@ -44,4 +44,4 @@ The host could avoid that only by never adding a call, which [left ordinary alar
 ## Tests
 
 The cases of `FurtherAttemptsTest.fallbackWasPaid…` that end in "accepts", "thanks" and "ann has enough" fail without the fix, and the scripts that show a second charge exit with 0. `twoOldAnswersAreOutOfDate…` fails if old answers are no excuse.
-`freshReadAddsACallThatHasToAnswerWithAWord…` and `theSameButTheFallbackDependsOnAWord…` show what is left, and are expected to fail.
+`freshReadAddsACallThatHasToAnswerWithAWord…` and `fallbackDependsOnAWordAndTheObstacleOnAnOldRead…` show what is left, and are expected to fail.

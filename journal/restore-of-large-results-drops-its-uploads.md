@@ -16,6 +16,7 @@ The command has at most 36 MiB of such questions under way (`HttpRelay`).
 
 Another tester showed that a question then gave up at its first failure, since its time in that queue had used up `--patience` (`checks/defects/restore-gives-up-after-one-reset.js`). The patience now begins at the first failure.
 That alone did not get the script through, since the second try went to another replica, which declined. After trouble with the relay, the same replica is now asked again.
+A third tester showed that this at first held for a failed fetch of the map too, so that a backup behind a balancer kept asking a dead replica (`backup-keeps-asking-one-replica.js`, `StartingClusterTest.aReplicaDeclines…`).
 
 ## Cost
 
