@@ -38,3 +38,5 @@ It still allows nothing extra for log entries, or for other groups' checkpoints 
 ## Tests
 
 `SchedulesTest.aQuorumThatNeedsALargeCheckpoint…` fails with the old check. It also fails with the new one if the link takes 30% longer than the check believes.
+
+A reviewer found the check as strict as before while no checkpoint is being fetched. While one is, it allows more than is needed: the whole checkpoint, at the slowest speed that the link has had, until the replica applies an entry. A lasting stall is still caught.
