@@ -187,6 +187,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A leader that is still applying its log makes way for a replica that has finished](replaying-replica-is-elected.md)
 - [After a false `vouch`, replicas differed and nothing noticed](replicas-differ-after-a-false-vouch.md)
 - [A test of a newcomer depended on how fast checkpoints were made](replication-tests-that-could-fail-by-chance.md)
+- [After a restart on other ports, one node and its peers did not hear each other](restart-on-other-ports-leaves-a-node-unheard.md) †
 - [A survivor that was restarted soon after a region's loss waited for that region](restart-soon-after-a-loss-waits-for-good.md) †
 - [A restarted host was given objects while its node was still applying its logs](restarted-host-is-chosen-too-early.md)
 - [A restarted leader with a long log never committed](restarted-leader-never-commits.md)
