@@ -1,6 +1,6 @@
 # After a restart on other ports, one node and its peers did not hear each other
 
-A run of `.ci/run` at 3cbbdd30 found it. It has been seen once.
+A run of `.ci/run` at 3cbbdd30 found it. The same steps, with six clusters side by side, showed it in 1 of 18 tries.
 
 ## How it showed
 
@@ -9,8 +9,8 @@ For 90 s all groups of one node waited to hear from both peers, and those of the
 
 ## What is open
 
-The cause is not known, and no fix has been tried. The nodes' folders were not kept. Every node had reached its seeds, and the package `net` had not changed since 65f5cc67.
-One guess is that a newer map, with the old addresses, replaced an address that a peer's hello had just given (`Membership.locateNodesOf`).
+The cause is not known, and no fix has been tried. It was not tried on older code. Every node had reached its seeds, and the package `net` had not changed since 65f5cc67.
+In the repeat, all three saved maps had the same length and the old addresses. Both times the unheard node had started first, so it may have dialled its peers' old addresses before their hellos came.
 
 ## Tests
 
