@@ -23,4 +23,4 @@ Each parser makes its own string of each name. The body of a request to move an 
 
 ## Tests
 
-`MemberNamesTest` fails without the fix. The script has three ways to attack, and each exits with 0.
+`MemberNamesTest` fails without the fix, and its case `aNameComesTwiceInOneText…` fails with a table for each parser. The script has three ways to attack, and each exits with 0.

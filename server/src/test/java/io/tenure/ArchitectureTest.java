@@ -29,7 +29,8 @@ class ArchitectureTest {
           Map.entry("telemetry", "wire"),
           Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
-          Map.entry("runtime", "api api.spi loop flow"),
+          Map.entry("runtime", "api api.spi loop flow runtime.sandbox"),
+          Map.entry("runtime.sandbox", "api runtime"),
           Map.entry("raft", "wire loop flow store.kv raft.api"),
           Map.entry("store.export", "wire loop store.kv raft.api"),
           Map.entry("store.trial", "wire loop store.kv raft.api"),
@@ -40,7 +41,7 @@ class ArchitectureTest {
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry"),
           Map.entry("backup", "wire cluster admin security store.shard"),
-          Map.entry("yjs", "api runtime"),
+          Map.entry("yjs", "api runtime.sandbox"),
           Map.entry("edge.http", "yjs edge flow net loop admin security wire telemetry api.spi"));
 
   private static final String[] PROTOCOL_LOGIC = {
