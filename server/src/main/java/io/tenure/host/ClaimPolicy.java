@@ -50,6 +50,11 @@ public final class ClaimPolicy {
     return Math.clamp(Duration.ofNanos(lagWhileFullNanos).toMillis(), 0, Integer.MAX_VALUE);
   }
 
+  /** Whether it declines only because of its queue, which it will soon have worked off. */
+  boolean isMerelyFull() {
+    return lagWhileFullNanos > 0 && !isImpaired && !nodeIsCatchingUp.getAsBoolean();
+  }
+
   void watchNode(BooleanSupplier isCatchingUp) {
     nodeIsCatchingUp = isCatchingUp;
   }

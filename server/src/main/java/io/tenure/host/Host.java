@@ -198,8 +198,11 @@ public final class Host implements Receiver {
       return reply;
     }
     ShardClient shard = residences.get(call.getShard());
-    boolean isLate = shard != null && shard.isLate();
-    return reply.setLagMillis(isLate ? LAG_WHEN_LATE_MILLIS : shared.claimPolicy().lagMillis());
+    if (shard != null && shard.isLate()) {
+      return reply.setLagMillis(LAG_WHEN_LATE_MILLIS);
+    }
+    ClaimPolicy policy = shared.claimPolicy();
+    return reply.setLagMillis(policy.lagMillis()).setHostIsUnfit(!policy.isMerelyFull());
   }
 
   /** A call that names no shard is a trial, which any host can run. */

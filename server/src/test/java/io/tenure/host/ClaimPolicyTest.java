@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +19,7 @@ class ClaimPolicyTest {
   private static final long PROBE = 1;
 
   private final ManualLoop loop = new ManualLoop();
-  private final Map<Long, Status> replies = new HashMap<>();
+  private final Map<Long, Reply> replies = new HashMap<>();
   private final StubbedHost host =
       new StubbedHost(
           loop,
@@ -26,7 +27,7 @@ class ClaimPolicyTest {
               loop.after(ofMillis(500).toNanos(), () -> finished.accept(code.get())),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
-          reply -> replies.put(reply.getId(), reply.getStatus()));
+          reply -> replies.put(reply.getId(), reply));
 
   @BeforeEach
   void holdOneObject() {
@@ -44,6 +45,15 @@ class ClaimPolicyTest {
     assertThat(answerTo(callTo("held").setChosen(true).setMayDecline(true), 2))
         .isEqualTo(Status.OK);
     assertThat(answerTo(callTo("new").setChosen(true), 2)).as("as the last").isEqualTo(Status.OK);
+  }
+
+  @Test
+  void loopIsBehindWithManyCalls_itNamesItsLagAndIsNotUnfit() {
+    work(2);
+
+    answerTo(callTo("new").setChosen(true).setMayDecline(true), 2);
+
+    assertThat(replies.get(PROBE)).matches(it -> it.getLagMillis() > 0 && !it.getHostIsUnfit());
   }
 
   @Test
@@ -66,7 +76,7 @@ class ClaimPolicyTest {
     replies.remove(PROBE);
     host.take(call.setId(PROBE).build());
     work(callsPerMilli);
-    return replies.get(PROBE);
+    return replies.get(PROBE).getStatus();
   }
 
   /** Lets a second pass. */

@@ -10,6 +10,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +166,24 @@ class DecliningHostsTest {
   }
 
   @Test
+  void homeCatchesUpAndTheStandbysAreALittleBehind_aStandbyTakesTheCalls() {
+    addToAll("x");
+    restart(bench.cluster.hosts, host -> host.watchNode(() -> true));
+    letStandbysSayThatTheyAreMerelyBehind(400);
+
+    assertThat(addToAll("x")).containsExactly("b-host");
+  }
+
+  @Test
+  void homeCatchesUpAndTheStandbysAreFarBehind_homeTakesTheCalls() {
+    addToAll("x");
+    restart(bench.cluster.hosts, host -> host.watchNode(() -> true));
+    letStandbysSayThatTheyAreMerelyBehind(5000);
+
+    assertThat(addToAll("x")).containsExactly("a-host-1", "a-host-2");
+  }
+
+  @Test
   void homeCatchesUpAndTheStandbysAreDead_homeTakesTheCallsAndTheAlarms() {
     long dueMillis = setAlarms();
     restart(inA, host -> host.watchNode(() -> true));
@@ -205,6 +224,16 @@ class DecliningHostsTest {
     configure(nodes, setUp);
     claimants.clear();
     world.runFor(1000);
+  }
+
+  private void letStandbysSayThatTheyAreMerelyBehind(int lagMillis) {
+    bench.cluster.network.forger =
+        (from, _, message) ->
+            message instanceof Reply reply
+                    && reply.getStatus() == Status.DECLINED
+                    && !from.node().startsWith("a-")
+                ? reply.toBuilder().setLagMillis(lagMillis).clearHostIsUnfit().build()
+                : message;
   }
 
   private static void configure(List<SimNode> nodes, Consumer<Host> setUp) {

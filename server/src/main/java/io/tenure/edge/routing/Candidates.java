@@ -2,6 +2,7 @@ package io.tenure.edge.routing;
 
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Crew;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Shares;
 import java.time.Duration;
 import java.util.HashMap;
@@ -35,11 +36,14 @@ final class Candidates {
   /** A host's word must not keep it from its objects for long. */
   private static final long LONGEST_LAG_MILLIS = 10_000;
 
+  /** A host that is catching up has no queue yet, and would otherwise seem the best of all. */
+  private static final long HANDICAP_OF_UNFIT_MILLIS = 1000;
+
   record Candidate(String host, boolean mayDecline) {}
 
   private record Seat(int shard, String host) {}
 
-  private record Decline(long nanos, long lagMillis) {}
+  private record Decline(long nanos, long lagMillis, long handicapMillis) {}
 
   private final Context context;
   private final Hosts hosts;
@@ -56,9 +60,10 @@ final class Candidates {
     shunnedSinceNanos.put(new Seat(shard, host), context.nanoTime());
   }
 
-  void declined(int shard, String host, int lagMillis) {
-    long believedMillis = Math.min(Integer.toUnsignedLong(lagMillis), LONGEST_LAG_MILLIS);
-    declines.put(new Seat(shard, host), new Decline(context.nanoTime(), believedMillis));
+  void declined(int shard, String host, Reply reply) {
+    long lagMillis = Math.min(Integer.toUnsignedLong(reply.getLagMillis()), LONGEST_LAG_MILLIS);
+    long handicapMillis = reply.getHostIsUnfit() ? HANDICAP_OF_UNFIT_MILLIS : 0;
+    declines.put(new Seat(shard, host), new Decline(context.nanoTime(), lagMillis, handicapMillis));
   }
 
   /** The decliners are the hosts that have declined this very call. */
@@ -100,7 +105,7 @@ final class Candidates {
       return 0;
     }
     long sinceMillis = Duration.ofNanos(context.nanoTime() - decline.nanos()).toMillis();
-    return Math.max(0, decline.lagMillis() - sinceMillis / 4);
+    return Math.max(0, decline.lagMillis() - sinceMillis / 4) + decline.handicapMillis();
   }
 
   private boolean isUsable(int shard, String host) {

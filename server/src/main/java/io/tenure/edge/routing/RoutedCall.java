@@ -216,7 +216,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       router.hints.evict(object(), route);
       retry();
     } else {
-      router.candidates.declined(crewShard, route.host(), reply.getLagMillis());
+      router.candidates.declined(crewShard, route.host(), reply);
       decliners = Stream.concat(decliners.stream(), Stream.of(route.host())).toList();
       route();
     }
