@@ -8,6 +8,7 @@ import java.lang.reflect.Type;
 import java.net.URLEncoder;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.json.JsonMapper;
 
 /** How names, arguments and results are written in requests and answers. */
@@ -47,14 +48,13 @@ final class Encoding {
 
   @SuppressWarnings("TypeParameterUnusedInFormals")
   static <T> T decode(String json, Type type) {
+    JavaType wanted = JSON.constructType(type);
     try {
-      boolean isIgnored = type == void.class || type == Void.class;
-      return isIgnored
-          ? null
-          : JSON.readValue(SurrogateEscapes.resolve(json), JSON.constructType(type));
+      boolean isIgnored = wanted.hasRawClass(void.class) || wanted.hasRawClass(Void.class);
+      return isIgnored ? null : JSON.readValue(SurrogateEscapes.resolve(json), wanted);
     } catch (JacksonException e) {
       throw new IllegalStateException(
-          "the object sent a value, but it is not a " + type.getTypeName(), e);
+          "the object sent a value, but it is not a " + wanted.toCanonical(), e);
     }
   }
 }

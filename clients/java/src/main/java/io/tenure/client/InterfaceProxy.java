@@ -6,7 +6,6 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
-import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -17,12 +16,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.type.TypeBindings;
 
 /** Turns calls of an interface's methods into calls of an object's. */
 final class InterfaceProxy implements InvocationHandler {
+  private final JavaType methods;
   private final RemoteObject object;
 
-  private InterfaceProxy(RemoteObject object) {
+  private InterfaceProxy(Class<?> methods, RemoteObject object) {
+    this.methods = Encoding.JSON.constructType(methods);
     this.object = object;
   }
 
@@ -40,7 +43,9 @@ final class InterfaceProxy implements InvocationHandler {
     }
     return methods.cast(
         Proxy.newProxyInstance(
-            methods.getClassLoader(), new Class<?>[] {methods}, new InterfaceProxy(object)));
+            methods.getClassLoader(),
+            new Class<?>[] {methods},
+            new InterfaceProxy(methods, object)));
   }
 
   @Override
@@ -52,9 +57,9 @@ final class InterfaceProxy implements InvocationHandler {
     if (method.isDefault()) {
       return InvocationHandler.invokeDefault(proxy, method, values);
     }
-    boolean isAsync = method.getReturnType() == CompletableFuture.class;
-    Type declared = method.getGenericReturnType();
-    Type result = isAsync ? contentOf(declared) : declared;
+    JavaType declared = resolve(method.getGenericReturnType(), method);
+    boolean isAsync = declared.hasRawClass(CompletableFuture.class);
+    JavaType result = isAsync ? declared.containedTypeOrUnknown(0) : declared;
     Map<String, Object> arguments = byName(method.getParameters(), values);
     Supplier<Object> call =
         method.isAnnotationPresent(ReadOnly.class)
@@ -63,8 +68,10 @@ final class InterfaceProxy implements InvocationHandler {
     return isAsync ? RemoteObject.inBackground(call) : call.get();
   }
 
-  private static Type contentOf(Type wrapper) {
-    return wrapper instanceof ParameterizedType of ? of.getActualTypeArguments()[0] : Object.class;
+  /** The method may be inherited from a generic interface, whose arguments then apply. */
+  private JavaType resolve(Type type, Method method) {
+    TypeBindings arguments = methods.findSuperType(method.getDeclaringClass()).getBindings();
+    return Encoding.JSON.getTypeFactory().resolveMemberType(type, arguments);
   }
 
   private static Map<String, Object> byName(Parameter[] parameters, Object[] values) {
@@ -78,15 +85,15 @@ final class InterfaceProxy implements InvocationHandler {
   }
 
   /** A host reads such parameters from a query as JSON, so a string keeps its quotes. */
-  private static Set<String> jsonNames(Method method) {
+  private Set<String> jsonNames(Method method) {
     return Arrays.stream(method.getParameters())
-        .filter(InterfaceProxy::isJson)
+        .filter(parameter -> isJson(resolve(parameter.getParameterizedType(), method)))
         .map(Parameter::getName)
         .collect(Collectors.toSet());
   }
 
-  private static boolean isJson(Parameter parameter) {
-    Type type = parameter.getParameterizedType();
-    return Json.class.equals(parameter.getType() == Optional.class ? contentOf(type) : type);
+  private static boolean isJson(JavaType type) {
+    JavaType content = type.hasRawClass(Optional.class) ? type.containedTypeOrUnknown(0) : type;
+    return content.hasRawClass(Json.class);
   }
 }

@@ -108,6 +108,33 @@ class CallsTest {
     assertThat(edge.requests.getFirst().target()).endsWith("/find?a=%227%22&b=null&c=%227%22&e=7");
   }
 
+  interface Table<K, V, A, N> {
+    Map<K, V> all();
+
+    V last();
+
+    CompletableFuture<List<V>> values();
+
+    @ReadOnly
+    N find(A whole, Optional<A> part);
+  }
+
+  interface LongKeys<V> extends Table<Long, V, Json, Void> {}
+
+  interface Stock extends LongKeys<Long> {}
+
+  @Test
+  void methodsAreInheritedFromAGenericInterface_itsTypeArgumentsApply() throws IOException {
+    ScriptedEdge edge = edge(ok("{\"7\":3}"), ok("3"), ok("[3]"), ok("1"));
+    Stock stock = objectAt(edge.url()).as(Stock.class);
+
+    assertThat(stock.all()).isEqualTo(Map.of(7L, 3L));
+    assertThat(stock.last()).isEqualTo(3L);
+    assertThat(stock.values().join()).containsExactly(3L);
+    assertThat(stock.find(Json.of("7"), Optional.of(Json.of("7")))).isNull();
+    assertThat(edge.requests.getLast().target()).endsWith("/find?whole=%227%22&part=%227%22");
+  }
+
   @Test
   void readWithoutAnInterface_aStringOfDigitsDiffersFromANumber() throws IOException {
     List<String> marked = new CopyOnWriteArrayList<>();
