@@ -60,6 +60,14 @@ export function withDefaults(options: ClientOptions): Settings {
     attemptTimeoutMs: options.attemptTimeoutMs ?? 12_000,
     heartbeatMs: options.heartbeatMs ?? 3_000,
     token: async () => (typeof options.token === "function" ? options.token() : options.token),
-    json: options.json ?? JSON,
+    json: options.json ?? { parse: JSON.parse, stringify: (it) => JSON.stringify(it, unchanged) },
   };
+}
+
+/** By itself, JSON.stringify writes NaN and the infinities as null, and a Map or a Set as {}. */
+function unchanged(_name: string, value: unknown): unknown {
+  if (value instanceof Map || value instanceof Set) {
+    throw new TypeError("JSON has no Map and no Set, so pass a plain object or an array");
+  }
+  return typeof value === "number" && !Number.isFinite(value) ? String(value) : value;
 }

@@ -21,6 +21,20 @@ test("a call is retried under one key, and the next call gets another", async (t
   assert.notEqual(next.key, first.key);
 });
 
+test("a value that JSON lacks is sent as a host reads it, or is refused", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+  const counter = counterAt(edge.url);
+
+  await counter.call("set", { limits: [NaN, Infinity, -Infinity, 1.5] });
+  await counter.read("below", { limit: Infinity });
+  await assert.rejects(counter.call("set", { limits: new Map([["a", 1]]) }), TypeError);
+  await assert.rejects(counter.call("set", { limits: new Set([1]) }), TypeError);
+
+  assert.equal(edge.requests[0].body, '{"limits":["NaN","Infinity","-Infinity",1.5]}');
+  assert.match(edge.requests[1].url, /below\?limit=Infinity$/);
+  assert.equal(edge.requests.length, 2);
+});
+
 test("a new name is asked for in a region", async (t) => {
   const edge = await scriptedEdge(t, ok({ name: "~abc" }));
 
