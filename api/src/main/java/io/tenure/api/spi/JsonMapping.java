@@ -2,6 +2,7 @@ package io.tenure.api.spi;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.sql.Timestamp;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -17,6 +19,7 @@ import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SerializationContext;
@@ -33,6 +36,7 @@ import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.introspect.VisibilityChecker;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
 import tools.jackson.databind.util.ClassUtil;
@@ -95,6 +99,48 @@ public final class JsonMapping {
           : format;
     }
 
+    /**
+     * A variant that has {@code @JsonSubTypes} of its own does not see the name that its parent
+     * gives it. Where the parent is not declared it is written under its default name, which the
+     * parent's reader would take for the {@code defaultImpl}. So readers learn that name too.
+     */
+    @Override
+    public List<NamedType> findSubtypes(MapperConfig<?> config, Annotated parent) {
+      List<NamedType> listed = super.findSubtypes(config, parent);
+      if (listed == null || !(config instanceof DeserializationConfig)) {
+        return listed;
+      }
+      // The listed names come last, so that they win over a default name that is the same.
+      return Stream.concat(
+              listed.stream()
+                  .filter(NamedType::hasName)
+                  .flatMap(variant -> defaultNameIfUsed(config, variant.getType()).stream()),
+              listed.stream())
+          .toList();
+    }
+
+    private Optional<NamedType> defaultNameIfUsed(MapperConfig<?> config, Class<?> variant) {
+      AnnotatedClass own =
+          config
+              .classIntrospectorInstance()
+              .introspectClassAnnotations(config.constructType(variant));
+      JsonTypeInfo.Value style = findPolymorphicTypeInfo(config, own);
+      List<NamedType> seen = super.findSubtypes(config, own);
+      if (style == null
+          || (style.getIdType() != JsonTypeInfo.Id.NAME
+              && style.getIdType() != JsonTypeInfo.Id.SIMPLE_NAME)
+          || seen == null
+          || seen.stream().anyMatch(each -> each.getType() == variant)
+          || findTypeName(config, own) != null) {
+        return Optional.empty();
+      }
+      String name =
+          style.getIdType() == JsonTypeInfo.Id.SIMPLE_NAME
+              ? variant.getSimpleName()
+              : variant.getName().substring(variant.getName().lastIndexOf('.') + 1);
+      return Optional.of(new NamedType(variant, name));
+    }
+
     /** Makes private fields members too, unless some of the class's fields are the JDK's. */
     @Override
     public VisibilityChecker findAutoDetectVisibility(
@@ -145,6 +191,7 @@ public final class JsonMapping {
             .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
             .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
             .deserializationContexts(new ExactBuffers())
+            .serializationContexts(new AnnotatedVariants())
             .addModule(SealedTypes.module())
             .addModule(
                 new SimpleModule("exact texts")

@@ -35,7 +35,7 @@ import tools.jackson.databind.util.SimpleBeanPropertyDefinition;
  * Lets sealed types travel as JSON without annotations. Each variant has a member {@code "@type"}
  * with its simple name, wherever it appears. Jackson's own polymorphism goes by the declared type,
  * and so would leave the name out of an event, or of a list whose element type was erased. A type
- * that has {@code @JsonTypeInfo} is left to Jackson.
+ * that has {@code @JsonTypeInfo} is left to Jackson and {@link AnnotatedVariants}.
  */
 final class SealedTypes {
   static final String MEMBER = "@type";

@@ -43,7 +43,7 @@ public final class WholeReading {
     } catch (JacksonException refusal) {
       try {
         Object value = readWith(JsonMapping.VALUES, json, type, /* mayRoundFractions= */ true);
-        if (Objects.equals(Json.parse(json), Json.of(value))) {
+        if (isWrittenAs(value, json)) {
           return value;
         }
       } catch (JacksonException | IllegalArgumentException _) {
@@ -51,6 +51,13 @@ public final class WholeReading {
       }
       throw refusal;
     }
+  }
+
+  /** Whether the value gives this JSON, now or as version d105f5d5 wrote it. */
+  public static boolean isWrittenAs(Object value, String json) {
+    Json written = Json.parse(json);
+    return Objects.equals(written, AnnotatedVariants.withDeclaredNamesOnly(value))
+        || Objects.equals(written, Json.of(value));
   }
 
   /** Drops the classes that Jackson remembers. */

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.sun.net.httpserver.HttpHandler;
 import io.tenure.api.Json;
 import io.tenure.api.ReadOnly;
@@ -66,6 +68,23 @@ class CallsTest {
 
     assertThat(edge.requests.getFirst().body()).isEqualToIgnoringCase("{\"id\":\"a\\ud83d\"}");
     assertThat(result).isEqualTo(Map.of("b\ud83d", "\\ud83d"));
+  }
+
+  @Test
+  void argumentHasJsonTypeInfo_itIsSentWithItsName() throws IOException {
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+    interface Change {}
+    @JsonTypeName("Withdrawal")
+    record Withdrawal(int cents) implements Change {}
+    interface Purse {
+      void change(List<Change> all);
+    }
+    ScriptedEdge edge = edge(ok("null"));
+
+    objectAt(edge.url()).as(Purse.class).change(List.of(new Withdrawal(5)));
+
+    assertThat(edge.requests.getFirst().body())
+        .isEqualTo("{\"all\":[{\"kind\":\"Withdrawal\",\"cents\":5}]}");
   }
 
   @Test

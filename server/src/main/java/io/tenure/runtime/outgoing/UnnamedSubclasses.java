@@ -1,8 +1,8 @@
 package io.tenure.runtime.outgoing;
 
-import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.SavedJson;
+import io.tenure.api.spi.WholeReading;
 import io.tenure.runtime.loading.JarLoader;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -44,7 +44,7 @@ final class UnnamedSubclasses {
   private static Object ifWrittenAs(String json, Supplier<Object> reading) {
     try {
       Object value = reading.get();
-      return Objects.equals(Json.parse(json), Json.of(value)) ? value : null;
+      return WholeReading.isWrittenAs(value, json) ? value : null;
     } catch (JacksonException | IllegalArgumentException _) {
       return null;
     }
