@@ -228,8 +228,10 @@ public final class Request {
 
   private Arguments.Reading reading() {
     Envelope envelope = call.getOrigin().getEnvelope();
-    if (!call.hasOrigin() || envelope.getIsUnchecked()) {
+    if (!call.hasOrigin()) {
       return Arguments.Reading.STRICT;
+    } else if (envelope.getIsUnchecked()) {
+      return Arguments.Reading.AS_WRITTEN;
     }
     return envelope.getWaitsForJar()
         ? Arguments.Reading.AS_STORED_OR_LATER

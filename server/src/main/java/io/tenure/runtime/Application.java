@@ -207,6 +207,7 @@ public final class Application {
   public static void forgetOldClasses() {
     JsonMapping.VALUES.clearCaches();
     JsonMapping.ARGUMENTS.clearCaches();
+    JsonMapping.WRITTEN_ARGUMENTS.clearCaches();
     JsonMapping.SENT_ARGUMENTS.clearCaches();
     DeclaredTypes.forgetClasses();
   }

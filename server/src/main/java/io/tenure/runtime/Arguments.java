@@ -38,7 +38,10 @@ public record Arguments(
     /** Every member of a record is required, unless it is an {@code Optional}. */
     STRICT,
 
-    /** A member that has been added may be absent, as in a stored value. */
+    /** The same, but it takes all that an object writes: getters' results, and "NaN". */
+    AS_WRITTEN,
+
+    /** The same, but a member that has been added may be absent, as in a stored value. */
     AS_STORED,
 
     /** The same, and a turn that only another jar could run is put off instead of failing. */
@@ -70,7 +73,7 @@ public record Arguments(
         isResultRead,
         null,
         List.of(),
-        Reading.STRICT);
+        callingObject.isEmpty() ? Reading.STRICT : Reading.AS_WRITTEN);
   }
 
   public Arguments(Report report) {

@@ -224,7 +224,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public void send(ObjectRef<?> receiver, Invocation message) {
-    state().post(type.invocations().message(receiver, message));
+    state().post(type.invocations().message(receiver, message, type.hasUndeliveredHook()));
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.tenure.api.ReadOnly;
 import io.tenure.api.Undelivered;
 import io.tenure.runtime.Application;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -121,7 +122,7 @@ class ChangedJarMessagesTest {
           case "method" -> depot.send(Depot::wrap);
           case "stored value" -> depot.send(Depot::recall);
           case "too few members" -> depot.send("ship", Map.of("line", Map.of("id", "a")));
-          case "null" -> depot.send(Depot::ship, null);
+          case "null" -> depot.send("ship", Collections.singletonMap("line", null));
           case "misspelt" -> depot.send("shop", Map.of());
           default -> object(Agent.class, "x").send(Agent::relay, how);
         }

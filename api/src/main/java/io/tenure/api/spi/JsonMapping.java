@@ -74,12 +74,13 @@ public final class JsonMapping {
           .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
-  /**
-   * For what another object sent. Its jar may be older, so a member may be absent, as in a stored
-   * value.
-   */
+  /** For what another object wrote, which includes the results of its values' getters. */
+  public static final JsonMapper WRITTEN_ARGUMENTS =
+      ARGUMENTS.rebuild().addModule(SkipComputedProperties.module()).build();
+
+  /** The same, but that object's jar may be older, so a member may be absent, as when stored. */
   public static final JsonMapper SENT_ARGUMENTS =
-      ARGUMENTS
+      WRITTEN_ARGUMENTS
           .rebuild()
           .annotationIntrospector(new Introspector())
           .defaultAttributes(SavedJson.MARK)

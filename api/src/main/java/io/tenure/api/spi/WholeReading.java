@@ -5,16 +5,9 @@ import java.lang.reflect.Type;
 import java.util.Objects;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
-import tools.jackson.databind.BeanDescription;
-import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.SerializationConfig;
-import tools.jackson.databind.deser.BeanDeserializerBuilder;
-import tools.jackson.databind.deser.ValueDeserializerModifier;
-import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.module.SimpleModule;
 
 /**
  * Reads JSON as a type that must have a place for every member of it. Members may be absent. Any
@@ -25,8 +18,7 @@ public final class WholeReading {
       JsonMapping.VALUES
           .rebuild()
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .addModule(
-              new SimpleModule("whole").setDeserializerModifier(new SkipComputedProperties()))
+          .addModule(SkipComputedProperties.module())
           .build();
 
   private WholeReading() {}
@@ -70,30 +62,6 @@ public final class WholeReading {
     ObjectReader reader = mapper.reader(SavedJson.MARK);
     try (JsonParser in = new ExactNumberParser(reader.createParser(json), mayRoundFractions)) {
       return reader.forType(reader.constructType(type)).readValue(in);
-    }
-  }
-
-  /** The result of every getter is written, even where it only follows from the fields. */
-  private static final class SkipComputedProperties extends ValueDeserializerModifier {
-    private static final long serialVersionUID = 1;
-
-    @Override
-    public BeanDeserializerBuilder updateBuilder(
-        DeserializationConfig config,
-        BeanDescription.Supplier description,
-        BeanDeserializerBuilder builder) {
-      SerializationConfig writing = MAPPER.serializationConfig();
-      for (BeanPropertyDefinition property :
-          writing
-              .classIntrospectorInstance()
-              .forOperation(writing)
-              .introspectForSerialization(description.getType(), description.getClassInfo())
-              .findProperties()) {
-        if (property.hasGetter() && builder.findProperty(property.getFullName()) == null) {
-          builder.addIgnorable(property.getName());
-        }
-      }
-      return builder;
     }
   }
 }

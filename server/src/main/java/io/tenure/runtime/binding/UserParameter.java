@@ -11,6 +11,7 @@ import io.tenure.runtime.Violation;
 import java.math.BigInteger;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -21,6 +22,7 @@ import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.exc.InvalidDefinitionException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.ClassUtil;
 
 /** Reads one argument as its parameter's type, or says in a caller's terms why it cannot. */
@@ -43,9 +45,8 @@ final class UserParameter {
   private final boolean textual;
 
   /** Made when first needed, because making them may run the user's code. */
-  private volatile ObjectReader strictReader;
-
-  private volatile ObjectReader lenientReader;
+  private final AtomicReferenceArray<ObjectReader> readers =
+      new AtomicReferenceArray<>(Reading.values().length);
 
   UserParameter(String name, JavaType declared) {
     this.name = name;
@@ -68,7 +69,7 @@ final class UserParameter {
 
   /** Reads the value that the parser stands at. */
   Object read(JsonParser in, Reading reading) {
-    Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, readerFor(reading));
+    Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, reading);
     if (optional) {
       return Optional.ofNullable(value);
     }
@@ -104,22 +105,28 @@ final class UserParameter {
     return boxedClass == Object.class || !ClassUtil.isJDKClass(boxedClass);
   }
 
+  @SuppressWarnings("EnumOrdinal")
   private ObjectReader readerFor(Reading reading) {
-    if (reading == Reading.STRICT) {
-      if (strictReader == null) {
-        strictReader = JsonMapping.ARGUMENTS.readerFor(type);
-      }
-      return strictReader;
+    ObjectReader reader = readers.get(reading.ordinal());
+    if (reader == null) {
+      reader = mapperFor(reading).readerFor(type);
+      readers.set(reading.ordinal(), reader);
     }
-    if (lenientReader == null) {
-      lenientReader = JsonMapping.SENT_ARGUMENTS.readerFor(type);
-    }
-    return lenientReader;
+    return reader;
   }
 
-  private Object readPresent(JsonParser in, ObjectReader typed) {
+  private static JsonMapper mapperFor(Reading reading) {
+    return switch (reading) {
+      case STRICT -> JsonMapping.ARGUMENTS;
+      case AS_WRITTEN -> JsonMapping.WRITTEN_ARGUMENTS;
+      case AS_STORED, AS_STORED_OR_LATER -> JsonMapping.SENT_ARGUMENTS;
+    };
+  }
+
+  private Object readPresent(JsonParser in, Reading reading) {
+    ObjectReader typed = readerFor(reading);
     try {
-      if (isFloatingPoint() && !in.currentToken().isNumeric()) {
+      if (reading == Reading.STRICT && isFloatingPoint() && !in.currentToken().isNumeric()) {
         throw wrongType();
       }
       return typed.readValue(new ExactNumberParser(in, /* mayRoundFractions= */ true));

@@ -156,16 +156,32 @@ public final class Invocations {
         .toList();
   }
 
-  public Outgoing.Message message(ObjectRef<?> receiver, Invocation message) {
+  /** A message by method reference that its method refuses is sent only if it can come back. */
+  public Outgoing.Message message(ObjectRef<?> receiver, Invocation message, boolean mayComeBack) {
     String name = nameOf(receiver);
     String method = checked(message.method());
     ByteString json = AcceptedJson.accept(argumentsOf(message), "the input of a message");
-    return new Outgoing.Message(name, method, json, fitsOwnJar(receiver, method, json));
+    Optional<ArgumentCheck> check = checkFor(receiver, method);
+    if (isByName(message) || check.isEmpty()) {
+      return new Outgoing.Message(name, method, json, fitsOwnJar(receiver, method, json));
+    }
+    // The compiler has seen to it that no member is left out by mistake.
+    Optional<RuntimeException> refusal = check.get().refusalOf(json, Reading.AS_STORED);
+    if (refusal.isPresent() && !mayComeBack) {
+      throw new Violation(
+          Limits.shorten(
+              "'%s' would refuse this message: %s".formatted(method, refusal.get().getMessage())));
+    }
+    return new Outgoing.Message(name, method, json, refusal.isEmpty());
+  }
+
+  private static boolean isByName(Invocation invocation) {
+    return invocation.resultType() == Json.class;
   }
 
   private boolean fitsOwnJar(ObjectRef<?> receiver, String method, ByteString json) {
     return checkFor(receiver, method)
-        .filter(check -> check.refusalOf(json, Reading.STRICT).isEmpty())
+        .filter(check -> check.refusalOf(json, Reading.AS_WRITTEN).isEmpty())
         .isPresent();
   }
 
@@ -186,7 +202,7 @@ public final class Invocations {
             .flatMap(
                 check ->
                     check
-                        .refusalOf(call.arguments(), Reading.STRICT)
+                        .refusalOf(call.arguments(), Reading.AS_WRITTEN)
                         .filter(
                             _ -> check.refusalOf(call.arguments(), Reading.AS_STORED).isEmpty()));
     if (refusal.isPresent()) {
@@ -212,7 +228,7 @@ public final class Invocations {
             MarkedSets.encode(invocation.arguments(), arguments),
             mayWrite,
             timeout);
-    if (invocation.resultType() == Json.class) {
+    if (isByName(invocation)) {
       requireAllMembers(callee, call);
     }
     CallJournal journal = state.callJournal();

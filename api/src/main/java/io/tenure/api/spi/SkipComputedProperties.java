@@ -1,0 +1,37 @@
+package io.tenure.api.spi;
+
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.deser.BeanDeserializerBuilder;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.module.SimpleModule;
+
+/** The result of every getter is written, even where it only follows from the fields. */
+final class SkipComputedProperties extends ValueDeserializerModifier {
+  private static final long serialVersionUID = 1;
+
+  static SimpleModule module() {
+    return new SimpleModule("whole").setDeserializerModifier(new SkipComputedProperties());
+  }
+
+  @Override
+  public BeanDeserializerBuilder updateBuilder(
+      DeserializationConfig config,
+      BeanDescription.Supplier description,
+      BeanDeserializerBuilder builder) {
+    SerializationConfig writing = JsonMapping.VALUES.serializationConfig();
+    for (BeanPropertyDefinition property :
+        writing
+            .classIntrospectorInstance()
+            .forOperation(writing)
+            .introspectForSerialization(description.getType(), description.getClassInfo())
+            .findProperties()) {
+      if (property.hasGetter() && builder.findProperty(property.getFullName()) == null) {
+        builder.addIgnorable(property.getName());
+      }
+    }
+    return builder;
+  }
+}
