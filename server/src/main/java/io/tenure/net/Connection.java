@@ -66,7 +66,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private boolean hasPaddedInThisTick;
   private CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
 
-  /** If we dialled, {@code met} hears who answered. It is null if the peer dialled. */
+  /**
+   * If we dialled, {@code met} hears who answered, unless its claim to its id is undecided. It is
+   * null if the peer dialled.
+   */
   Connection(Transport transport, Consumer<NodeInfo> met) {
     super(false);
     this.transport = transport;
@@ -340,7 +343,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
               hello.getNode().getAddress());
           send(Frame.of(Dismissal.newBuilder().setProcess(peerProcess).build()));
         }
-        case UNDECIDED -> {}
+        case UNDECIDED -> {
+          // Its address has not been noted, so an attempt to meet it must fail and be repeated.
+          channel.close();
+          return;
+        }
       }
     }
     if (met != null) {

@@ -234,7 +234,10 @@ public final class Transport {
     return nodes;
   }
 
-  /** Makes one attempt to connect to a seed, and says which node is at the address. */
+  /**
+   * Makes one attempt to connect to a seed, and says which node is at the address. It fails while
+   * that node's claim to its id is undecided.
+   */
   public CompletableFuture<NodeInfo> meet(String address) {
     clusters.addSeed(address);
     return connect(address, TrafficClass.GENERAL, /* isTrial= */ false);
