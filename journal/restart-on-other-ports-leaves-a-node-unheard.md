@@ -29,3 +29,4 @@ A seed whose answer is undecided is dialled again after a pause, which starts at
 ## Tests
 
 `MovedSeedsTest` has two moved nodes dial each other at once. Without the fix neither is ever heard. `DevTest` has been left as it is.
+A tester found the same cause by reading, and wrote `checks/defects/seeds-that-greet-each-other-at-once.js`, which shows it from outside.

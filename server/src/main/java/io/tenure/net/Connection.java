@@ -197,7 +197,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       trafficClass =
           Objects.requireNonNullElse(
               channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
-      sendHello(firstHello().setTrafficClass(trafficClass.number).setIsTrial(isOwnTrial()).build());
+      String callee = Objects.requireNonNullElse(channel.attr(Transport.CALLEE).get(), "");
+      sendHello(
+          firstHello()
+              .setTrafficClass(trafficClass.number)
+              .setCallee(callee)
+              .setIsTrial(isOwnTrial())
+              .build());
     }
     scheduleTick();
   }
@@ -309,6 +315,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private void greet(Frame frame) {
     if (!(frame.message() instanceof Hello hello)) {
       throw new CorruptedFrameException("the first frame is not a hello");
+    }
+    if (transport.isMeantForAnother(hello)) {
+      // Without a hello, or the caller would move its link with this node to each such connection.
+      channel.close();
+      return;
     }
     boolean isTrial = isOwnTrial() || hello.getIsTrial();
     if (!isTrial && !isTunnel() && transport.lossyRoutes.isHeldDown(hello.getNode().getId())) {

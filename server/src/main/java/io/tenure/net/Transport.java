@@ -62,6 +62,9 @@ public final class Transport {
   /** The address that a connection was dialled to, unless the peer or a relay opened it. */
   static final AttributeKey<String> DIALLED_ADDRESS = AttributeKey.valueOf("dialledAddress");
 
+  /** The id that is expected at that address. It is empty for a seed, which may be any node. */
+  static final AttributeKey<String> CALLEE = AttributeKey.valueOf("callee");
+
   /** Set on a connection that is dialled only to try its route. See {@link LossyRoutes}. */
   static final AttributeKey<Boolean> IS_TRIAL = AttributeKey.valueOf("isTrial");
 
@@ -240,11 +243,11 @@ public final class Transport {
    */
   public CompletableFuture<NodeInfo> meet(String address) {
     clusters.addSeed(address);
-    return connect(address, TrafficClass.GENERAL, /* isTrial= */ false);
+    return connect(address, /* callee= */ "", TrafficClass.GENERAL, /* isTrial= */ false);
   }
 
   private CompletableFuture<NodeInfo> connect(
-      String address, TrafficClass trafficClass, boolean isTrial) {
+      String address, String callee, TrafficClass trafficClass, boolean isTrial) {
     var met = new CompletableFuture<NodeInfo>();
     new Bootstrap()
         .group(loop)
@@ -252,6 +255,7 @@ public final class Transport {
         .resolver(BackgroundResolver.INSTANCE)
         .attr(TrafficClass.DIALLED_FOR, trafficClass)
         .attr(DIALLED_ADDRESS, address)
+        .attr(CALLEE, callee)
         .attr(IS_TRIAL, isTrial)
         .option(ChannelOption.ALLOCATOR, ScratchAllocator.INSTANCE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
@@ -273,7 +277,7 @@ public final class Transport {
     }
     NodeInfo node = nodes.get(peer);
     return node != null
-        ? connect(node.getAddress(), trafficClass, /* isTrial= */ false)
+        ? connect(node.getAddress(), peer, trafficClass, /* isTrial= */ false)
         : CompletableFuture.failedFuture(new UnknownHostException(peer));
   }
 
@@ -290,7 +294,8 @@ public final class Transport {
 
   /** An older build takes it for a real connection, and tells nobody of a loss in this class. */
   CompletableFuture<NodeInfo> dialTrial(String peer) {
-    return connect(nodes.get(peer).getAddress(), TrafficClass.CHECKPOINTS, /* isTrial= */ true);
+    return connect(
+        nodes.get(peer).getAddress(), peer, TrafficClass.CHECKPOINTS, /* isTrial= */ true);
   }
 
   Hello hello() {
@@ -317,6 +322,17 @@ public final class Transport {
       return false;
     }
     return !peer.getId().equals(self.getId());
+  }
+
+  /**
+   * Whether a node of this cluster wants another node, which once had this address. A node that has
+   * no map takes such calls, since they tell it that there is a cluster.
+   */
+  boolean isMeantForAnother(Hello hello) {
+    return !hello.getCallee().isEmpty()
+        && !hello.getCallee().equals(self.getId())
+        && !isJoining()
+        && hello.getCluster().equals(clusters.own());
   }
 
   IncarnationGuard incumbencyOf(String peer) {
