@@ -66,7 +66,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private boolean hasPaddedInThisTick;
   private CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
 
-  /** If we dialled, {@code met} hears who answered. It is null if the peer dialled. */
+  /**
+   * If we dialled, {@code met} hears who answered, unless its claim to its id is undecided. It is
+   * null if the peer dialled.
+   */
   Connection(Transport transport, Consumer<NodeInfo> met) {
     super(false);
     this.transport = transport;
@@ -194,7 +197,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       trafficClass =
           Objects.requireNonNullElse(
               channel.attr(TrafficClass.DIALLED_FOR).get(), TrafficClass.GENERAL);
-      sendHello(firstHello().setTrafficClass(trafficClass.number).setIsTrial(isOwnTrial()).build());
+      String callee = Objects.requireNonNullElse(channel.attr(Transport.CALLEE).get(), "");
+      sendHello(
+          firstHello()
+              .setTrafficClass(trafficClass.number)
+              .setCallee(callee)
+              .setIsTrial(isOwnTrial())
+              .build());
     }
     scheduleTick();
   }
@@ -307,6 +316,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (!(frame.message() instanceof Hello hello)) {
       throw new CorruptedFrameException("the first frame is not a hello");
     }
+    if (transport.isMeantForAnother(hello)) {
+      // Without a hello, or the caller would move its link with this node to each such connection.
+      channel.close();
+      return;
+    }
     boolean isTrial = isOwnTrial() || hello.getIsTrial();
     if (!isTrial && !isTunnel() && transport.lossyRoutes.isHeldDown(hello.getNode().getId())) {
       // Without a hello, so that the peer's attempt fails and it looks for a detour.
@@ -340,7 +354,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
               hello.getNode().getAddress());
           send(Frame.of(Dismissal.newBuilder().setProcess(peerProcess).build()));
         }
-        case UNDECIDED -> {}
+        case UNDECIDED -> {
+          // Its address has not been noted, so an attempt to meet it must fail and be repeated.
+          channel.close();
+          return;
+        }
       }
     }
     if (met != null) {
