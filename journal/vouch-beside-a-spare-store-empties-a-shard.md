@@ -35,15 +35,9 @@ So no set has four members, and every quorum still has two of the three. Its log
 
 This costs an election after a power cut in which only a newcomer has kept the leader's last entries. The group needs that newcomer until it has passed its log on, which [one of d105f5d5 cannot do](old-newcomer-with-a-tail-stops-a-partition.md).
 
-## What is open
+## Other replicas without a vote
 
-`vouch` still passes over two kinds of copy: the log of a partition's learner, and that of a replica which is in neither set of a joint configuration at the end of the highest log.
-It matters only if every voter that had the last writes has lost them. If that replica knows them to be committed, the group waits and says so, and `vouch` then loses them although a copy exists.
-
-We believe that both can be fixed, and have tried neither. Such a replica would have to stand as a newcomer does.
-A learner is no possible voter, so a gate does not wait for its answer. To be sure of its copy, every gate without witnesses would have to wait for a store in every region.
-In a joint configuration the replica would need a quorum of both sets, and the entry that it adds has no room for a third set. `models/moves.pml` has neither rule, and we did not change elections without a model.
-The two cases `RestartGateTest.aVoterIsVouchedFor_…_expectedToFail` show what is open.
+A partition's learner cannot stand in this way, and nor can a replica that is in neither set of a joint configuration. `vouch` [waits for such a copy](vouch-passes-over-a-learner.md).
 
 ## Tests
 
@@ -51,5 +45,5 @@ The two cases `RestartGateTest.aVoterIsVouchedFor_…_expectedToFail` show what 
 With `SHRINK RETURNS_TO_A_ONLY DISK_FAULTS=2 MISSING_VOLUMES`, it elects a retired replica, before and after this change. The model lacks the rule that a replica ignores those that its confirmed map has retired, and held when we tried it with that rule.
 These fail without the fix: `DerivedDataTest.…besideASpare_…` and `…aThirdThatIsLeaving…`, `ForgetfulPairTest.theMapHasGiven…`, `RestartGateTest.…DuringAMove_…` and `aPeerThatWasGivenUp…`, and `ShrunkGroupsTest.oneOfTheTwoIsGone_…`.
 `checks/defects/vouch-beside-a-spare-store-empties-a-shard.js` passed with the gate's part alone, and passes with both.
-Among three voters, `NewcomersCopyTest` and `RestartGateTest.…andANewcomerHas…` fail without the fix. The model holds with `VOUCH_FOR_A_COPY`, and loses an entry with `NEWCOMER_IS_IGNORED`.
+Among three voters, `NewcomersCopyTest` and `RestartGateTest.…andANewcomerHas…` fail without the fix. The model holds with `VOUCH_FOR_A_COPY`, and loses an entry with `NEWCOMER_IS_IGNORED VOUCH_PASSES_OVER_COPIES`.
 `checks/defects/vouch-passes-over-a-newcomer.js` shows it on real processes, where the shard read 0 without the fix.

@@ -21,7 +21,9 @@
  * that, and its partner may only be cut off. With VOUCH_AT_GATE, another replica then loses its
  * checkpoint, and an operator vouches at any gate once its former log has been passed on. With
  * VOUCH_FOR_A_COPY, voters become empty as long as any replica that the map lists has the whole log,
- * and an operator vouches at any gate that has heard from all.
+ * and an operator vouches at any gate that has heard from all. That replica may be in neither set of
+ * a joint configuration, or with LEARNER a learner. The operator may also copy the highest log to
+ * another replica's disk.
  *
  * With SAME_IDENTITY, a store that is given the replica again uses its old identity. That was the
  * design up to 0476bc1. With TRUST_RESTARTED_PEERS, every answer counts alike, as up to d105f5d5.
@@ -54,6 +56,11 @@
 #define mayMove(r) (r != C && r % 3 != 2)
 #endif
 #define FOUNDERS (only(0) | only(3) | only(C))
+#ifdef LEARNER
+#define LEARNERS only(4) /* only for searches in which the replica in b stays where it is */
+#else
+#define LEARNERS 0
+#endif
 #ifndef LAST_INDEX
 #define LAST_INDEX 5 /* room for two changes of voters */
 #endif
@@ -74,7 +81,7 @@ byte leader = 0;
 
 /* ---- The replicas ---- */
 
-byte running = FOUNDERS, admitted = FOUNDERS, everRan = FOUNDERS, lost;
+byte running = FOUNDERS | LEARNERS, admitted = FOUNDERS | LEARNERS, everRan = FOUNDERS, lost;
 byte length[REPLICAS], floor[REPLICAS], former[REPLICAS];
 #ifndef DISK_FAULTS
 #define DISK_FAULTS 1
@@ -90,8 +97,7 @@ byte diskFaultsLeft = DISK_FAULTS;
 #if defined(MISSING_VOLUMES)
 #define mayForget(r) true
 #elif defined(VOUCH_FOR_A_COPY)
-#define mayForget(r) (has(running, r) && (running & listed & those(isWhole) & ~only(r) & \
-    (oldVoters[last] == 0 -> listed : voters[last] | oldVoters[last])) != 0)
+#define mayForget(r) (has(running, r) && (running & mapped & those(isWhole) & ~only(r)) != 0)
 #elif defined(VOUCH_AT_GATE)
 /* Only a replica that has a part of the log can take the rest from a former log. */
 #define mayForget(r) (lost != 0 && has(running, r) && \
@@ -104,6 +110,7 @@ byte diskFaultsLeft = DISK_FAULTS;
 /* ---- The map: the voters that it wants, and the replicas that it has not retired ---- */
 
 byte members = FOUNDERS, listed = FOUNDERS, leaving = NOBODY, arriving = NOBODY;
+#define mapped (listed | LEARNERS)
 
 byte chosen, highest, i; /* scratch: zero between steps */
 #define clearScratch chosen = 0; highest = 0; i = 0
@@ -259,13 +266,20 @@ proctype Group() {
 #define thirdsAt(n) listed
 #endif
 
+/* UncountedCopies: some log is higher than any that counts toward the floor. */
+#ifdef VOUCH_PASSES_OVER_COPIES
+#define isCopyLeftOut false
+#else
+#define isCopyLeftOut (held < highest)
+#endif
+
 /* RestartGate.vouch: all that run have answered, and no former log can be passed on further. */
 #ifdef VOUCH_AT_GATE
 #define lacksEntries(r) (length[r] > 0 && length[r] < last)
 #define isVouchedFor(r) (lost != 0 && (listed & ~lost & ~chosen & ~only(r)) == 0 && \
     (those(hasFormerLog) == 0 || (listed & those(lacksEntries)) == 0))
 #elif defined(VOUCH_FOR_A_COPY)
-#define isVouchedFor(r) (has(listed, r) && (listed & ~chosen & ~only(r)) == 0)
+#define isVouchedFor(r) (has(listed, r) && (mapped & ~chosen & ~only(r)) == 0 && !isCopyLeftOut)
 #else
 #define isVouchedFor(r) false
 #endif
@@ -345,7 +359,7 @@ proctype Replica(byte r) {
        running = running | only(r); everRan = everRan | only(r)
      }
   :: d_step {
-       !has(listed, r) && has(running, r) ->
+       !has(mapped, r) && has(running, r) ->
        printf("%d is deleted\n", r);
        running = running & ~only(r); forget(r)
      }
@@ -369,6 +383,14 @@ proctype Replica(byte r) {
      }
 #ifdef FORMER_LOGS
   :: lendTo(0) :: lendTo(3) :: lendTo(C)
+#endif
+#ifdef VOUCH_FOR_A_COPY
+  :: d_step {
+       leader == NOBODY && has(running, r) && has(listed, r) && !has(admitted, r) && length[r] < last &&
+       (running & mapped & those(isWhole)) != 0 ->
+       printf("an operator copies the highest log to %d\n", r);
+       length[r] = last
+     }
 #endif
 #ifdef VOUCH_AT_GATE
   :: lendTo(1) :: lendTo(2) :: lendTo(4)
@@ -426,7 +448,7 @@ proctype Replica(byte r) {
          sure = 0; emptied = 0; holders = 0; held = 0; clearScratch
        }
      }
-  :: d_step { leader != NOBODY && has(admitted, r) && has(listed, r) -> catchUp(r) }
+  :: d_step { leader != NOBODY && has(admitted, r) && has(mapped, r) -> catchUp(r) }
   :: d_step {
        has(admitted, r) && floor[r] == 0 && has((voters[length[r]] | oldVoters[length[r]]), r) ->
        chosen = 0;

@@ -98,6 +98,12 @@ final class ProbeRound {
     return quorum.isEmpty() ? lenders() : quorum;
   }
 
+  /** Whether a quorum may have committed entries that are on none of the voters' disks we know. */
+  boolean isAQuorumSilentOrEmptied() {
+    Position highest = highestAmongVoters();
+    return !quorumOf(voter -> !says(voter, it -> !it.mayHaveLostMoreThan(highest))).isEmpty();
+  }
+
   /**
    * Those that have set a log aside which is higher than every voter's. Such a log may have the
    * only entry that makes its replica a voter.

@@ -100,6 +100,7 @@ public final class RestartGate {
     SILENT_MEMBERS,
     EMPTIED_QUORUM,
     LENDING,
+    UNCOUNTED_COPY,
     COMMITTED_ENTRIES_MISSING,
     EMPTIED_BELOW_THE_THIRD,
     UNCONFIRMED_MAP,
@@ -114,6 +115,7 @@ public final class RestartGate {
   private final Set<ReplicaId> presentSinceVouch = new TreeSet<>();
 
   private ProbeRound round;
+  private UncountedCopies copies = new UncountedCopies();
   private Placement placement;
   private Testimony own;
   private long nonce;
@@ -178,6 +180,7 @@ public final class RestartGate {
       excused.remove(peer);
       presentSinceVouch.add(peer);
       round.add(peer, testimony);
+      copies.heard(peer, testimony, probesThisRound);
       note(testimony);
     }
   }
@@ -215,6 +218,12 @@ public final class RestartGate {
       probesWithoutProgress = 0;
     }
     isLendingGivenUp |= obstacle() == Obstacle.LENDING && hasLendingStalled();
+    if (obstacle() == Obstacle.UNCOUNTED_COPY) {
+      copies
+          .highestToWaitFor(round)
+          .filter(copy -> copy.isSilentAt(probesThisRound))
+          .ifPresent(copies::giveUp);
+    }
     vouched |= heldBack;
     presentSinceVouch.retainAll(round.peersHeard());
     advance();
@@ -319,6 +328,7 @@ public final class RestartGate {
               : describeEmptied(round.emptiedQuorum());
       case EMPTIED_BELOW_THE_THIRD -> describeEmptied(round.emptiedBelowTheThird());
       case LENDING -> describeLending();
+      case UNCOUNTED_COPY -> describe(copies.highestToWaitFor(round).orElseThrow());
       case COMMITTED_ENTRIES_MISSING ->
           "Entries up to index %d were committed, but no voter's disk has them all. Restart a voter"
                   .formatted(committedIndex)
@@ -329,6 +339,16 @@ public final class RestartGate {
               + orVouch;
       case NONE -> "";
     };
+  }
+
+  private String describe(UncountedCopies.Copy copy) {
+    String waiting =
+        "Not going on, because %s has entries up to index %d that no voter has, and cannot pass them"
+                .formatted(copy.holder().node(), copy.log().index())
+            + " on. To keep them, copy its folder of this group to a voter: see docs/operating.md.";
+    return copy.isSilentAt(probesThisRound)
+        ? waiting + " That node is silent now. To lose them, run ./tenure vouch again."
+        : waiting + " To lose them, stop that node, and vouch again once this asks for it.";
   }
 
   private String describeLending() {
@@ -428,6 +448,7 @@ public final class RestartGate {
   private void beginRound() {
     doubtfulHolders = round.doubtfulHoldersOf(floor);
     round = new ProbeRound(self, own, placement.possibleVoters());
+    copies = new UncountedCopies();
     nonce++;
     probesThisRound = 0;
     vouched = false;
@@ -441,8 +462,10 @@ public final class RestartGate {
       return Obstacle.NONE;
     } else if (!silentMembers().isEmpty()) {
       return Obstacle.SILENT_MEMBERS;
+    } else if (vouched && isLending()) {
+      return Obstacle.LENDING;
     } else if (vouched) {
-      return isLending() ? Obstacle.LENDING : Obstacle.NONE;
+      return copies.highestToWaitFor(round).isPresent() ? Obstacle.UNCOUNTED_COPY : Obstacle.NONE;
     } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum().isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
     } else if (!round.doVotersReach(new Position(committedTerm, committedIndex))) {

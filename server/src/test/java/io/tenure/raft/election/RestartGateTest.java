@@ -1,7 +1,6 @@
 package io.tenure.raft.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
@@ -21,6 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Replica b starts. A standing reads: term, last log term and index, voters, old voters. */
 class RestartGateTest {
   private static final Placement FOUNDED = new Placement(1, List.of("a", "b", "c"), true, 1);
+  private static final Placement WITH_LEARNER =
+      new Placement(
+          1, FOUNDED.members(), true, 1, List.of("d"), Map.of("d", 0), 0, FOUNDED.timeouts());
   private static final Standing EMPTY = standing(0, 0, 0, "abc", "");
 
   private RestartGate gate = start("b", FOUNDED, standing(2, 2, 10, "abc", ""));
@@ -535,37 +537,98 @@ class RestartGateTest {
     assertThat(gate.mayStand()).isTrue();
   }
 
-  /** Expected to fail: see journal/vouch-beside-a-spare-store-empties-a-shard.md. */
   @Test
-  void aVoterIsVouchedFor_andALearnerHasTheOnlyCopy_thatIsItsFloor_expectedToFail() {
-    var withLearner =
-        new Placement(
-            1, FOUNDED.members(), true, 1, List.of("d"), Map.of("d", 0), 0, FOUNDED.timeouts());
-
-    vouchBesideTheOnlyCopy(withLearner, standing(2, 2, 20, "abc", ""));
-
-    assertThatThrownBy(() -> assertThat(gate.floor()).isEqualTo(new Position(2, 20)))
-        .isInstanceOf(AssertionError.class);
+  void aVoterIsVouchedFor_andALearnerHasTheOnlyCopy_itWaitsUntilAVoterHasThat() {
+    assertThatItWaitsForTheOnlyCopy(WITH_LEARNER, standing(2, 2, 20, "abc", ""));
   }
 
-  /** Expected to fail: see journal/vouch-beside-a-spare-store-empties-a-shard.md. */
   @Test
-  void aVoterIsVouchedFor_andAReplicaInNeitherSetHasTheOnlyCopy_thatIsItsFloor_expectedToFail() {
-    vouchBesideTheOnlyCopy(moving("abd", "c", ""), standing(2, 2, 20, "ab", "abc"));
-
-    assertThatThrownBy(() -> assertThat(gate.floor()).isEqualTo(new Position(2, 20)))
-        .isInstanceOf(AssertionError.class);
+  void aVoterIsVouchedFor_andAReplicaInNeitherSetHasTheOnlyCopy_itWaitsUntilAVoterHasThat() {
+    assertThatItWaitsForTheOnlyCopy(moving("abd", "c", ""), standing(2, 2, 20, "ab", "abc"));
   }
 
-  private void vouchBesideTheOnlyCopy(Placement placement, Standing ofD) {
-    gate = start("b", placement, EMPTY);
-    hear("d", hasCommitted(ofD));
-    hear("a", EMPTY);
-    hear("c", standing(2, 2, 10, "abc", ""));
-    assertThat(gate.isAdmitted()).isFalse();
+  private void assertThatItWaitsForTheOnlyCopy(Placement placement, Standing ofD) {
+    vouchBesideTheOnlyCopy(placement, hasCommitted(ofD));
+    assertThat(gate.waitingFor().orElseThrow()).contains("d has entries up to index 20");
+
+    hear("a", hasCommitted(ofD));
+    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
+  }
+
+  @Test
+  void aLearnerHasTheOnlyCopy_onlyAWordAfterItHasFallenSilentGivesThatUp() {
+    Testimony ofD = hasCommitted(standing(2, 2, 20, "abc", ""));
+    vouchBesideTheOnlyCopy(WITH_LEARNER, ofD);
+    probeUntilLendingHasStalled();
+    hear("d", ofD);
+    probeUntilOverdue();
+    gate.vouch();
+    assertThat(gate.waitingFor().orElseThrow()).contains("stop that node");
+
+    probeUntilLendingHasStalled();
+    assertThat(gate.waitingFor().orElseThrow()).contains("./tenure vouch again");
 
     gate.vouch();
-    assertThat(gate.isAdmitted()).isTrue();
+    assertThat(gate.floor()).isEqualTo(new Position(2, 10));
+  }
+
+  @Test
+  void theLearnerWithTheOnlyCopyFellSilentBeforeTheFirstWord_theOperatorIsStillToldOfIt() {
+    gate = start("b", WITH_LEARNER, EMPTY);
+    hear("d", hasCommitted(standing(2, 2, 20, "abc", "")));
+    hear("a", EMPTY);
+    hear("c", standing(2, 2, 10, "abc", ""));
+    probeUntilLendingHasStalled();
+
+    gate.vouch();
+
+    assertThat(gate.waitingFor().orElseThrow()).contains("d has entries", "silent");
+  }
+
+  @Test
+  void theLearnerWithTheOnlyCopyRestarts_itIsWaitedForUnlessItsDiskIsEmpty() {
+    Standing ofD = standing(2, 2, 20, "abc", "");
+    vouchBesideTheOnlyCopy(
+        WITH_LEARNER, new Testimony(ofD, Memory.COMPLETE, 20, Map.of(id("d"), 1L)));
+
+    gate.update(WITH_LEARNER, new Testimony(EMPTY, Memory.EMPTIED, 0, Map.of(id("d"), 2L)));
+    assertThat(gate.isAdmitted()).isFalse();
+
+    hear("d", EMPTY);
+    assertThat(gate.floor()).isEqualTo(new Position(2, 10));
+  }
+
+  @Test
+  void aLearnerHasATailThatTwoEmptiedVotersMayHaveCommitted_aWordWaits() {
+    vouchBesideTheOnlyCopy(WITH_LEARNER, witness(standing(2, 2, 20, "abc", "")));
+
+    assertThat(gate.waitingFor().orElseThrow()).contains("d has entries up to index 20");
+  }
+
+  /** The leader a is gone for good, and b has restarted. */
+  @ParameterizedTest
+  @CsvSource({"10, true", "11, false"})
+  void aLearnerIsAheadOfTwoVotersThatHaveTheirDisks_aWordWaitsOnlyForEntriesKnownToBeCommitted(
+      long committedIndex, boolean goesOn) {
+    gate = start("b", WITH_LEARNER, standing(2, 2, 10, "abc", ""));
+    hear("c", restarted(standing(2, 2, 10, "abc", "")));
+    Standing ofD = standing(2, 2, 20, "abc", "");
+    hear("d", new Testimony(ofD, Memory.COMPLETE, committedIndex, Map.of()));
+
+    gate.vouch();
+    probeUntilOverdue();
+
+    assertThat(gate.isAdmitted()).isEqualTo(goesOn);
+  }
+
+  private void vouchBesideTheOnlyCopy(Placement placement, Testimony ofD) {
+    gate = start("b", placement, EMPTY);
+    hear("d", ofD);
+    hear("a", EMPTY);
+    hear("c", standing(2, 2, 10, "abc", ""));
+
+    gate.vouch();
+    assertThat(gate.isAdmitted()).isFalse();
   }
 
   @Test

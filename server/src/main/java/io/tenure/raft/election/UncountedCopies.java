@@ -1,0 +1,64 @@
+package io.tenure.raft.election;
+
+import io.tenure.raft.ReplicaId;
+import io.tenure.raft.election.RestartGate.Position;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Keeps an operator's word from giving up writes that some replica is known to have.
+ *
+ * <p>A learner cannot pass its log on, and nor can a replica that is in neither set of a joint
+ * configuration. So their logs do not count toward the floor of a {@link RestartGate}. If such a
+ * log may have acknowledged entries beyond that floor, the word waits. The operator can then copy
+ * that log to a voter's disk, or stop its node and give it up with a further word.
+ *
+ * <p>This keeps each peer's last answer in one round of probes. Unlike {@link ProbeRound}, it keeps
+ * that while the peer restarts, since the copy is still on its disk.
+ */
+final class UncountedCopies {
+  /** Five seconds or more, so that a word meant for another group does not catch a short pause. */
+  static final int PATIENCE_PROBES = 25;
+
+  /** A peer's last answer, and how many probes had been sent in this round when it came. */
+  record Copy(ReplicaId holder, Testimony testimony, int heardAtProbe) {
+    Position log() {
+      return testimony.standing().log();
+    }
+
+    boolean isSilentAt(int probe) {
+      return probe - heardAtProbe > PATIENCE_PROBES;
+    }
+
+    private boolean knowsOfCommitsBeyond(Position floor) {
+      return testimony.committedIndex() > floor.index() || testimony.committedTerm() > floor.term();
+    }
+  }
+
+  private final Map<ReplicaId, Copy> copies = new TreeMap<>();
+
+  void heard(ReplicaId peer, Testimony testimony, int probe) {
+    copies.put(peer, new Copy(peer, testimony, probe));
+  }
+
+  /**
+   * The highest log that may have acknowledged entries which no voter has. A learner is often a few
+   * entries ahead when a leader dies. Those were not committed if every quorum has a voter that
+   * answers with its disk, since the operator's word is that such disks are current.
+   */
+  Optional<Copy> highestToWaitFor(ProbeRound round) {
+    Position floor = round.highestAmongVoters();
+    boolean mayBeCommitted = round.isAQuorumSilentOrEmptied();
+    return copies.values().stream()
+        .filter(copy -> floor.isBelow(copy.log()))
+        .filter(copy -> mayBeCommitted || copy.knowsOfCommitsBeyond(floor))
+        .max(Comparator.comparing(Copy::log));
+  }
+
+  /** It is waited for again if it answers. */
+  void giveUp(Copy copy) {
+    copies.remove(copy.holder());
+  }
+}
