@@ -11,6 +11,8 @@ After `vouch` the partition went on without those writes, and the learner stoppe
 
 The floor of a restart gate is the highest log of those replicas that can be elected to pass it on. Neither of these can, so the gate ignored their logs.
 
+The coordinator could also delete the copy while the partition waited. It let a learner go as soon as the member that it stood in for was back, or 10 s after naming a successor, whether or not anybody led.
+
 ## Fix
 
 An operator's word now waits while such a replica has answered with a higher log that may hold acknowledged writes (`UncountedCopies`). That is so in two cases:
@@ -24,12 +26,14 @@ So a pause or a restart of that node gives nothing up, and nor does a script tha
 
 The gate looks at these copies only after `vouch`. No election, message or file has changed.
 
+The coordinator keeps a partition's learners while no leader reports for it, unless an operator drains or removes their stores (`Learners`). Only a leader could fill a successor anyway.
+
 We did not let these replicas stand as a newcomer does. In a joint configuration that needs a third set of voters, for which an entry has no room. And a learner would begin to probe and to stand in groups for which nobody has vouched.
 
 ## Cost
 
 Using the copy is manual work. And beside a silent or emptied quorum, the learner's last entries may never have been committed. Nobody can tell, so the operator must still copy them or give them up.
-The operator in the schedules does neither, so a seed that got there would report no progress.
+A dead learner is replaced only once its partition has a leader. The operator in the schedules does neither, so a seed that got there would report no progress.
 
 ## What cannot be fixed
 
@@ -44,5 +48,5 @@ In both cases the replica keeps its files when it meets the new leader, as after
 `models/moves.pml` holds with `VOUCH_FOR_A_COPY`, both with `LEARNER` and with `SHRINK` during a move, and with an operator who may copy the highest log. With `VOUCH_PASSES_OVER_COPIES` it loses an entry in both.
 Its logs have only committed entries, so the two cases above, and the further word, are left to the tests.
 
-These fail without the fix: `LearnersCopyTest`, which takes both ways out with real groups, and seven cases of `RestartGateTest` that name a learner or a replica in neither set.
+These fail without the fix: `LearnersCopyTest`, which takes both ways out with real groups, and seven cases of `RestartGateTest` that name a learner or a replica in neither set. So do the two cases of `LearnersTest` in which nobody leads.
 `checks/defects/vouch-passes-over-a-learner.js` shows it on real processes, and copies the folder as the documents say.

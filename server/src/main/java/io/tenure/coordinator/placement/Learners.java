@@ -3,6 +3,7 @@ package io.tenure.coordinator.placement;
 import static java.util.Comparator.comparingInt;
 
 import io.tenure.coordinator.membership.Census;
+import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -52,12 +53,14 @@ public final class Learners {
   /** One look at the map. */
   private final class Round {
     private final Census census;
+    private final ShrunkGroups leaders;
     private final Map<String, NodeInfo> stores = new HashMap<>();
     private final Map<String, List<String>> freeStoresByRegion = new TreeMap<>();
     private final Map<String, Integer> copies = new HashMap<>();
 
     Round(ClusterMap.Builder map, Census census) {
       this.census = census;
+      this.leaders = new ShrunkGroups(census);
       for (NodeInfo node : map.getNodesList()) {
         if (node.getRolesList().contains(Role.STORE)) {
           stores.put(node.getId(), node);
@@ -90,6 +93,12 @@ public final class Learners {
               .filter(learner -> !partition.getMembersList().contains(learner))
               .toList();
       Long sinceNanos = relievedSinceNanos.remove(post);
+      if (!leaders.areVotersKnown(partition.getId())
+          && !present.isEmpty()
+          && present.stream().allMatch(this::isServing)) {
+        // Without a leader nobody can fill a successor, and the voters may have lost this copy.
+        return present;
+      }
       if (in(region, partition.getMembersList()).stream().anyMatch(this::answers)) {
         // A member that has just been added may have nothing yet.
         return partition.getLeaving().isEmpty() ? List.of() : present;

@@ -22,6 +22,7 @@ class LearnersTest {
   private final Census census = new Census(0);
   private final ClusterMap.Builder map = ClusterMap.newBuilder();
   private final List<NodeInfo> running = new ArrayList<>();
+  private boolean areLed = true;
 
   @BeforeEach
   void found() {
@@ -103,6 +104,35 @@ class LearnersTest {
   }
 
   @Test
+  void aMemberIsBackWhileNobodyLeads_theLearnerThatStoodInKeepsItsCopyUntilSomebodyDoes() {
+    NodeInfo member = running.removeFirst();
+    run(35);
+    areLed = false;
+
+    running.add(member);
+    run(60);
+    assertThat(copiesOn("a2")).isEqualTo(12);
+
+    areLed = true;
+    run(1);
+    assertThat(copiesOn("a2")).isZero();
+  }
+
+  @Test
+  void nobodyLeads_onlyALearnerThatDrainsIsLetGo() {
+    areLed = false;
+    join("d2");
+    running.removeIf(node -> node.getId().equals("e1"));
+
+    run(60);
+    assertThat(List.of("d1", "e1")).map(this::copiesOn).containsExactly(12L, 6L);
+
+    drain("d1");
+    run(60);
+    assertThat(copiesOn("d1")).isZero();
+  }
+
+  @Test
   void aLearnerIsMadeAMember_itIsALearnerNoMore_andTheRegionThatLostOneGetsOne() {
     map.getGroupsBuilder(0).setMembers(2, "d1");
 
@@ -132,9 +162,17 @@ class LearnersTest {
   private void run(int seconds) {
     for (int i = 0; i < seconds; i++) {
       census.advanceTo(census.nowNanos() + Duration.ofSeconds(1).toNanos());
-      running.forEach(node -> census.note(Report.newBuilder().setNode(node).build()));
+      running.forEach(node -> census.note(reportOf(node)));
       learners.place(map, census);
     }
+  }
+
+  private Report reportOf(NodeInfo node) {
+    Report.Builder report = Report.newBuilder().setNode(node);
+    if (areLed && node.getId().equals("b1")) {
+      map.getGroupsList().forEach(partition -> report.addLedBuilder().setGroup(partition.getId()));
+    }
+    return report.build();
   }
 
   private long copiesOn(String store) {
