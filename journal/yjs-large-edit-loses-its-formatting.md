@@ -21,6 +21,7 @@ could be saved although the one before it had timed out or been refused. And wha
   to read, and each socket loads that as one update, in the way that it loads a document. What a dead sender has left is dropped once 500 parts of others have come.
 - A socket has one call out at a time, and the first that fails is its last (`YjsUpload`). Small updates that gather meanwhile share the next call. They are still saved if their client has left.
 - Updates that come during the handshake are passed over, since the client's answer has them too. A client that sends such updates and does not answer is closed with 1013 after a minute.
+  A client that leaves meanwhile [was dealt with later](yjs-edit-during-the-handshake-is-dropped.md).
 
 ## Cost
 

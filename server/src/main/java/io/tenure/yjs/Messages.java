@@ -61,6 +61,11 @@ public final class Messages {
     return out.number(body.size()).finish().concat(body);
   }
 
+  /** Whether this is the state vector of a document in which nothing has ever been inserted. */
+  public static boolean isEmptyState(ByteString state) {
+    return state.size() == 1 && state.byteAt(0) == 0;
+  }
+
   public static boolean insertsAnything(ByteString update) {
     return new Decoder(update).number() > 0;
   }

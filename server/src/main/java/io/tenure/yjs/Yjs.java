@@ -208,7 +208,9 @@ public final class Yjs extends DurableObject {
     return merged.since(theirs).toByteArray();
   }
 
-  private long life() {
+  /** The {@link Page#life} of the document. */
+  @ReadOnly
+  public long life() {
     return isEmpty() ? lastEvent() : beganAfter.get();
   }
 

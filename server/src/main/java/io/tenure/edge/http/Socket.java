@@ -352,7 +352,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     switch (frame) {
       case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
-      case CloseWebSocketFrame _ -> writer.closeNow(frame.retain());
+      case CloseWebSocketFrame _ -> answerClose(ByteBufUtil.getBytes(frame.content()));
       case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
       case TextWebSocketFrame _ when seat.isWaiting() && waitUnparsed(frame.content()) -> {}
       case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()), session.caller());
@@ -364,6 +364,16 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       case PongWebSocketFrame _ -> {}
       default -> receiveBinary(ByteBufUtil.getBytes(frame.content()));
     }
+  }
+
+  /** The client has begun to close, and its code and reason are repeated to it. */
+  void answerClose(byte[] payload) {
+    writer.closeNow(new CloseWebSocketFrame(true, 0, Unpooled.wrappedBuffer(payload)));
+  }
+
+  /** Whether the client's frames are being ignored, because it has to go to another edge. */
+  final boolean isDismissed() {
+    return dismissal != null;
   }
 
   void receiveBinary(byte[] bytes) {

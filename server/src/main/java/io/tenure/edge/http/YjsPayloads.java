@@ -21,6 +21,10 @@ final class YjsPayloads {
     return read(json, byte[].class);
   }
 
+  static Optional<Long> life(ByteString json) {
+    return read(json, Long.class);
+  }
+
   private static <T> Optional<T> read(ByteString json, Class<T> type) {
     try {
       return Optional.ofNullable(Responses.JSON.readValue(json.toByteArray(), type));

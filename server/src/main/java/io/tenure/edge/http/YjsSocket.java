@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tenure.edge.Code;
 import io.tenure.edge.Event;
@@ -25,7 +26,8 @@ import java.util.function.Consumer;
  *
  * <p>The protocol has no acknowledgements and no errors. So whenever an update cannot be saved or
  * delivered, the socket is closed. The client then connects again, and the handshake finds out what
- * either side lacks. That is why no update is ever lost without anybody noticing.
+ * either side lacks. That is why no update is ever lost without anybody noticing. A client's own
+ * close is confirmed only once its updates are saved.
  *
  * <p>A client must never apply a part of an update as if it were whole. {@link YjsUpload} and
  * {@link YjsDownload} see to that, each for its direction.
@@ -53,6 +55,9 @@ final class YjsSocket extends Socket {
   private Map<String, ByteString> latestView = Map.of();
 
   private boolean hasBegunHandshake;
+
+  /** Its document was empty when it began the handshake, so it has made no edit offline. */
+  private boolean beganEmpty;
 
   /** Until it has, it is shown nobody, so that the first state which it sends must be its own. */
   private boolean hasAnsweredHandshake;
@@ -106,6 +111,21 @@ final class YjsSocket extends Socket {
   }
 
   @Override
+  void answerClose(byte[] payload) {
+    upload.whenIdle(
+        () -> {
+          if (writer().isClosing()) {
+            channel.close();
+          } else if (owesAnswer || isDismissed()) {
+            var status = WebSocketCloseStatus.TRY_AGAIN_LATER;
+            writer().closeNow(new CloseWebSocketFrame(status, "updates may not have been saved"));
+          } else {
+            super.answerClose(payload);
+          }
+        });
+  }
+
+  @Override
   void receive(byte[] text, CallerInfo caller) {
     close(Code.BAD_REQUEST, "frames are binary here");
   }
@@ -140,6 +160,7 @@ final class YjsSocket extends Socket {
     if (state.size() > Yjs.MAX_PART_BYTES) {
       throw new Refusal(Code.TOO_LARGE, "a state vector is at most 750 KiB");
     }
+    beganEmpty |= !hasBegunHandshake && Messages.isEmptyState(state);
     hasBegunHandshake = true;
     download.answerHandshake(state);
   }
@@ -152,11 +173,13 @@ final class YjsSocket extends Socket {
       if (Messages.insertsAnything(update)) {
         checkFollower(update, isHandshake);
       }
-    } else if (hasBegunHandshake && !hasAnsweredHandshake) {
+    } else if (!hasBegunHandshake || hasAnsweredHandshake) {
+      upload.add(update, isHandshake);
+    } else if (beganEmpty) {
+      upload.addDuringHandshake(update);
+    } else {
       // It may follow edits that were made offline. The answer will bring those, and this too.
       owesAnswer = true;
-    } else {
-      upload.add(update, isHandshake);
     }
   }
 

@@ -57,6 +57,9 @@ final class YjsUpload {
   /** The {@link Yjs.Page#life} of what the client was shown, or null if that is not known. */
   private Long life;
 
+  /** Whether the room is asked for its life, if no page has named that yet. */
+  private boolean needsLife;
+
   private Runnable onIdle = () -> {};
 
   YjsUpload(YjsSocket socket, Holdings holdings) {
@@ -82,6 +85,15 @@ final class YjsUpload {
   }
 
   /**
+   * As {@link #add}, for an update that may have come before the document's first page. It may be a
+   * cached copy of the room, so it is saved only if it is news, as a handshake's answer is.
+   */
+  void addDuringHandshake(ByteString bytes) {
+    needsLife = true;
+    add(bytes, /* isHandshake= */ true);
+  }
+
+  /**
    * A call that is out when the room is deleted must not be saved into the next document. A page of
    * a later document shows a deletion whose notice has not come.
    */
@@ -104,13 +116,29 @@ final class YjsUpload {
 
   private void saveNext() {
     Update first = unsaved.element();
-    if (first.needsParts) {
+    if (needsLife && life == null) {
+      socket.call("life", Map.of(), this::takeLife);
+    } else if (first.needsParts) {
       parts = new UpdateSplitter(first.bytes);
       stage(UUID.randomUUID().toString(), 0);
     } else if (first.isHandshake) {
       callInLife("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
     } else {
       saveSmallOnes();
+    }
+  }
+
+  private void takeLife(Result result) {
+    if (result.code() != Code.OK) {
+      fail(result);
+      return;
+    }
+    YjsPayloads.life(result.value())
+        .ifPresentOrElse(
+            this::restsOn,
+            () -> fail(Result.refusal(Code.OBJECT_FAILED, "the host sent a malformed life")));
+    if (!hasFailed) {
+      saveNext();
     }
   }
 

@@ -11,6 +11,7 @@ import io.tenure.yjs.Messages;
 import io.tenure.yjs.Updates;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 
 /** One y-websocket connection to a {@link OneNode}, as bytes on a wire. */
@@ -52,6 +53,11 @@ final class YjsClient {
     }
     message.copyTo(frame.putInt(0));
     wire.channel.writeInbound(Unpooled.wrappedBuffer(frame.flip()));
+  }
+
+  /** Begins a normal close, with the code 1000. */
+  void close() {
+    wire.send(HexFormat.of().parseHex("88820000000003e8"));
   }
 
   /** Each update that has come whole, {@link Updates#describe in words}, and a close's code. */

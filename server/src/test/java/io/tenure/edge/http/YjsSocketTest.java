@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A client is only ever given whole states of a document. */
 class YjsSocketTest {
   private static final ByteString NO_STATE = bytes("00");
+  private static final ByteString TEN_LETTERS_STATE = bytes("01010a");
   private static final ByteString NOTHING = bytes("0000");
 
   /** The same struct 16,384 times over, and each repeat begins a new part. */
@@ -191,7 +192,7 @@ class YjsSocketTest {
     YjsClient watcher = synced();
     YjsClient author = connect();
 
-    author.send(STATE, NO_STATE);
+    author.send(STATE, TEN_LETTERS_STATE);
     author.send(UPDATE, typing(1, 10, 1, 5));
     pass(100);
     author.send(MISSING_UPDATES, typing(1, 0, 11, 5));
@@ -203,8 +204,8 @@ class YjsSocketTest {
   @Test
   void authorNeverAnswersTheHandshake_itIsToldThatItsEditWasNotSaved() {
     YjsClient author = connect();
-    author.send(STATE, NO_STATE);
-    author.send(UPDATE, typing(1, 0, 1, 0));
+    author.send(STATE, TEN_LETTERS_STATE);
+    author.send(UPDATE, typing(1, 10, 1, 0));
 
     for (int tick = 0; tick < 8; tick++) {
       pass(20);
@@ -212,6 +213,115 @@ class YjsSocketTest {
     }
 
     assertThat(author.heard()).containsExactly("synced ", "close 1013");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 1_000_000})
+  void newAuthorEditsDuringTheHandshakeAndCloses_itsEditsAreSaved(int letters) {
+    YjsClient author = connect();
+
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 0, letters, 0));
+    author.send(UPDATE, typing(1, letters, 1, 0));
+    author.close();
+    pass(500);
+
+    assertThat(author.heard()).endsWith("close 1000");
+    assertThat(author.wire.channel.isOpen()).isFalse();
+    assertThat(synced().heard()).containsExactly("synced 1:0-" + (letters + 1));
+  }
+
+  @Test
+  void newAuthorEditsDuringTheHandshakeAndHangsUp_itsEditIsSaved() {
+    YjsClient author = connect();
+
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 0, 5, 0));
+    author.wire.hangUp();
+    pass(100);
+
+    assertThat(synced().heard()).containsExactly("synced 1:0-5");
+  }
+
+  @Test
+  void newAuthorsAnswerRepeatsItsEdit_aWatcherGetsItOnce() {
+    YjsClient watcher = synced();
+    YjsClient author = connect();
+
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 0, 5, 0));
+    author.send(MISSING_UPDATES, typing(1, 0, 5, 0));
+    pass(100);
+
+    assertThat(watcher.heard()).containsExactly("synced ", "1:0-5");
+  }
+
+  @Test
+  void roomIsDeletedWhileANewAuthorsCacheIsOnItsWay_theDocumentDoesNotComeBack() {
+    synced().send(UPDATE, typing(1, 0, 10, 0));
+    YjsClient author = connect();
+    var network = node.network;
+    var delayed = new ArrayList<Runnable>();
+    node.network =
+        (message, delivery) -> {
+          if (message instanceof Call call && call.getMethod().matches("(edit|restore).*")) {
+            delayed.add(delivery);
+          } else {
+            network.accept(message, delivery);
+          }
+        };
+
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+    node.network = network;
+    deleteRoom();
+    assertThat(delayed).hasSize(1);
+    delayed.forEach(node.loop::execute);
+    pass(100);
+
+    assertThat(author.heard()).endsWith("close 4404");
+    assertThat(synced().heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void authorWithOfflineEditsClosesDuringTheHandshake_itIsToldThatItsEditWasNotSaved() {
+    YjsClient author = connect();
+
+    author.send(STATE, TEN_LETTERS_STATE);
+    author.send(UPDATE, typing(1, 10, 1, 5));
+    author.close();
+    pass(100);
+
+    assertThat(author.heard()).endsWith("close 1013");
+    assertThat(author.wire.channel.isOpen()).isFalse();
+    assertThat(synced().heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void authorClosesAndItsLastUpdateIsRefused_theCloseSaysSo() {
+    YjsClient author = synced();
+
+    author.send(UPDATE, bytes("01"));
+    author.close();
+    pass(100);
+
+    assertThat(author.heard()).containsExactly("synced ", "close 4409");
+    assertThat(author.wire.channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void newFollowerEditsDuringTheHandshakeAndCloses_nothingIsSaved(@TempDir Path folder)
+      throws Exception {
+    useToken(demandTokens(folder), "read");
+    YjsClient follower = connect();
+
+    follower.send(STATE, NO_STATE);
+    follower.send(UPDATE, typing(1, 0, 5, 0));
+    follower.close();
+    pass(100);
+
+    assertThat(synced().heard()).containsExactly("synced ");
   }
 
   @Test

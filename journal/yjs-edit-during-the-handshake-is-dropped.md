@@ -1,0 +1,40 @@
+# A Yjs edit that was sent during the handshake was dropped silently if its editor then closed
+
+A tester found it with the unmodified y-websocket client.
+
+## How it showed
+
+A provider said `connected`. Its client inserted "hello" and destroyed the provider. The edge confirmed the close as normal, and the room never got the edit
+(`checks/defects/yjs-edit-during-the-handshake-is-dropped.js`).
+
+## Cause
+
+The edge [passed over every update that came during the handshake](yjs-large-edit-loses-its-formatting.md#fix), because such an update may follow offline edits, and the client's answer
+brings both. A client that closes never answers.
+
+And the edge confirmed a close at once, whatever was still unsaved. So it also looked normal when an update from after the handshake was then refused.
+
+## Fix
+
+- A client whose first state vector is empty has made no edit offline, so its updates are saved as they come. Such an update may be a cached copy of the room. So it is stored only if it is news,
+  and only in the document's present [life](yjs-edit-outlives-its-rooms-deletion.md#fix). If no page has named the life yet, the edge asks the room.
+- The updates of any other client are still passed over until it answers. A check for gaps would not make it safe to save them: an offline deletion leaves no gap, and
+  a watcher that sees a new format mark without the deletion of the old one may delete the new one.
+- A client's close is answered only once its updates are saved. If one is refused, the close has that refusal's code. If one was passed over, or the edge had begun to send the client away, it is 1013.
+
+The edge holds nothing new: these updates wait in the socket's upload, which is counted toward its memory and can be shed.
+
+## Cost
+
+A close waits for the socket's unsaved updates. A new client's updates during the handshake take a call each. If it loads a cache just then, that is uploaded although the room has it.
+
+The type has one more method, `life`. An older host lacks it, so during a rolling upgrade a new client that edits during the handshake is closed with 1013, and connects again with its edit.
+
+A client with content of its own that closes before `sync` is told with 1013, but its edits reach the room only if it connects again. That is also true of its offline edits.
+
+## Tests
+
+In `YjsSocketTest`, these fail without the fix: `newAuthorEditsDuringTheHandshakeAnd…`, `authorWithOfflineEditsCloses…` and `authorClosesAndItsLastUpdateIsRefused_…`.
+`newAuthorsAnswerRepeatsItsEdit_…`, `roomIsDeletedWhileANewAuthorsCacheIsOnItsWay_…` and `newFollowerEdits…` guard the fix. The script exits with 0.
+
+The authors in `authorTypesBeforeItsOfflineEditsAreSent_…` and `authorNeverAnswersTheHandshake_…` announced an empty document. They now announce ten offline letters, as Yjs would. What the tests assert is unchanged.
