@@ -71,7 +71,14 @@ class DivergentLogTest extends GroupTestBase {
     group.write("a", 1);
     group.writePastCheckpoints("a", 4);
     group.awaitAllSavedOn("c");
-    await().until(() -> group.status("c").checkpoints() >= 2);
+    // A follower that has lagged makes fewer checkpoints than its leader.
+    await()
+        .until(
+            () -> {
+              group.write("a", 20);
+              group.awaitAllSavedOn("c");
+              return group.status("c").checkpoints() >= 2;
+            });
     CompletableFuture<Message> reply = new CompletableFuture<>();
     group.network.listen(Address.raft("echo"), (_, message) -> reply.complete(message));
 

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -34,8 +35,12 @@ final class Group implements AutoCloseable {
   private static final AtomicInteger GROUPS = new AtomicInteger();
   private static final long CHECKPOINT_BYTES = 32 << 10;
 
-  /** JRaft keeps one list of nodes for the JVM, so tests that run side by side need their own. */
-  final int id = GROUPS.incrementAndGet();
+  /**
+   * JRaft keeps one list of nodes for the JVM, so tests that run side by side need their own. The
+   * remainder by 3 moves the first checkpoints, so it is always the same: a makes its first after
+   * 32 lines, b after 21 and c after 11.
+   */
+  final int id = GROUPS.addAndGet(3);
 
   final Network network = new Network();
   final List<String> saved = new ArrayList<>();
@@ -69,13 +74,30 @@ final class Group implements AutoCloseable {
         .atMost(Duration.ofSeconds(30));
   }
 
-  /** Starts all three, and waits until a leads and the map says so. */
+  /** Starts all three, and waits until a leads, all have saved its entry, and the map says so. */
   void found() {
     start("a", "b", "c");
     awaitLeader("a");
-    await().until(() -> nodes.keySet().stream().allMatch(node -> status(node).admitted()));
+    await().until(() -> nodes.keySet().stream().allMatch(this::hasJoinedA));
     placement = new Placement(id, placement.members(), true, 1);
     nodes.keySet().forEach(node -> place(node, placement));
+  }
+
+  /** A founder is let in with an empty log, and a needs only one of the two others to lead. */
+  private boolean hasJoinedA(String node) {
+    return leads("a")
+        && status(node).admitted()
+        && status(node).leader().equals("a")
+        && hasWritten(node, insides("a").orElseThrow().engine().raft.lastApplied())
+        && Files.notExists(folder(node).resolve("meta").resolve("founding"));
+  }
+
+  private boolean hasWritten(String node, long index) {
+    return insides(node).filter(it -> it.lastWrittenIndex() >= index).isPresent();
+  }
+
+  Optional<Insides> insides(String node) {
+    return Insides.of(nodes.get(node), id);
   }
 
   void start(String... names) {
@@ -209,20 +231,43 @@ final class Group implements AutoCloseable {
         .orElseThrow();
   }
 
-  /** Proposes lines of about 1 KB, and waits until they have committed. */
+  /**
+   * Proposes lines of about 1 KB, and waits until they have committed. If the lead moves on
+   * meanwhile, it gives each later leader those of them that it lacks, as a client would.
+   */
   void write(String leader, int count) {
-    List<String> lines =
-        IntStream.range(saved.size(), saved.size() + count)
-            .mapToObj(number -> number + " " + "x".repeat(1000))
-            .toList();
-    lines.forEach(notebook(leader)::propose);
-    saved.addAll(lines);
+    int first = saved.size();
+    IntStream.range(first, first + count)
+        .forEach(number -> saved.add(number + " " + "x".repeat(1000)));
+    var term = new AtomicLong(await().until(() -> notebook(leader).ledTerm, led -> led > 0));
+    proposeFrom(first, notebook(leader), term.get());
+    await()
+        .alias(leader + " has every line")
+        .until(
+            () -> {
+              for (Notebook next : notebooks.values()) {
+                long ledTerm = next.ledTerm;
+                if (ledTerm > term.get()) {
+                  term.set(ledTerm);
+                  // It has applied all of its log, so what it lacks now can never commit.
+                  proposeFrom(Math.max(first, next.lines.size()), next, ledTerm);
+                }
+              }
+              return notebook(leader).lines.size() >= saved.size();
+            });
     awaitAllSavedOn(leader);
   }
 
-  /** Writes until the leader has made so many more checkpoints. Two truncate the log. */
+  private void proposeFrom(int first, Notebook leader, long term) {
+    saved.stream().skip(first).forEach(line -> leader.proposeInTerm(term, line));
+  }
+
+  /**
+   * Writes until the leader has made so many more checkpoints. Two truncate the log. Afterwards the
+   * leader makes none until more is written, and its status counts them all.
+   */
   void writePastCheckpoints(String leader, int count) {
-    long wanted = status(leader).checkpoints() + count;
+    long wanted = insides(leader).orElseThrow().checkpoints() + count;
     await()
         .pollInterval(Duration.ofMillis(50))
         .until(
@@ -230,15 +275,31 @@ final class Group implements AutoCloseable {
               write(leader, 20);
               return status(leader).checkpoints() >= wanted;
             });
+    awaitCheckpointsEnded(leader);
   }
 
+  void awaitCheckpointsEnded(String node) {
+    Insides insides = insides(node).orElseThrow();
+    await()
+        .until(
+            () ->
+                !insides.isCheckpointDueOrUnderWay()
+                    && status(node).checkpoints() == insides.checkpoints());
+  }
+
+  /** Waits until each has applied every line, and has written its log that far too. */
   void awaitAllSavedOn(String... names) {
     for (String node : names) {
-      await()
-          .alias(node + " has every line")
-          .until(() -> notebook(node) != null && notebook(node).lines.size() >= saved.size());
+      await().alias(node + " has every line").until(() -> hasEveryLine(node));
       assertThat(notebook(node).lines).as("the lines on " + node).isEqualTo(saved);
     }
+  }
+
+  private boolean hasEveryLine(String node) {
+    Notebook notebook = notebook(node);
+    return notebook != null
+        && notebook.lines.size() >= saved.size()
+        && hasWritten(node, notebook.parts.table().appliedIndex());
   }
 
   void awaitWaitingFor(String node, String words) {

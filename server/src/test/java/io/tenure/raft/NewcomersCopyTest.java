@@ -1,6 +1,7 @@
 package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
@@ -59,7 +60,11 @@ class NewcomersCopyTest extends GroupTestBase {
   }
 
   private void vouchOnceAllHaveAnswered(String node) {
-    await().until(() -> !group.status(node).waitingFor().contains("Waiting to hear"));
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(group.status(node).waitingFor())
+                    .doesNotContain("Opening its files", "Waiting to hear"));
     group.node(node).vouch();
   }
 

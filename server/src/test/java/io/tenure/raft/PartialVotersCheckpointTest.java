@@ -7,7 +7,6 @@ import com.google.protobuf.Message;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,6 +29,7 @@ class PartialVotersCheckpointTest extends GroupTestBase {
       group.write("a", 20);
       group.awaitAllSavedOn("d");
     }
+    group.awaitCheckpointsEnded("d");
     var mayApply = new CompletableFuture<Void>();
     long checkpoints = group.status("d").checkpoints();
     try {
@@ -49,16 +49,18 @@ class PartialVotersCheckpointTest extends GroupTestBase {
       group.remap("a", "b", "d");
       group.tell("d");
       group.start("a", "b");
-      await().pollDelay(Duration.ofSeconds(4)).until(() -> true);
+      await().until(group.insides("d").orElseThrow().engine().raft::isPartialVoter);
+      assertThat(group.status("d").checkpoints()).isEqualTo(checkpoints);
     } finally {
       mayApply.complete(null);
     }
     await().until(() -> group.status("d").checkpoints() > checkpoints);
-    await().pollDelay(Duration.ofSeconds(1)).until(() -> true);
+    group.awaitCheckpointsEnded("d");
 
     group.network.tamper(this::notePreVote);
 
-    await().until(() -> !preVotes.isEmpty());
+    // A round has up to three, and the first may have been sent before the checkpoint ended.
+    await().until(() -> preVotes.size() > 3);
     assertThat(preVotes).allMatch(Call::getFromPartialVoter);
   }
 

@@ -49,7 +49,7 @@ class ReplicationTest extends GroupTestBase {
 
     group.awaitAllSavedOn("c");
     await().until(() -> group.status("c").checkpointsInstalled() > 0);
-    assertThat(group.notebook("c").leader).isEqualTo("a");
+    await().untilAsserted(() -> assertThat(group.notebook("c").leader).isEqualTo("a"));
 
     AtomicInteger ran = new AtomicInteger();
     old.parts.loop().execute(() -> ran.addAndGet(10));

@@ -1,0 +1,15 @@
+# Tests of one group could write to a leader that was handing over
+
+We found it by reading the tests, after [another had failed by chance](group-tests-stopped-a-replica-too-early.md).
+
+## Cause
+
+The fault was in the tests. `Group.write` proposed its lines once. Many tests write to whichever of b and c is elected, and c hands over to b two seconds later. A test that was so late lost its lines and timed out, and so did any whose leader was deposed by a slow sync. With writes to c held up for 3.5 s, `OldDiskTest.peerIsGoneForGood_…` failed in both of two runs.
+
+## Fix
+
+As a client would, `write` gives each later leader those of its own lines that this leader lacks. It never repeats the lines of an earlier write, so a lost write still shows. Tests that demand that a leader stays compare its term.
+
+## Cost
+
+None.

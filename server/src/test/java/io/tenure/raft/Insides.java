@@ -1,0 +1,40 @@
+package io.tenure.raft;
+
+import io.tenure.raft.jraft.Internals;
+import io.tenure.raft.log.RaftLog;
+import io.tenure.raft.snapshot.CheckpointSchedule;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a test must know of a running replica now, and its status tells late or not at all. */
+record Insides(Engine engine) {
+  /** Empty while the replica is not running. */
+  static Optional<Insides> of(Replicas node, int group) {
+    Map<Integer, Replica> replicas = Internals.field(node, "replicas");
+    return Optional.ofNullable(replicas.get(group))
+        .filter(replica -> Internals.field(replica, "member") != null)
+        .map(replica -> Internals.<Engine>field(replica, "engine"))
+        .map(Insides::new);
+  }
+
+  /** A replica may apply an entry that its peers have saved before its own log's files have it. */
+  long lastWrittenIndex() {
+    RaftLog log = Internals.field(engine, "log");
+    synchronized (log) {
+      return log.getLastLogIndex();
+    }
+  }
+
+  long checkpoints() {
+    return engine.context.checkpoints().get();
+  }
+
+  boolean isCheckpointDueOrUnderWay() {
+    CheckpointSchedule schedule = Internals.field(engine, "schedule");
+    synchronized (schedule) {
+      long appliedBytes = Internals.field(schedule, "appliedBytes");
+      long everyBytes = Internals.field(schedule, "everyBytes");
+      return appliedBytes >= everyBytes || Internals.<Boolean>field(schedule, "underWay");
+    }
+  }
+}
