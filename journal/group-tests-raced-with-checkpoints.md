@@ -16,6 +16,8 @@ The groups' numbers are all multiples of three. `writePastCheckpoints` waits unt
 
 `PartialVotersCheckpointTest` had two fixed delays, and read the count of checkpoints too early, so it could pass without testing anything. It now waits for the newcomer to be a partial voter, and then for its checkpoint to end. Without [its fix](README.md) it failed in four of four runs.
 
+`DerivedDataTest.…andTheThirdDeclinesEveryOffer_…` takes 23 of its 30 s with two offers. A third replica whose checkpoint and commit mark are both old would get a further offer, 5 s later. We did not see that. The test now waits for the mark, so there are two at most.
+
 ## Cost
 
 None.

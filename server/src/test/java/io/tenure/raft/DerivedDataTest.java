@@ -41,9 +41,7 @@ class DerivedDataTest extends GroupTestBase {
       throws IOException {
     group.stop("c");
     // One large entry makes exactly one checkpoint due, and the log is cut only at the second.
-    String line = "x".repeat(40 << 10);
-    group.notebook("a").propose(line);
-    group.saved.add(line);
+    group.write("a", List.of("x".repeat(40 << 10)));
     await().until(() -> HOLDERS.stream().allMatch(it -> group.status(it).checkpoints() > 0));
     group.write("a", 1);
     stopHolders();
@@ -77,9 +75,7 @@ class DerivedDataTest extends GroupTestBase {
       group.write("a", 1);
       group.awaitAllSavedOn("b");
     }
-    String line = "x".repeat(40 << 10);
-    group.notebook("a").propose(line);
-    group.saved.add(line);
+    group.write("a", List.of("x".repeat(40 << 10)));
     await().until(() -> HOLDERS.stream().allMatch(it -> group.status(it).checkpoints() > 0));
     stopHolders();
     flipABitIn("log", "00000000000000000001.log");
@@ -394,6 +390,11 @@ class DerivedDataTest extends GroupTestBase {
   @Test
   void sharedFilesAreDamaged_andTheThirdDeclinesEveryOffer_oneWordIsEnough() throws IOException {
     cutAllLogs();
+    // The less it knows to be committed, the more offers it gets, 5 s apart. This makes it two.
+    var marks = new CommitMarkFile(group.folder("c"), Runnable::run, 0);
+    await().until(() -> marks.load().index() > group.saved.size());
+    group.write("a", 1);
+    group.awaitAllSavedOn("c");
     group.stop("c");
     int sharedLines = group.saved.size();
     group.write("a", 3);
@@ -633,9 +634,7 @@ class DerivedDataTest extends GroupTestBase {
 
   /** Fills a file of every log, so that the next entry begins another. */
   private void fillASegment() {
-    String line = "x".repeat(9 << 10);
-    group.notebook("a").propose(line);
-    group.saved.add(line);
+    group.write("a", List.of("x".repeat(9 << 10)));
     group.awaitAllSavedOn("a", "b", "c");
   }
 

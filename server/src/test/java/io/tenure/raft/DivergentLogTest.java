@@ -15,6 +15,7 @@ import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,11 +34,9 @@ class DivergentLogTest extends GroupTestBase {
     for (int i = 0; i < TAIL_ENTRIES; i++) {
       group.notebook("a").propose("lost");
     }
-    String leader = group.awaitLeader("b", "c");
-    for (int i = 0; i < TAIL_ENTRIES; i++) {
-      group.saved.add("kept");
-      group.notebook(leader).propose("kept");
-    }
+    // If c is elected, it soon hands over to b.
+    String leader = group.awaitLeader("b");
+    group.write(leader, Collections.nCopies(TAIL_ENTRIES, "kept"));
     group.awaitAllSavedOn("b", "c");
     // A new leader starts its search from the end of its log.
     group.stop(leader);

@@ -231,14 +231,23 @@ final class Group implements AutoCloseable {
         .orElseThrow();
   }
 
-  /**
-   * Proposes lines of about 1 KB, and waits until they have committed. If the lead moves on
-   * meanwhile, it gives each later leader those of them that it lacks, as a client would.
-   */
+  /** Writes so many lines of about 1 KB. */
   void write(String leader, int count) {
+    write(
+        leader,
+        IntStream.range(saved.size(), saved.size() + count)
+            .mapToObj(number -> number + " " + "x".repeat(1000))
+            .toList());
+  }
+
+  /**
+   * Proposes the lines, and waits until they have committed. If the lead moves on meanwhile, it
+   * gives each later leader those of them that it lacks, as a client would. Home gets the lead
+   * back, and that is awaited too.
+   */
+  void write(String leader, List<String> lines) {
     int first = saved.size();
-    IntStream.range(first, first + count)
-        .forEach(number -> saved.add(number + " " + "x".repeat(1000)));
+    saved.addAll(lines);
     var term = new AtomicLong(await().until(() -> notebook(leader).ledTerm, led -> led > 0));
     proposeFrom(first, notebook(leader), term.get());
     await()
@@ -255,6 +264,9 @@ final class Group implements AutoCloseable {
               }
               return notebook(leader).lines.size() >= saved.size();
             });
+    if (term.get() > notebook(leader).ledTerm && leader.equals(placement.members().getFirst())) {
+      awaitLeader(leader);
+    }
     awaitAllSavedOn(leader);
   }
 

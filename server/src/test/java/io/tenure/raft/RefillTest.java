@@ -9,7 +9,9 @@ import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,12 +30,13 @@ class RefillTest extends GroupTestBase {
     group.stop("c");
     group.wipe("c");
     Random random = new Random(1);
+    List<String> lines = new ArrayList<>();
     for (int bytes = 0; bytes < SHARD_BYTES; bytes += LINE_BYTES) {
       byte[] noise = new byte[LINE_BYTES / 2];
       random.nextBytes(noise);
-      group.saved.add(HexFormat.of().formatHex(noise));
-      group.notebook("a").propose(group.saved.getLast());
+      lines.add(HexFormat.of().formatHex(noise));
     }
+    group.write("a", lines);
     group.writePastCheckpoints("a", 3);
     group.network.tamper(this::limitPieces);
     group.start("c");
