@@ -47,10 +47,12 @@ class RefillTest extends GroupTestBase {
   void replicaRestarts_itCarriesOnWhereItWas_andLeavesNoFilesBehind() {
     long totalBytes = catchUp().total();
     group.stop("c");
-    deliverableBytes = Long.MAX_VALUE;
 
     group.start("c");
 
+    // Its listing has come, and so have all the pieces that the last process had asked for.
+    await().until(() -> fetchedBytes() >= SHARD_BYTES / 2);
+    deliverableBytes = Long.MAX_VALUE;
     group.awaitAllSavedOn("c");
     assertThat(deliveredBytes.get()).isLessThan(totalBytes + SHARD_BYTES / 4);
     group.write("a", 1);
