@@ -15,6 +15,7 @@ import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,11 +34,9 @@ class DivergentLogTest extends GroupTestBase {
     for (int i = 0; i < TAIL_ENTRIES; i++) {
       group.notebook("a").propose("lost");
     }
-    String leader = group.awaitLeader("b", "c");
-    for (int i = 0; i < TAIL_ENTRIES; i++) {
-      group.saved.add("kept");
-      group.notebook(leader).propose("kept");
-    }
+    // If c is elected, it soon hands over to b.
+    String leader = group.awaitLeader("b");
+    group.write(leader, Collections.nCopies(TAIL_ENTRIES, "kept"));
     group.awaitAllSavedOn("b", "c");
     // A new leader starts its search from the end of its log.
     group.stop(leader);
@@ -71,7 +70,14 @@ class DivergentLogTest extends GroupTestBase {
     group.write("a", 1);
     group.writePastCheckpoints("a", 4);
     group.awaitAllSavedOn("c");
-    await().until(() -> group.status("c").checkpoints() >= 2);
+    // A follower that has lagged makes fewer checkpoints than its leader.
+    await()
+        .until(
+            () -> {
+              group.write("a", 20);
+              group.awaitAllSavedOn("c");
+              return group.status("c").checkpoints() >= 2;
+            });
     CompletableFuture<Message> reply = new CompletableFuture<>();
     group.network.listen(Address.raft("echo"), (_, message) -> reply.complete(message));
 
