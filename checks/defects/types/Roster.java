@@ -19,6 +19,16 @@ public final class Roster extends DurableObject {
     public int size() { return 1; }
   }
 
+  public static final class PrivatePage extends AbstractList<String> {
+    private final String next = "cursor";
+
+    @Override
+    public String get(int index) { return "ann"; }
+
+    @Override
+    public int size() { return 1; }
+  }
+
   public record PlainPage(List<String> items, String next) {}
 
   public static final class Stamp extends Date {
@@ -30,6 +40,8 @@ public final class Roster extends DurableObject {
   public Object member(boolean plain) { return plain ? new PlainMember(true, true) : new Member(true, true); }
 
   public Object page(boolean plain) { return plain ? new PlainPage(List.of("ann"), "cursor") : new Page(); }
+
+  public Object privatePage() { return new PrivatePage(); }
 
   public Object stamp(boolean plain) { return plain ? new PlainStamp(new Date(), "ann") : new Stamp(); }
 }

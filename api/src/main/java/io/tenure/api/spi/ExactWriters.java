@@ -45,7 +45,9 @@ final class ExactWriters extends ValueSerializerModifier {
             || Path.class.isAssignableFrom(type)
             || type == File.class
             || type == Pattern.class;
-    return mayLoseAPart ? new Writer(standard, JsonGenerator::writeString) : standard;
+    return mayLoseAPart && !(standard instanceof LossGuard.Refusal)
+        ? new Writer(standard, JsonGenerator::writeString)
+        : standard;
   }
 
   @Override

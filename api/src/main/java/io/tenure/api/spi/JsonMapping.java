@@ -190,6 +190,7 @@ public final class JsonMapping {
         JsonMapper.builder(new ForgetfulJsonFactory(settings))
             .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
             .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
+            .accessorNaming(new ComponentsFirst())
             .deserializationContexts(new ExactBuffers())
             .serializationContexts(new AnnotatedVariants())
             .addModule(SealedTypes.module())

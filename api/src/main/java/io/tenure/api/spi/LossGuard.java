@@ -1,11 +1,15 @@
 package io.tenure.api.spi;
 
+import com.fasterxml.jackson.annotation.JacksonAnnotation;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DatabindException;
@@ -13,9 +17,12 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.bean.BeanSerializerBase;
 import tools.jackson.databind.ser.impl.UnknownSerializer;
+import tools.jackson.databind.ser.jackson.JsonValueSerializer;
 import tools.jackson.databind.ser.jdk.JDKKeySerializers;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
@@ -30,7 +37,12 @@ final class LossGuard extends ValueSerializerModifier {
       SerializationConfig config, BeanDescription.Supplier bean, ValueSerializer<?> standard) {
     Class<?> type = bean.getBeanClass();
     boolean isBean = standard instanceof BeanSerializerBase;
-    if (!isBean && standard != null && !(standard instanceof UnknownSerializer)) {
+    Optional<String> lost =
+        standard instanceof JsonValueSerializer ? Optional.empty() : lostField(bean, isBean);
+    if (lost.isPresent()) {
+      return new Refusal(
+          type, "takes its form from the JDK, so JSON has no place for " + lost.get());
+    } else if (!isBean && standard != null && !(standard instanceof UnknownSerializer)) {
       return standard;
     } else if (ClassUtil.isJDKClass(type) && bean.getType().isConcrete() && type != Object.class) {
       return new Refusal(type, "is a class of the JDK that has no form in JSON");
@@ -81,19 +93,77 @@ final class LossGuard extends ValueSerializerModifier {
         : standard;
   }
 
-  /** A subclass of ArrayList or HashMap is written as its elements, without what it adds. */
+  /**
+   * A collection is written as its elements. A subclass of ArrayList or HashMap loses all that it
+   * adds. Any other one needs fields for the elements, so only some are known to be more.
+   */
   private static ValueSerializer<?> unlessExtended(Class<?> type, ValueSerializer<?> standard) {
+    List<Field> added =
+        userFields(type).stream()
+            .filter(field -> extendsConcreteJdkClass(type) || isShownAndHoldsNoElements(field))
+            .toList();
+    return !added.isEmpty() && ClassUtil.isJacksonStdImpl(standard)
+        ? new Refusal(
+            type, "is a collection, so JSON has no place for " + added.getFirst().getName())
+        : standard;
+  }
+
+  private static boolean isShownAndHoldsNoElements(Field field) {
+    Class<?> type = field.getType();
+    return Modifier.isPublic(field.getModifiers())
+        && !field.isAnnotationPresent(JsonIgnore.class)
+        && !type.isArray()
+        && !Iterable.class.isAssignableFrom(type)
+        && !Map.class.isAssignableFrom(type);
+  }
+
+  /**
+   * A subclass of Date is written as a time, a Map.Entry as its key and value, and an exception
+   * without its private fields. If Jackson's annotations pick the members, the author has chosen.
+   */
+  private static Optional<String> lostField(BeanDescription.Supplier bean, boolean isBean) {
+    Class<?> type = bean.getBeanClass();
+    List<Field> fields =
+        userFields(type).stream()
+            .filter(field -> !field.isAnnotationPresent(JsonIgnore.class))
+            .toList();
+    Optional<String> lost = Optional.empty();
+    if (extendsConcreteJdkClass(type)) {
+      lost =
+          fields.stream()
+              .filter(field -> !isBean || !isMember(field, bean.get()))
+              .map(Field::getName)
+              .findFirst();
+    } else if (!isBean && Map.Entry.class.isAssignableFrom(type) && fields.size() > 2) {
+      lost = Optional.of("one of its " + fields.size() + " fields");
+    }
+    return lost.filter(_ -> !isBean || !hasAnnotatedPart(bean.getClassInfo()));
+  }
+
+  private static boolean isMember(Field field, BeanDescription bean) {
+    return bean.findProperties().stream()
+        .anyMatch(member -> member.getInternalName().equals(field.getName()));
+  }
+
+  private static boolean hasAnnotatedPart(AnnotatedClass type) {
+    List<Annotated> parts = new ArrayList<>(List.of(type));
+    type.fields().forEach(parts::add);
+    type.memberMethods().forEach(parts::add);
+    return parts.stream().anyMatch(LossGuard::isAnnotated);
+  }
+
+  /** Whether it has one of Jackson's annotations. */
+  static boolean isAnnotated(Annotated part) {
+    return part.annotations()
+        .anyMatch(each -> each.annotationType().isAnnotationPresent(JacksonAnnotation.class));
+  }
+
+  private static boolean extendsConcreteJdkClass(Class<?> type) {
     Class<?> base = type;
     while (base != null && !ClassUtil.isJDKClass(base)) {
       base = base.getSuperclass();
     }
-    List<Field> added = userFields(type);
-    boolean holdsElementsItself =
-        base != null && base != Object.class && !Modifier.isAbstract(base.getModifiers());
-    return holdsElementsItself && !added.isEmpty() && ClassUtil.isJacksonStdImpl(standard)
-        ? new Refusal(
-            type, "is a collection, so JSON has no place for " + added.getFirst().getName())
-        : standard;
+    return base != null && base != Object.class && !Modifier.isAbstract(base.getModifiers());
   }
 
   private static List<Field> userFields(Class<?> type) {
@@ -110,7 +180,7 @@ final class LossGuard extends ValueSerializerModifier {
   }
 
   /** Fails only once there is a value, so that the error has the path to it. */
-  private static final class Refusal extends ValueSerializer<Object> {
+  static final class Refusal extends ValueSerializer<Object> {
     private final String reason;
 
     Refusal(Class<?> type, String why) {
