@@ -44,6 +44,18 @@ module.exports = ({ cluster, client, dice, say, spares, expect, operate, show, s
       await replace({ old, spare, other });
     },
 
+    /** The spare takes over the dead node's addresses, and that node stays in the map for a minute. */
+    async 'reuse-address'() {
+      const { old, spare, other } = choose();
+      await kill(old);
+      Object.assign(spare, { port: old.port, advertised: old.advertised, http: old.http });
+      for (const list of [cluster.nodes, cluster.edges]) list[list.indexOf(old)] = spare;
+      await Promise.all([start(spare), seconds(75)]);
+      say(`remove ${old.id}`);
+      expect(46, await until(60, async () => (await operate(other, 'remove', old.id)).code === 0), `${old.id} could not be removed`);
+      await seconds(30);
+    },
+
     async 'replace-dead-node'() {
       const { old, spare, other } = choose();
       await kill(old); await seconds(5); await start(spare); await seconds(10);
