@@ -21,6 +21,8 @@ subclasses of concrete collections.
   than two fields. A field with `@JsonIgnore` does not count. A class whose members or value Jackson's annotations pick is exempt.
 - It also refuses any collection that has a public field other than an array, a collection or a map.
 
+A second tester found that this refused the entries of Guava's maps, and an exception whose field `isFatal` has a getter of the same name. An entry that links to other entries is now exempt, and such a getter counts.
+
 ## Cost
 
 - A record that hid or reshaped a component with such a getter now shows the component. Put `@JsonProperty` on the getter to keep its old JSON.

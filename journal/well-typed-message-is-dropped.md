@@ -15,12 +15,25 @@ The sender even noticed that its own jar would refuse the message, but only mark
 ## Fix
 
 What another object has written is read as it is written: getters' results are skipped, as they are in a call's result, and those strings are taken. A client's arguments are as strict as before.
-A message by method reference may also lack a member that its class leaves out. If its own method would still refuse it, and the sender has no `onUndelivered`, the sending turn fails and says why.
+If a message by method reference would still be refused by its own method, and the sender has no `onUndelivered`, the sending turn fails and says why.
 
 ## Cost
 
-Such a turn, as with a null argument, used to commit and lose its message. An alarm or a hook that does so now fails until its code is mended.
-A member that a new jar has turned into a getter is skipped in older messages. A message by name that does not fit is still sent, and then comes back or is dropped, since the receiver may have another jar.
+Such a turn, as with a null argument or a record whose annotations leave a member out, used to commit and lose its message. An alarm or a hook that does so now fails until its code is mended.
+A message by name that does not fit is still sent, and then comes back or is dropped, since the receiver may have another jar.
+
+## Bugs of the fix
+
+A second tester showed that a member was skipped if it had a getter's name, although a `@JsonAlias` or a `@JsonAnySetter` would have taken it. Those now win, in results and `Json.as` too.
+The fix had also let a message by method reference lack members, so a record whose annotations hid them all arrived as zeros. That was undone, and such a turn fails.
+
+## What is open
+
+If one jar has a member where another has only a getter of that name, a receiver with the getter skips the member, and goes by its own getter. Before the fix, it refused every message with such a value.
+`checks/defects/message-loses-a-member-named-like-a-getter.js` shows that, and is expected to fail in its case `added` only.
+
+Two fixes were considered, and neither was built. The receiver could compare the skipped member with its getter's result, but it would then drop a message whose getter reads the clock, with no change of jar.
+The sender could leave such getters out, but it cannot tell them from the members of a class that is read through a builder.
 
 ## Tests
 

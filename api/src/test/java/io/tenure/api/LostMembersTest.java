@@ -134,6 +134,19 @@ class LostMembersTest {
     int version;
   }
 
+  static final class Node extends Pair {
+    int hash;
+    Node next;
+  }
+
+  static final class FatalFailure extends Failure {
+    private final boolean isFatal = true;
+
+    public boolean isFatal() {
+      return isFatal;
+    }
+  }
+
   static Stream<Arguments> valuesThatWouldLoseAField() {
     return Stream.of(
         Arguments.of(new Page(), "Page is a collection, so JSON has no place for next"),
@@ -156,6 +169,8 @@ class LostMembersTest {
     assertThat(textOf(new Epoch())).isEqualTo(textOf(new Date(0)));
     assertThat(textOf(new QuietStamp())).isEqualTo(textOf(new Date(0)));
     assertThat(textOf(new Failure())).contains("'code':7");
+    assertThat(textOf(new FatalFailure())).contains("'fatal':true");
+    assertThat(textOf(new Node())).isEqualTo("{'a':1}");
   }
 
   private static String textOf(Object value) {

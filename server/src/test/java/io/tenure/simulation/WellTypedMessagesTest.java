@@ -2,11 +2,14 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.edge.Code;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,25 @@ class WellTypedMessagesTest {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Note(String text, String author) {}
 
+  record Price(@JsonAlias("cents") long amount) {
+    public long getCents() {
+      return amount;
+    }
+  }
+
+  static final class Extras {
+    private final transient Map<String, String> all = new HashMap<>();
+
+    @JsonAnySetter
+    void put(String name, String value) {
+      all.put(name, value);
+    }
+
+    public String getName() {
+      return all.get("name");
+    }
+  }
+
   public static final class Payer extends DurableObject {
     private final Cell<String> booked = cell("booked", "");
 
@@ -38,6 +60,8 @@ class WellTypedMessagesTest {
         case "callByName" -> payee.call("take", Map.of("amount", new Amount(5)));
         case "infinity" -> payee.send(Payer::limit, Double.POSITIVE_INFINITY);
         case "omitted" -> payee.send(Payer::note, new Note("hi", null));
+        case "alias" -> payee.send("charge", Map.of("price", Map.of("cents", 5)));
+        case "anySetter" -> payee.send("greet", Map.of("extras", Map.of("name", "ann")));
         case "null" -> payee.send(Payer::take, null);
         case "lacking" -> payee.send("take", Map.of("amount", Map.of()));
         case "misspelt" -> payee.send("take", Map.of("amount", Map.of("cents", 5, "zro", true)));
@@ -56,6 +80,14 @@ class WellTypedMessagesTest {
 
     public void limit(double limit) {
       booked.set("" + limit);
+    }
+
+    public void charge(Price price) {
+      booked.set("" + price.amount());
+    }
+
+    public void greet(Extras extras) {
+      booked.set("" + extras.getName());
     }
 
     public void note(Note note) {
@@ -78,7 +110,8 @@ class WellTypedMessagesTest {
     "call, 5",
     "callByName, 5",
     "infinity, Infinity",
-    "omitted, hi"
+    "alias, 5",
+    "anySetter, ann"
   })
   void itsJsonIsNotWhatAClientMaySend_itArrives(String way, String booked) {
     assertThat(pay(way)).isEqualTo(Code.OK);
@@ -86,9 +119,10 @@ class WellTypedMessagesTest {
     assertThat(bookedBy("payee")).isEqualTo(booked);
   }
 
-  @Test
-  void itsMethodWouldRefuseItAndItCannotComeBack_itsTurnFails() {
-    assertThat(pay("null")).isEqualTo(Code.OBJECT_FAILED);
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "omitted"})
+  void itsMethodWouldRefuseItAndItCannotComeBack_itsTurnFails(String way) {
+    assertThat(pay(way)).isEqualTo(Code.OBJECT_FAILED);
 
     assertThat(bookedBy("payer")).isEmpty();
   }

@@ -134,15 +134,28 @@ final class LossGuard extends ValueSerializerModifier {
               .filter(field -> !isBean || !isMember(field, bean.get()))
               .map(Field::getName)
               .findFirst();
-    } else if (!isBean && Map.Entry.class.isAssignableFrom(type) && fields.size() > 2) {
+    } else if (!isBean && isEntry(type) && fields.size() > 2 && !linksToOtherEntries(fields)) {
       lost = Optional.of("one of its " + fields.size() + " fields");
     }
     return lost.filter(_ -> !isBean || !hasAnnotatedPart(bean.getClassInfo()));
   }
 
+  private static boolean isEntry(Class<?> type) {
+    return Map.Entry.class.isAssignableFrom(type);
+  }
+
+  /** Such an entry is a node of some library's map, and its further fields belong to that. */
+  private static boolean linksToOtherEntries(List<Field> fields) {
+    return fields.stream().map(Field::getType).anyMatch(LossGuard::isEntry);
+  }
+
   private static boolean isMember(Field field, BeanDescription bean) {
     return bean.findProperties().stream()
-        .anyMatch(member -> member.getInternalName().equals(field.getName()));
+        .anyMatch(
+            member ->
+                member.getInternalName().equals(field.getName())
+                    || (member.hasGetter()
+                        && member.getGetter().getName().equals(field.getName())));
   }
 
   private static boolean hasAnnotatedPart(AnnotatedClass type) {

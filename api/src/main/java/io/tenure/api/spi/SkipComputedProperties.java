@@ -1,7 +1,10 @@
 package io.tenure.api.spi;
 
+import java.util.HashSet;
+import java.util.Set;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.deser.BeanDeserializerBuilder;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
@@ -21,6 +24,11 @@ final class SkipComputedProperties extends ValueDeserializerModifier {
       DeserializationConfig config,
       BeanDescription.Supplier description,
       BeanDeserializerBuilder builder) {
+    if (builder.getAnySetter() != null) {
+      return builder;
+    }
+    Set<PropertyName> aliases = new HashSet<>();
+    builder.getProperties().forEachRemaining(member -> aliases.addAll(member.findAliases(config)));
     SerializationConfig writing = JsonMapping.VALUES.serializationConfig();
     for (BeanPropertyDefinition property :
         writing
@@ -28,7 +36,8 @@ final class SkipComputedProperties extends ValueDeserializerModifier {
             .forOperation(writing)
             .introspectForSerialization(description.getType(), description.getClassInfo())
             .findProperties()) {
-      if (property.hasGetter() && builder.findProperty(property.getFullName()) == null) {
+      PropertyName name = property.getFullName();
+      if (property.hasGetter() && builder.findProperty(name) == null && !aliases.contains(name)) {
         builder.addIgnorable(property.getName());
       }
     }

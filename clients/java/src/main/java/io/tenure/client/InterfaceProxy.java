@@ -8,6 +8,7 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -71,6 +72,9 @@ final class InterfaceProxy implements InvocationHandler {
   /** The method may be inherited from a generic interface, whose arguments then apply. */
   private JavaType resolve(Type type, Method method) {
     TypeBindings arguments = methods.findSuperType(method.getDeclaringClass()).getBindings();
+    for (TypeVariable<?> own : method.getTypeParameters()) {
+      arguments = arguments.withoutVariable(own.getName());
+    }
     return Encoding.JSON.getTypeFactory().resolveMemberType(type, arguments);
   }
 

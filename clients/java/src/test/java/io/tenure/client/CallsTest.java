@@ -132,6 +132,9 @@ class CallsTest {
 
     V last();
 
+    @SuppressWarnings({"TypeParameterShadowing", "TypeParameterUnusedInFormals"})
+    <V> V setting();
+
     CompletableFuture<List<V>> values();
 
     @ReadOnly
@@ -144,12 +147,13 @@ class CallsTest {
 
   @Test
   void methodsAreInheritedFromAGenericInterface_itsTypeArgumentsApply() throws IOException {
-    ScriptedEdge edge = edge(ok("{\"7\":3}"), ok("3"), ok("[3]"), ok("1"));
+    ScriptedEdge edge = edge(ok("{\"7\":3}"), ok("3"), ok("[3]"), ok("\"on\""), ok("1"));
     Stock stock = objectAt(edge.url()).as(Stock.class);
 
     assertThat(stock.all()).isEqualTo(Map.of(7L, 3L));
     assertThat(stock.last()).isEqualTo(3L);
     assertThat(stock.values().join()).containsExactly(3L);
+    assertThat(stock.<String>setting()).isEqualTo("on");
     assertThat(stock.find(Json.of("7"), Optional.of(Json.of("7")))).isNull();
     assertThat(edge.requests.getLast().target()).endsWith("/find?whole=%227%22&part=%227%22");
   }

@@ -162,17 +162,14 @@ public final class Invocations {
     String method = checked(message.method());
     ByteString json = AcceptedJson.accept(argumentsOf(message), "the input of a message");
     Optional<ArgumentCheck> check = checkFor(receiver, method);
-    if (isByName(message) || check.isEmpty()) {
-      return new Outgoing.Message(name, method, json, fitsOwnJar(receiver, method, json));
-    }
-    // The compiler has seen to it that no member is left out by mistake.
-    Optional<RuntimeException> refusal = check.get().refusalOf(json, Reading.AS_STORED);
-    if (refusal.isPresent() && !mayComeBack) {
+    Optional<RuntimeException> refusal =
+        check.flatMap(it -> it.refusalOf(json, Reading.AS_WRITTEN));
+    if (refusal.isPresent() && !isByName(message) && !mayComeBack) {
       throw new Violation(
           Limits.shorten(
               "'%s' would refuse this message: %s".formatted(method, refusal.get().getMessage())));
     }
-    return new Outgoing.Message(name, method, json, refusal.isEmpty());
+    return new Outgoing.Message(name, method, json, check.isPresent() && refusal.isEmpty());
   }
 
   private static boolean isByName(Invocation invocation) {
