@@ -32,6 +32,11 @@ The type has one more method, `life`. An older host lacks it, so during a rollin
 
 A client with content of its own that closes before `sync` is told with 1013, but its edits reach the room only if it connects again. That is also true of its offline edits.
 
+## A bug of the fix
+
+A second tester had a new client make 10,000 edits during the handshake, wait for `sync` and close. Each edit took a call, the answer waited behind them, and the client's library gave up after 30 s with 2,812 saved
+(`checks/defects/yjs-burst-during-the-handshake-is-saved-slowly.js`). Now only the first 16 are saved as they come, and the rest are left to the answer. `newAuthorMakesThousandsOfEdits…` fails without that.
+
 ## Tests
 
 In `YjsSocketTest`, these fail without the fix: `newAuthorEditsDuringTheHandshakeAnd…`, `authorWithOfflineEditsCloses…` and `authorClosesAndItsLastUpdateIsRefused_…`.

@@ -33,6 +33,11 @@ import java.util.function.Consumer;
  * {@link YjsDownload} see to that, each for its direction.
  */
 final class YjsSocket extends Socket {
+  /**
+   * Each update during the handshake takes a call, and the answer brings all further ones in one.
+   */
+  private static final int MOST_EARLY_UPDATES = 16;
+
   /** A client gives up on a socket that has been silent for 30 s. */
   private static final int KEEP_ALIVE_SECONDS = 10;
 
@@ -58,6 +63,8 @@ final class YjsSocket extends Socket {
 
   /** Its document was empty when it began the handshake, so it has made no edit offline. */
   private boolean beganEmpty;
+
+  private int earlyUpdates;
 
   /** Until it has, it is shown nobody, so that the first state which it sends must be its own. */
   private boolean hasAnsweredHandshake;
@@ -175,7 +182,8 @@ final class YjsSocket extends Socket {
       }
     } else if (!hasBegunHandshake || hasAnsweredHandshake) {
       upload.add(update, isHandshake);
-    } else if (beganEmpty) {
+    } else if (beganEmpty && !owesAnswer && earlyUpdates < MOST_EARLY_UPDATES) {
+      earlyUpdates++;
       upload.addDuringHandshake(update);
     } else {
       // It may follow edits that were made offline. The answer will bring those, and this too.

@@ -232,6 +232,32 @@ class YjsSocketTest {
   }
 
   @Test
+  void newAuthorMakesThousandsOfEditsDuringTheHandshake_mostAreLeftToItsAnswer() {
+    YjsClient author = connect();
+    var network = node.network;
+    var calls = new ArrayList<String>();
+    node.network =
+        (message, delivery) -> {
+          if (message instanceof Call call) {
+            calls.add(call.getMethod());
+          }
+          network.accept(message, delivery);
+        };
+
+    author.send(STATE, NO_STATE);
+    for (int clock = 0; clock < 2000; clock++) {
+      author.send(UPDATE, typing(1, clock, 1, 0));
+    }
+    author.send(MISSING_UPDATES, typing(1, 0, 2000, 0));
+    author.close();
+    pass(500);
+
+    assertThat(author.heard()).endsWith("close 1000");
+    assertThat(calls).hasSizeLessThan(50);
+    assertThat(synced().heard()).containsExactly("synced 1:0-2000");
+  }
+
+  @Test
   void newAuthorEditsDuringTheHandshakeAndHangsUp_itsEditIsSaved() {
     YjsClient author = connect();
 
