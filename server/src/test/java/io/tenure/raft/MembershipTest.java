@@ -2,6 +2,8 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
@@ -203,21 +205,25 @@ class MembershipTest extends GroupTestBase {
 
   @Test
   void onlyTheLeavingAndTheArrivingReplicaHaveTheLog_theyPassItOn_andAStayingOneLeads() {
-    group.write("a", 1);
-    group.network.isolate("b");
-    group.network.tamper(this::loseFinalVoters);
-    group.remap("a", "b", "d");
-    group.start("d");
-    group.tell("a", "b", "c");
-    await().until(() -> finalVotersLost.get() > 0);
-
-    group.stop("a");
-    group.network.tamper(message -> message);
-    group.network.rejoin("b");
+    leaveTheLogOnlyOnCAndD();
 
     assertThat(group.awaitLeader("b", "c", "d")).isEqualTo("b");
     awaitVoters("b", "a", "b", "d");
     group.write("b", 1);
+  }
+
+  /** Expected to fail: see journal/two-partial-voters-depose-each-other.md. It shows by chance. */
+  @Test
+  void onlyTheLeavingAndTheArrivingReplicaHaveTheLog_andOneIsFar_oneLeadsInTime_expectedToFail() {
+    List.of("a", "b", "d").forEach(node -> group.network.delayOneWay(node, "c", 250));
+    leaveTheLogOnlyOnCAndD();
+
+    long endNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+    await().until(() -> group.leads("b") || System.nanoTime() - endNanos > 0);
+
+    boolean leads = group.leads("b");
+    assumeFalse(leads, "an election got through in time");
+    assertThatThrownBy(() -> assertThat(leads).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -233,6 +239,21 @@ class MembershipTest extends GroupTestBase {
     group.network.tamper(message -> message);
 
     awaitVoters("b", "a", "b", "d");
+  }
+
+  /** The leader dies as it replaces c by d, and b has missed that change. */
+  private void leaveTheLogOnlyOnCAndD() {
+    group.write("a", 1);
+    group.network.isolate("b");
+    group.network.tamper(this::loseFinalVoters);
+    group.remap("a", "b", "d");
+    group.start("d");
+    group.tell("a", "b", "c");
+    await().until(() -> finalVotersLost.get() > 0);
+
+    group.stop("a");
+    group.network.tamper(message -> message);
+    group.network.rejoin("b");
   }
 
   private void replaceAByD() {
