@@ -26,16 +26,19 @@ The edge holds nothing new: these updates wait in the socket's upload, which is 
 
 ## Cost
 
-A close waits for the socket's unsaved updates. A new client's updates during the handshake take a call each. If it loads a cache just then, that is uploaded although the room has it.
+A close waits for the socket's unsaved updates. A new client's updates during the handshake take a call each.
 
-The type has one more method, `life`. An older host lacks it, so during a rolling upgrade a new client that edits during the handshake is closed with 1013, and connects again with its edit.
+The type has one more method, `life`. An older host lacks it, and the update is then saved without a life.
 
 A client with content of its own that closes before `sync` is told with 1013, but its edits reach the room only if it connects again. That is also true of its offline edits.
 
-## A bug of the fix
+## Bugs of the fix
 
 A second tester had a new client make 10,000 edits during the handshake, wait for `sync` and close. Each edit took a call, the answer waited behind them, and the client's library gave up after 30 s with 2,812 saved
 (`checks/defects/yjs-burst-during-the-handshake-is-saved-slowly.js`). Now only the first 16 are saved as they come, and the rest are left to the answer. `newAuthorMakesThousandsOfEdits…` fails without that.
+
+That tester also found that a cached copy of the room with one new letter was stored whole at each visit (`yjs-cache-is-stored-again-and-again`), so an update of over 4 KiB is left to the answer too.
+An older host's refusal of `life` lost the edit (`upgrade-loses-a-yjs-edit-from-the-handshake`), and a client that closed with offline edits and had typed nothing more got a normal close. Each now has a case in `YjsSocketTest`.
 
 ## Tests
 

@@ -38,6 +38,9 @@ final class YjsSocket extends Socket {
    */
   private static final int MOST_EARLY_UPDATES = 16;
 
+  /** A larger one may be a cached copy of the room, of which the answer brings only the news. */
+  private static final int MOST_BYTES_OF_EARLY_UPDATE = 4 << 10;
+
   /** A client gives up on a socket that has been silent for 30 s. */
   private static final int KEEP_ALIVE_SECONDS = 10;
 
@@ -123,13 +126,17 @@ final class YjsSocket extends Socket {
         () -> {
           if (writer().isClosing()) {
             channel.close();
-          } else if (owesAnswer || isDismissed()) {
+          } else if (owesAnswer || mayHaveOfflineEdits() || isDismissed()) {
             var status = WebSocketCloseStatus.TRY_AGAIN_LATER;
             writer().closeNow(new CloseWebSocketFrame(status, "updates may not have been saved"));
           } else {
             super.answerClose(payload);
           }
         });
+  }
+
+  private boolean mayHaveOfflineEdits() {
+    return hasBegunHandshake && !hasAnsweredHandshake && !beganEmpty && !caller().getReadOnly();
   }
 
   @Override
@@ -182,7 +189,10 @@ final class YjsSocket extends Socket {
       }
     } else if (!hasBegunHandshake || hasAnsweredHandshake) {
       upload.add(update, isHandshake);
-    } else if (beganEmpty && !owesAnswer && earlyUpdates < MOST_EARLY_UPDATES) {
+    } else if (beganEmpty
+        && !owesAnswer
+        && earlyUpdates < MOST_EARLY_UPDATES
+        && update.size() <= MOST_BYTES_OF_EARLY_UPDATE) {
       earlyUpdates++;
       upload.addDuringHandshake(update);
     } else {

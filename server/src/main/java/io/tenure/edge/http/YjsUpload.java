@@ -129,14 +129,17 @@ final class YjsUpload {
   }
 
   private void takeLife(Result result) {
-    if (result.code() != Code.OK) {
+    if (result.code() == Code.UNKNOWN_METHOD) {
+      // An older host knows no lives.
+      needsLife = false;
+    } else if (result.code() != Code.OK) {
       fail(result);
-      return;
+    } else {
+      YjsPayloads.life(result.value())
+          .ifPresentOrElse(
+              this::restsOn,
+              () -> fail(Result.refusal(Code.OBJECT_FAILED, "the host sent a malformed life")));
     }
-    YjsPayloads.life(result.value())
-        .ifPresentOrElse(
-            this::restsOn,
-            () -> fail(Result.refusal(Code.OBJECT_FAILED, "the host sent a malformed life")));
     if (!hasFailed) {
       saveNext();
     }

@@ -23,6 +23,7 @@ import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Call;
 import io.tenure.wire.Events;
+import io.tenure.wire.Status;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -216,7 +217,7 @@ class YjsSocketTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 1_000_000})
+  @ValueSource(ints = {5, 4000})
   void newAuthorEditsDuringTheHandshakeAndCloses_itsEditsAreSaved(int letters) {
     YjsClient author = connect();
 
@@ -255,6 +256,61 @@ class YjsSocketTest {
     assertThat(author.heard()).endsWith("close 1000");
     assertThat(calls).hasSizeLessThan(50);
     assertThat(synced().heard()).containsExactly("synced 1:0-2000");
+  }
+
+  @Test
+  void newAuthorLoadsACacheDuringTheHandshakeAndCloses_itIsToldThatNothingWasSaved() {
+    YjsClient author = connect();
+
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 0, 1_000_000, 0));
+    author.send(UPDATE, typing(1, 1_000_000, 1, 0));
+    author.close();
+    pass(500);
+
+    assertThat(author.heard()).endsWith("close 1013");
+    assertThat(synced().heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void authorWithOfflineEditsClosesBeforeItsAnswer_itIsToldSo() {
+    YjsClient author = connect();
+
+    author.send(STATE, TEN_LETTERS_STATE);
+    author.close();
+    pass(100);
+
+    assertThat(author.heard()).endsWith("close 1013");
+  }
+
+  @Test
+  void newAuthorEditsDuringTheHandshakeAndTheHostIsOlder_itsEditIsSaved() {
+    var network = node.network;
+    var refused = new ArrayList<Long>();
+    node.network =
+        (message, delivery) -> {
+          if (message instanceof Call call && call.getMethod().equals("life")) {
+            refused.add(call.getId());
+          }
+          network.accept(message, delivery);
+        };
+    node.forger =
+        reply ->
+            refused.contains(reply.getId()) && reply.getStatus() == Status.OK
+                ? reply.toBuilder().setStatus(Status.UNKNOWN_METHOD).clearValue().build()
+                : reply;
+    synced().send(UPDATE, typing(2, 0, 1, 0));
+    pass(100);
+    YjsClient author = connect();
+
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 0, 5, 0));
+    author.close();
+    pass(500);
+
+    assertThat(refused).isNotEmpty();
+    assertThat(author.heard()).endsWith("close 1000");
+    assertThat(synced().heard()).singleElement().asString().contains("1:0-5");
   }
 
   @Test
