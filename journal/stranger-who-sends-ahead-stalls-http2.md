@@ -1,27 +1,24 @@
-# A stranger who sent requests ahead stalled an honest HTTP/2 connection
+# A stranger who sends requests ahead stalls an honest HTTP/2 connection
 
 A tester found it.
 
 ## How it showed
 
-While 100 connections without a token pipelined requests at an edge, an honest HTTP/2 connection with 18 calls a second fell ever further behind, by 13 to 17 s, until the attack ended. Calls over HTTP/1.1 took under 0.7 s meanwhile.
+A stranger opened 100 connections a second at an edge, and pipelined requests on each. An honest HTTP/2 connection with 18 calls a second fell ever further behind, by 13 to 18 s, until the attack ended.
+Calls over HTTP/1.1 took under 0.7 s meanwhile. Nothing was lost.
 
 ## Cause
 
-A connection whose second request finds its turn used up joins the `BacklogQueue`. There it got one turn in a hundred, which served fewer calls than arrived meanwhile, so it never left.
-
-## Fix
-
-A connection whose backlog has lasted for eight turns goes to a line of its own, and the lines take turns. So a short backlog is worked off at once, however many long ones there are.
-
-## Cost
-
-Long backlogs get a third or a half of the turns while the other lines have somebody waiting.
+A connection whose second request finds its turn used up joins the `BacklogQueue`, where each connection has an equal share. That line grew to 2,000 connections, and a round of it took a second.
+One turn a round serves fewer calls than arrive meanwhile, so the honest connection never left.
 
 ## What is open
 
-An honest connection that sends a burst too large for eight turns still shares a line with the attacker's. An attacker who sends only short bursts shares the honest line. Neither was tried.
+We tried two fixes, and the script failed with each as before, so both were undone. The first gave backlogs that had lasted for eight turns a line of their own, and the second did so for backlogs of over 8 KiB.
+With the second, a log showed that none of the attacker's connections ever counted as long. An edge reads little at a time and stops reading during a backlog, so they look like honest ones.
+
+A line for each client's address was not tried. It would not help behind a proxy.
 
 ## Tests
 
-`BacklogQueueTest` fails without the fix. `checks/defects/stranger-who-sends-ahead-stalls-http2.js` shows it on real processes.
+`checks/defects/stranger-who-sends-ahead-stalls-http2.js` is expected to fail.

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
 
 /**
@@ -13,9 +12,8 @@ import java.util.SequencedSet;
  * loop polls between slices of that work. So a client that sends one request at a time is served
  * promptly, however many others have sent thousands.
  *
- * <p>Connections that leave their answers unread have a line of their own, and so have those whose
- * backlog has lasted for many turns. The lines take turns too. So however many those connections
- * are, one that has sent a few requests at once gets at least every third turn.
+ * <p>Connections that leave their answers unread have a line of their own, and the two lines
+ * alternate. However many those are, they take only every other turn from the rest.
  */
 final class BacklogQueue {
   private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
@@ -23,43 +21,33 @@ final class BacklogQueue {
   /** The tasks that a slice leaves behind wait for its end, and so do links on the same loop. */
   private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
 
-  private final SequencedSet<ReadThrottle> fresh = new LinkedHashSet<>();
-  private final SequencedSet<ReadThrottle> lasting = new LinkedHashSet<>();
+  private final SequencedSet<ReadThrottle> waiting = new LinkedHashSet<>();
   private final SequencedSet<ReadThrottle> notReading = new LinkedHashSet<>();
-  private final List<SequencedSet<ReadThrottle>> lines = List.of(fresh, lasting, notReading);
-  private int lastLine;
+  private boolean isTurnOfNotReading;
   private boolean isScheduled;
 
   /** One that is already waiting keeps its place. */
   void add(ReadThrottle connection, EventExecutor loop) {
-    if (lines.stream().noneMatch(line -> line.contains(connection))) {
-      lineOf(connection).add(connection);
+    if (!waiting.contains(connection) && !notReading.contains(connection)) {
+      (connection.leavesAnswersUnread() ? notReading : waiting).add(connection);
     }
     if (!isScheduled) {
       schedule(loop);
     }
   }
 
-  private SequencedSet<ReadThrottle> lineOf(ReadThrottle connection) {
-    if (connection.leavesAnswersUnread()) {
-      return notReading;
-    }
-    return connection.hasLastingBacklog() ? lasting : fresh;
-  }
-
   void remove(ReadThrottle connection) {
-    lines.forEach(line -> line.remove(connection));
+    waiting.remove(connection);
+    notReading.remove(connection);
   }
 
   private boolean isEmpty() {
-    return fresh.isEmpty() && lasting.isEmpty() && notReading.isEmpty();
+    return waiting.isEmpty() && notReading.isEmpty();
   }
 
   private ReadThrottle takeNext() {
-    do {
-      lastLine = (lastLine + 1) % lines.size();
-    } while (lines.get(lastLine).isEmpty());
-    return lines.get(lastLine).removeFirst();
+    isTurnOfNotReading = waiting.isEmpty() || (!isTurnOfNotReading && !notReading.isEmpty());
+    return (isTurnOfNotReading ? notReading : waiting).removeFirst();
   }
 
   /** Netty runs all plain tasks before it polls again, but polls before a scheduled one. */

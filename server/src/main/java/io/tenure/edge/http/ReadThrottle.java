@@ -28,14 +28,11 @@ final class ReadThrottle extends ChannelDuplexHandler {
   /** Enough for the frames that open a connection of HTTP/2, and for an ordinary request. */
   private static final int UNTIMED_STEPS = 12;
 
-  private static final int TURNS_WHILE_FRESH = 8;
-
   private BacklogQueue queue;
   private ChannelHandlerContext context;
   private BooleanSupplier hasUnreadAnswers = () -> false;
   private boolean isWanted = true;
   private boolean hasBacklog;
-  private long turnsOfBacklog;
   private int steps;
   private boolean hasBegunRequest;
   private long turnBeganNanos;
@@ -113,10 +110,6 @@ final class ReadThrottle extends ChannelDuplexHandler {
     return hasUnreadAnswers.getAsBoolean();
   }
 
-  boolean hasLastingBacklog() {
-    return turnsOfBacklog >= TURNS_WHILE_FRESH;
-  }
-
   boolean isWanted() {
     return isWanted;
   }
@@ -188,7 +181,6 @@ final class ReadThrottle extends ChannelDuplexHandler {
         deferredRecords = null;
         decrypt.run();
       }
-      turnsOfBacklog = hasBacklog() ? turnsOfBacklog + 1 : 0;
       adjust();
       passOnEnd();
       if (!hasBacklog()) {
