@@ -16,7 +16,7 @@ Such numbers are sent as the strings that [a host reads](../docs/values.md). A `
 
 ## Cost
 
-A program that passed a `Map` or a `Set`, and did not miss its content, now gets an error. The option `json` replaces this rule with that of another library.
+A program that passed a `Map` or a `Set`, and did not miss its content, now gets an error. A host refuses such a string directly for a `double` parameter, as it did the null, and takes it as text for a `String`. The option `json` replaces this rule with that of another library.
 
 ## Tests
 

@@ -43,6 +43,11 @@ A dead learner is replaced only once its partition has a leader. The operator in
 
 In both cases the replica keeps its files when it meets the new leader, as after any false word.
 
+## A bug of the instructions
+
+A tester followed the first text of the steps, and vouched while the two stores were still booting. The other voters then called the learner silent, and said that a word would lose its entries, which it did.
+The steps now say to wait until no replica says "Not going on". `checks/defects/vouch-right-after-copying-a-learner.js` follows them, and with `--too-early` still shows that loss. The stores that hold the copy then stop, and keep their files.
+
 ## Tests
 
 `models/moves.pml` holds with `VOUCH_FOR_A_COPY`, both with `LEARNER` and with `SHRINK` during a move, and with an operator who may copy the highest log. With `VOUCH_PASSES_OVER_COPIES` it loses an entry in both.

@@ -1,7 +1,6 @@
-// Happens: an operator gives a voter the learner's folder, starts both stores, and then vouches "wherever status still asks for it", as docs/operating.md says.
-// While the two stores boot, the other voters call the learner silent and ask for a further word. That word gives up the entries that have just been copied.
-// Should: the partition goes on with every name. With --control the operator first waits until no replica says "Not going on".
-const { check, defect, control, say, sleep, together, until, Cluster, STORES_APART, write, read, must, show, request } = require('./lib');
+// An operator gives a voter the learner's folder, starts both stores, and then follows docs/operating.md: waits until no replica says "Not going on", and vouches where status asks.
+// Should: the partition goes on with every name. An earlier text lacked the wait, and a word while the stores booted gave the copy up. With --too-early the operator does that.
+const { check, defect, say, sleep, together, until, Cluster, STORES_APART, write, read, must, show, request } = require('./lib');
 const fs = require('fs');
 
 const NAMES = 30, COPYING_MS = 8000;
@@ -37,7 +36,7 @@ check(async () => {
   await sleep(COPYING_MS);
   for (const store of [one, learner]) store.start();
   await sleep(500);
-  if (control) for (const store of voters) await until(60, async () => !(await statusOf(store)).includes('Not going on'), 'the copy to be heard');
+  if (!process.argv.includes('--too-early')) for (const store of voters) await until(60, async () => !(await statusOf(store)).includes('Not going on'), 'the copy to be heard');
   for (const store of voters) {
     const status = await statusOf(store);
     if (!status.includes('./tenure vouch')) continue;
