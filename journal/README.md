@@ -27,6 +27,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An alarm that used a `BigDecimal`, an enum or an `Optional` never saw that it could go on](alarm-that-uses-a-result-never-goes-on.md) †
 - [An alarm that gave up by the machine's clock got `key_reused` for ever](alarm-with-a-deadline-is-taken-for-erratic.md)
 - [An HTTP/2 connection stalled, and the cause was in the client](an-http2-connection-stalled.md)
+- [A value with `@JsonTypeInfo` lost its name, and a withdrawal was applied as a deposit](annotated-variant-loses-its-name.md) †
 - [Another call ran under the key of a turn that was half done](another-call-runs-under-a-half-done-key.md)
 - [Some arguments were accepted and arrived changed](argument-arrives-changed.md)
 - [An argument that named another variant was silently converted](argument-of-another-variant-is-accepted.md)
@@ -101,6 +102,9 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An heir that was short of cores took every lost object](full-heir-takes-every-object.md) †
 - [A straight pipeline filled its outbox for good](full-outbox-stops-a-pipeline-for-good.md)
 - [A leader's pause still prolonged the long tenancy of a dead host](grace-prolongs-a-silent-tenancy.md)
+- [Tests of one group depended on when checkpoints were made](group-tests-raced-with-checkpoints.md)
+- [Tests of one group stopped a replica before it had saved what they assumed](group-tests-stopped-a-replica-too-early.md)
+- [Tests of one group could write to a leader that was handing over](group-tests-wrote-to-a-former-leader.md)
 - [A link that passes only small packets gets a detour](half-dead-link-gets-no-detour.md)
 - [A hook or an alarm whose call had failed once never succeeded](hook-never-gets-over-a-failed-call.md)
 - [One batch under a host's certificate ended a shard for good](host-key-ends-a-shard-for-good.md)
@@ -114,11 +118,13 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [An alarm charged both a card that had rejected it and its fallback](invented-null-pays-beside-the-fallback.md)
 - [An alarm failed for ever if an earlier call's result named its next callee](invented-result-hides-a-later-call.md)
 - [An invented `false` got a sound turn refused](invented-result-refuses-a-sound-turn.md) †
+- [The Java client ignored the type arguments of an inherited interface](java-client-ignores-type-arguments.md)
 - [The Java client sent half an emoji as "?", and could not read one in a member's name](java-client-mangles-half-an-emoji.md)
 - [A Java subscriber that closed its own subscription could make no more calls](java-subscriber-that-reloads-goes-deaf.md)
 - [A plain JDK socket got an event with the data of another](jdk-socket-gets-a-wrong-event.md)
 - [Json.as dropped the members that its type lacked](json-as-drops-members.md)
 - [The Kubernetes manifest had no place for revoked certificates](kubernetes-manifest-has-no-place-for-revocations.md)
+- [When every host declined, edges preferred the one that was catching up](last-resort-prefers-a-host-that-is-catching-up.md)
 - [A late host kept leases that it could not use](late-host-keeps-leases-it-cannot-use.md)
 - [A route that passes only heartbeats counts as cut](leader-that-cannot-replicate-stays.md)
 - [No leader was seen to step down under load alone](leaders-step-down-under-load.md)
@@ -170,6 +176,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A reader's socket that later wrote lost its `Tenure-Home`](readers-socket-forgets-its-home.md)
 - [`onConnect` ran twice for a reader's socket](readers-socket-is-admitted-twice.md)
 - [A page could read from a node by DNS rebinding](rebound-page-can-read.md)
+- [A test of refilling counted pieces that a stopped replica had asked for](refill-test-counted-old-pieces.md)
 - [A replica that crashed just after it had caught up still counted as emptied](refilled-replica-still-counts-as-emptied.md)
 - [An argument that its own constructor refused stopped its channel for a day](refused-argument-waits-for-another-jar.md)
 - [A client was told `applied: "no"` although its call had changed another object](refused-call-has-charged-another-object.md)
@@ -187,7 +194,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A leader that is still applying its log makes way for a replica that has finished](replaying-replica-is-elected.md)
 - [After a false `vouch`, replicas differed and nothing noticed](replicas-differ-after-a-false-vouch.md)
 - [A test of a newcomer depended on how fast checkpoints were made](replication-tests-that-could-fail-by-chance.md)
-- [After a restart on other ports, one node and its peers did not hear each other](restart-on-other-ports-leaves-a-node-unheard.md) †
+- [After a restart on other ports, one node and its peers did not hear each other](restart-on-other-ports-leaves-a-node-unheard.md)
 - [A survivor that was restarted soon after a region's loss waited for that region](restart-soon-after-a-loss-waits-for-good.md) †
 - [A restarted host was given objects while its node was still applying its logs](restarted-host-is-chosen-too-early.md)
 - [A restarted leader with a long log never committed](restarted-leader-never-commits.md)
@@ -196,6 +203,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [After a move and a restore, a retry could say `applied: "no"` although its first attempt had called another object](restore-forgets-an-unfinished-call.md)
 - [A restore dropped results that were well within their window](restore-forgets-fresh-results.md)
 - [A restore of several very large results failed over a slow link](restore-of-large-results-drops-its-uploads.md)
+- [A result lost or changed a member of an unusual class](result-loses-a-member.md) †
 - [The results of one object's effects ended one host after another](results-of-effects-fill-every-host.md)
 - [Sockets that resumed and hung up ended their edge](resuming-sockets-that-hang-up-kill-an-edge.md)
 - [An alarm that pays a fallback and then throws the rejection pays both](rethrown-rejection-pays-beside-the-fallback.md) †
@@ -243,9 +251,11 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A stranger ended or froze a node by sending requests ahead](stranger-kills-a-node-by-sending-ahead.md)
 - [A stranger ended a node over HTTP/2](stranger-kills-a-node-over-http2.md)
 - [A stranger ended a node with a dozen connections](stranger-kills-a-node-with-a-few-connections.md)
+- [A stranger who sends requests ahead stalls an honest HTTP/2 connection](stranger-who-sends-ahead-stalls-http2.md) †
 - [Reads that would not stop could end one node after another](stuck-reads-end-node-after-node.md)
 - [Turns that would not stop shut all objects out of their method](stuck-turns-fill-a-lane.md)
 - [A subscription ended for good if its token expired on its way](subscription-ends-when-a-token-expires-on-its-way.md)
+- [A new id at a dead node's address kept objects out of reach](successor-at-a-dead-nodes-address.md)
 - [An owner whose machine was suspended answered stale reads](suspended-owner-answers-a-stale-read.md)
 - [System tests of faults waited 90 s for most calls](system-tests-waited-90-seconds.md)
 - [The JUnit extension applied an alarm's call once for each attempt](test-kit-answers-otherwise-than-a-cluster.md) †
@@ -263,8 +273,10 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [On an S3 store without conditional puts, two backups could replace each other](two-backups-end-in-the-same-moment.md)
 - [Two stores that started without their volumes elected a third that was behind](two-missing-volumes-roll-a-shard-back.md)
 - [Two old disks from a time of two voters overwrote the third replica](two-old-disks-erase-the-third.md) †
+- [Two partial voters spoil each other's elections](two-partial-voters-depose-each-other.md) †
 - [Two retired replicas and a stale third elected a second leader](two-retired-replicas-fork-a-shard.md)
 - [Two voters ignored a third replica that had every write](two-voters-ignore-a-third-that-has-every-write.md)
+- [The TypeScript client sent NaN and the infinities as null, and a Map as an empty object](typescript-client-sends-infinity-as-null.md)
 - [A TypeScript subscriber on a slow link never got past a large event](typescript-subscriber-never-gets-past-a-large-event.md)
 - [A TypeScript subscription that was refused for good retried for ever](typescript-subscription-hides-a-lasting-refusal.md)
 - [An undoing call that had timed out had no footprint](undoing-call-that-timed-out-has-no-footprint.md)
@@ -275,17 +287,20 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [A pattern, a shared wrapped list and a JSON tree came back with another meaning](value-changes-its-meaning.md)
 - [A stored subclass of a map changed at every read](value-is-changed-by-its-own-put.md)
 - [A sorted collection behind a wrapper came back unsorted](value-loses-its-comparator.md)
-- [`vouch` beside a spare store emptied a shard](vouch-beside-a-spare-store-empties-a-shard.md) †
+- [`vouch` beside a spare store emptied a shard](vouch-beside-a-spare-store-empties-a-shard.md)
 - [`vouch` cut short the search for where a former log meets a peer's](vouch-cuts-the-search-of-a-former-log-short.md)
 - [`vouch` gave up a former log that a peer could have taken](vouch-gives-up-a-former-log.md) †
+- [`vouch` passed over a learner's copy](vouch-passes-over-a-learner.md) †
 - [After damage to two logs, the `vouch` that `status` advised stopped both replicas](vouch-stops-replicas-with-damaged-logs.md)
 - [Coordinators that were vouched for numbered the map from 1, and were ignored](vouched-coordinators-are-ignored.md)
 - [Messages that waited for a slow receiver stopped their host for good](waiting-messages-stop-a-host-for-good.md)
 - [`watch` exited with 0 when its output could not be written](watch-hides-a-full-disk.md)
+- [A message with arguments of the declared types was refused by its own jar, and dropped](well-typed-message-is-dropped.md) †
 - [The new checks of effects and messages refused values that arrive whole](whole-values-are-refused.md)
 - [Withdrawing the last signing key withdrew nothing](withdrawn-last-key-stays-valid.md)
 - [A wrong wall clock and one crash stranded an object's messages and effects](wrong-clock-strands-an-outbox.md)
 - [A Yjs array of millions of tiny values got its room quarantined](yjs-array-of-tiny-values-is-quarantined.md)
+- [A Yjs edit that was sent during the handshake was dropped silently if its editor then closed](yjs-edit-during-the-handshake-is-dropped.md)
 - [A Yjs edit was stored after its room's deletion, and later followers were thrown out](yjs-edit-outlives-its-rooms-deletion.md)
 - [A Yjs follower that had made no edit was thrown out for good](yjs-follower-is-thrown-out-for-tidying.md)
 - [A Yjs follower was thrown out for loading its own cache of the room](yjs-follower-with-a-cache-is-thrown-out.md)
