@@ -126,6 +126,7 @@ A † marks one of which some part is still among the [known issues](../docs/kno
 - [The Kubernetes manifest had no place for revoked certificates](kubernetes-manifest-has-no-place-for-revocations.md)
 - [When every host declined, edges preferred the one that was catching up](last-resort-prefers-a-host-that-is-catching-up.md)
 - [A late host kept leases that it could not use](late-host-keeps-leases-it-cannot-use.md)
+- [A late retry of a half-done call gets a 500, and not `key_expired`](late-retry-of-a-half-done-call-is-a-500.md) †
 - [A route that passes only heartbeats counts as cut](leader-that-cannot-replicate-stays.md)
 - [No leader was seen to step down under load alone](leaders-step-down-under-load.md)
 - [One frame, or a stranger's handshakes, could fill a node's heap through its link port](link-port-holds-unbounded-memory.md)

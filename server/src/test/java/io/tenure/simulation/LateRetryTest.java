@@ -1,0 +1,56 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A client's turn never hears from its callee, and the client retries beyond the key window. */
+class LateRetryTest {
+  private final Workbench bench = new Workbench(1, Duration.ofSeconds(60), Till.class);
+
+  /** Expected to fail: see journal/late-retry-of-a-half-done-call-is-a-500.md. */
+  @Test
+  void itIsToldThatItsKeyHasExpired_expectedToFail() {
+    bench.call("till/x", "add", Map.of());
+    bench.home = "c";
+    bench.call("till/y", "add", Map.of());
+    loseTheCalleesResults();
+
+    Result last = forward();
+    for (int retry = 0; retry < 30 && last.code().isRetryable(); retry++) {
+      bench.world.runFor(10_000);
+      last = forward();
+    }
+
+    assertThat(bench.call("till/y", "total", Map.of()).asInt()).isEqualTo(2);
+    assertThat(last.mayHaveApplied()).isTrue();
+    assertThat(last.code()).as("it should be KEY_EXPIRED").isEqualTo(Code.OBJECT_FAILED);
+  }
+
+  private Result forward() {
+    return bench.await("till/x", "forward", Map.of("to", "y"), "key");
+  }
+
+  private void loseTheCalleesResults() {
+    Set<Long> ids = new HashSet<>();
+    bench.cluster.network.loses =
+        message -> {
+          if (message instanceof Call call && call.getMethod().equals("add")) {
+            ids.add(call.getId());
+          }
+          return message instanceof Reply reply
+              && reply.getStatus() == Status.OK
+              && reply.getValue().toStringUtf8().equals("2")
+              && ids.remove(reply.getId());
+        };
+  }
+}
