@@ -24,7 +24,8 @@ A message by name that does not fit is still sent, and then comes back or is dro
 
 ## Bugs of the fix
 
-A second tester showed that a member was skipped if it had a getter's name, although a `@JsonAlias` or a `@JsonAnySetter` would have taken it. Those now win, in results and `Json.as` too.
+A second tester showed that a member was skipped if it had a getter's name, although a `@JsonAlias` or a `@JsonAnySetter` would have taken it. Those now win in arguments, as they did before.
+At first they won in results and `Json.as` too, where a third tester showed that they then took in a getter's result (`result-takes-in-a-getters-value`). That was undone.
 The fix had also let a message by method reference lack members, so a record whose annotations hid them all arrived as zeros. That was undone, and such a turn fails.
 
 ## What is open
@@ -34,6 +35,9 @@ If one jar has a member where another has only a getter of that name, a receiver
 
 Two fixes were considered, and neither was built. The receiver could compare the skipped member with its getter's result, but it would then drop a message whose getter reads the clock, with no change of jar.
 The sender could leave such getters out, but it cannot tell them from the members of a class that is read through a builder.
+
+An argument whose alias or any-setter does take a getter's result arrives changed, as it did before. Its reader cannot tell that from a member that an older jar sent under that name, and we broke one of the two with each choice.
+A result goes the other way, and skips such a member. `@JsonIgnore` on the getter avoids all of these.
 
 ## Tests
 

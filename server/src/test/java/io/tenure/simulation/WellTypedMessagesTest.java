@@ -34,6 +34,12 @@ class WellTypedMessagesTest {
     }
   }
 
+  record Delay(@JsonAlias("seconds") long millis) {
+    public long getSeconds() {
+      return millis / 1000;
+    }
+  }
+
   static final class Extras {
     private final transient Map<String, String> all = new HashMap<>();
 
@@ -62,6 +68,8 @@ class WellTypedMessagesTest {
         case "omitted" -> payee.send(Payer::note, new Note("hi", null));
         case "alias" -> payee.send("charge", Map.of("price", Map.of("cents", 5)));
         case "anySetter" -> payee.send("greet", Map.of("extras", Map.of("name", "ann")));
+        case "result" -> payee.send(Payer::limit, 1.0 * payee.call(Payer::delay).millis());
+        case "delay" -> payee.send(Payer::pause, new Delay(5000));
         case "null" -> payee.send(Payer::take, null);
         case "lacking" -> payee.send("take", Map.of("amount", Map.of()));
         case "misspelt" -> payee.send("take", Map.of("amount", Map.of("cents", 5, "zro", true)));
@@ -90,6 +98,15 @@ class WellTypedMessagesTest {
       booked.set("" + extras.getName());
     }
 
+    @ReadOnly
+    public Delay delay() {
+      return new Delay(5000);
+    }
+
+    public void pause(Delay delay) {
+      booked.set("" + delay.millis());
+    }
+
     public void note(Note note) {
       booked.set(note.text());
     }
@@ -111,7 +128,8 @@ class WellTypedMessagesTest {
     "callByName, 5",
     "infinity, Infinity",
     "alias, 5",
-    "anySetter, ann"
+    "anySetter, ann",
+    "result, 5000.0"
   })
   void itsJsonIsNotWhatAClientMaySend_itArrives(String way, String booked) {
     assertThat(pay(way)).isEqualTo(Code.OK);
@@ -133,6 +151,14 @@ class WellTypedMessagesTest {
     pay(way);
 
     assertThat(bookedBy("payee")).isEmpty();
+  }
+
+  /** Expected to fail: see journal/well-typed-message-is-dropped.md. */
+  @Test
+  void anAliasHasTheNameOfAGetterWithAnotherValue_theMemberArrives_expectedToFail() {
+    pay("delay");
+
+    assertThat(bookedBy("payee")).as("it should be 5000").isEqualTo("5");
   }
 
   @Test

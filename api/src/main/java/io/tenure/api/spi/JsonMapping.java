@@ -76,7 +76,10 @@ public final class JsonMapping {
 
   /** For what another object wrote, which includes the results of its values' getters. */
   public static final JsonMapper WRITTEN_ARGUMENTS =
-      ARGUMENTS.rebuild().addModule(SkipComputedProperties.module()).build();
+      ARGUMENTS
+          .rebuild()
+          .addModule(SkipComputedProperties.unlessAnAliasOrAnAnySetterTakesThem())
+          .build();
 
   /** The same, but that object's jar may be older, so a member may be absent, as when stored. */
   public static final JsonMapper SENT_ARGUMENTS =

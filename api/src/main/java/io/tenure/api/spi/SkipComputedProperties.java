@@ -15,8 +15,20 @@ import tools.jackson.databind.module.SimpleModule;
 final class SkipComputedProperties extends ValueDeserializerModifier {
   private static final long serialVersionUID = 1;
 
-  static SimpleModule module() {
-    return new SimpleModule("whole").setDeserializerModifier(new SkipComputedProperties());
+  private final boolean sparesWhatCanBeRead;
+
+  private SkipComputedProperties(boolean sparesWhatCanBeRead) {
+    this.sparesWhatCanBeRead = sparesWhatCanBeRead;
+  }
+
+  /** For JSON that the same class is likely to have written. */
+  static SimpleModule always() {
+    return new SimpleModule("whole").setDeserializerModifier(new SkipComputedProperties(false));
+  }
+
+  /** For arguments, which a map or another jar's class may have written. */
+  static SimpleModule unlessAnAliasOrAnAnySetterTakesThem() {
+    return new SimpleModule("whole").setDeserializerModifier(new SkipComputedProperties(true));
   }
 
   @Override
@@ -24,11 +36,13 @@ final class SkipComputedProperties extends ValueDeserializerModifier {
       DeserializationConfig config,
       BeanDescription.Supplier description,
       BeanDeserializerBuilder builder) {
-    if (builder.getAnySetter() != null) {
-      return builder;
-    }
     Set<PropertyName> aliases = new HashSet<>();
-    builder.getProperties().forEachRemaining(member -> aliases.addAll(member.findAliases(config)));
+    if (sparesWhatCanBeRead) {
+      if (builder.getAnySetter() != null) {
+        return builder;
+      }
+      builder.getProperties().forEachRemaining(it -> aliases.addAll(it.findAliases(config)));
+    }
     SerializationConfig writing = JsonMapping.VALUES.serializationConfig();
     for (BeanPropertyDefinition property :
         writing

@@ -18,7 +18,7 @@ public final class WholeReading {
       JsonMapping.VALUES
           .rebuild()
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .addModule(SkipComputedProperties.module())
+          .addModule(SkipComputedProperties.always())
           .build();
 
   private WholeReading() {}
