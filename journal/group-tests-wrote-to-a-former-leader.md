@@ -16,4 +16,4 @@ As a client would, `write` gives each later leader those of its own lines that t
 
 ## Cost
 
-None.
+A reviewer read all of these repairs, and found none that hides a lost write. But a needless election during a write no longer fails a test that does not compare terms, and the tests now cover only one of the three ways to stagger checkpoints.

@@ -50,6 +50,8 @@ The steps now say to wait until no replica says "Not going on". `checks/defects/
 
 ## Tests
 
+A reviewer asked whether the model's case `NEWCOMER_IS_IGNORED` still needs its own flag. It does: with only that flag removed, and `LAST_INDEX=4`, the model holds.
+
 `models/moves.pml` holds with `VOUCH_FOR_A_COPY`, both with `LEARNER` and with `SHRINK` during a move, and with an operator who may copy the highest log. With `VOUCH_PASSES_OVER_COPIES` it loses an entry in both.
 Its logs have only committed entries, so the two cases above, and the further word, are left to the tests.
 

@@ -38,7 +38,8 @@ A second tester had a new client make 10,000 edits during the handshake, wait fo
 (`checks/defects/yjs-burst-during-the-handshake-is-saved-slowly.js`). Now only the first 16 are saved as they come, and the rest are left to the answer. `newAuthorMakesThousandsOfEdits…` fails without that.
 
 That tester also found that a cached copy of the room with one new letter was stored whole at each visit (`yjs-cache-is-stored-again-and-again`), so an update of over 4 KiB is left to the answer too.
-An older host's refusal of `life` lost the edit (`upgrade-loses-a-yjs-edit-from-the-handshake`), and a client that closed with offline edits and had typed nothing more got a normal close. Each now has a case in `YjsSocketTest`.
+An older host's refusal of `life` lost the edit (`upgrade-loses-a-yjs-edit-from-the-handshake`), and a client that closed with offline edits and had typed nothing more got a normal close.
+And a socket that was reset just before its close was decoded never left its room, since the close replaced that step (`yjs-socket-that-is-reset-stays-in-its-room`). Each of these now has a case in `YjsSocketTest`.
 
 ## Tests
 

@@ -122,6 +122,10 @@ final class YjsSocket extends Socket {
 
   @Override
   void answerClose(byte[] payload) {
+    if (!channel.isActive()) {
+      // It is leaving once the upload is idle, and that step must not be replaced.
+      return;
+    }
     upload.whenIdle(
         () -> {
           if (writer().isClosing()) {

@@ -24,6 +24,7 @@ import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Call;
 import io.tenure.wire.Events;
 import io.tenure.wire.Status;
+import io.tenure.wire.Unsubscribe;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -270,6 +271,26 @@ class YjsSocketTest {
 
     assertThat(author.heard()).endsWith("close 1013");
     assertThat(synced().heard()).containsExactly("synced ");
+  }
+
+  @Test
+  void connectionIsResetBeforeItsCloseIsDecoded_theSocketStillLeavesItsRoom() {
+    YjsClient author = synced();
+    YjsSocket socket = author.wire.channel.pipeline().get(YjsSocket.class);
+    var network = node.network;
+    var sent = new ArrayList<Object>();
+    node.network =
+        (message, delivery) -> {
+          sent.add(message);
+          network.accept(message, delivery);
+        };
+
+    author.send(UPDATE, typing(1, 0, 5, 0));
+    author.wire.channel.close();
+    socket.answerClose(new byte[0]);
+    pass(10_000);
+
+    assertThat(sent).hasAtLeastOneElementOfType(Unsubscribe.class);
   }
 
   @Test
