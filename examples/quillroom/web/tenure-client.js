@@ -339,8 +339,14 @@ function withDefaults(options) {
     attemptTimeoutMs: options.attemptTimeoutMs ?? 12e3,
     heartbeatMs: options.heartbeatMs ?? 3e3,
     token: async () => typeof options.token === "function" ? options.token() : options.token,
-    json: options.json ?? JSON
+    json: options.json ?? { parse: JSON.parse, stringify: (it) => JSON.stringify(it, unchanged) }
   };
+}
+function unchanged(_name, value) {
+  if (value instanceof Map || value instanceof Set) {
+    throw new TypeError("JSON has no Map and no Set, so pass a plain object or an array");
+  }
+  return typeof value === "number" && !Number.isFinite(value) ? String(value) : value;
 }
 
 // src/patience.ts
