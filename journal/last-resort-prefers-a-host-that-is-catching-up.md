@@ -23,6 +23,8 @@ Only the choice of the claimant has changed, so the rules of leases and their mo
 
 ## What is open
 
+No gain has been measured. That fault cost 8.4 s in run 66, without the fix, and 9.6 s in run 69, with it. A tester only read the change.
+
 A host whose node has caught up counts as fit, although its code is still cold. Wake-ups for alarms do not compare lags, and neither does the first call of an edge to a shard, if the hosts have only declined its trial.
 
 ## Tests
