@@ -23,11 +23,11 @@
     <module>clients/java</module>
     <module>junit</module>
     <module>tools</module>
-    <module>testkit</module>
+    <module>testing/testkit</module>
     <module>bench</module>
-    <module>torture</module>
-    <module>schedules</module>
-    <module>system-tests</module>
+    <module>testing/torture</module>
+    <module>testing/schedules</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

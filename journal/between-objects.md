@@ -44,7 +44,7 @@ sender had refunded it.
 
 ### The model
 
-`models/messages.pml` was written after the first version of the code, and found no fault in it. It gives a counterexample for each of eleven rules that we take out. Three of them matter only after a restore: the epoch in the id, comparing
+`testing/models/messages.pml` was written after the first version of the code, and found no fault in it. It gives a counterexample for each of eleven rules that we take out. Three of them matter only after a restore: the epoch in the id, comparing
 ids and not counts, and answering "forgotten" and not "applied" for a copy from before a recorded failure.
 
 ## Calls

@@ -57,5 +57,5 @@ every buffer is in one. `SmallHeapTest` now has both crowds, and `LargeOutputTes
 
 - A write's large result is always sent, since the call has been applied. Storage paces such writes. If an edge is slower still, its link is reset at 128 MiB.
 - Leases written by older versions do not know their largest result. Until those keys expire, only the store's refusal bounds their lookups.
-- Each link may hold one frame that is half read, which is in no budget of the process. The groups' inboxes [now are](inboxes-are-in-no-budget.md).
+- Each link may hold one frame that is half read, which is in no budget of the process. The groups' inboxes [now are](bugs/inboxes-are-in-no-budget.md).
 - Turns that run aside at the same moment can each allocate a result before any is counted.

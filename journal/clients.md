@@ -77,4 +77,4 @@ So the fault was in torture's client, but our own Java client uses the same clas
 | The edge always pauses after an upgrade | Slows every client, and no pause is long enough on a busy machine |
 | The edge waits for the client's first frame, if the client asks for that (`StartGate`) | Chosen. It costs those clients one round trip to their edge |
 
-That left every other user of the JDK's client exposed, so [the edge now waits without being asked](jdk-socket-gets-a-wrong-event.md). The earlier tests missed it because it needs a read of more than one buffer at the very moment of the upgrade.
+That left every other user of the JDK's client exposed, so [the edge now waits without being asked](bugs/jdk-socket-gets-a-wrong-event.md). The earlier tests missed it because it needs a read of more than one buffer at the very moment of the upgrade.

@@ -91,11 +91,11 @@ In a trial of the transport alone, one node talked to 300 in another region, wit
 ## What is left
 
 - We had hoped to delete the edge's `contests` and `UnreachableOwnerDetector`. They stay, because they are all that helps when no single relay joins two nodes.
-  They now [help an edge while others keep calling the owner](edge-cut-from-a-busy-owner.md) too.
-- If few nodes of a large region reach both ends, they are [found late](search-misses-the-only-relay.md).
+  They now [help an edge while others keep calling the owner](bugs/edge-cut-from-a-busy-owner.md) too.
+- If few nodes of a large region reach both ends, they are [found late](bugs/search-misses-the-only-relay.md).
 - A node that starts, or returns from isolation, is sometimes reached through a relay a moment before it is reached directly. That costs one more report of a lost link.
 - Noticing a silent cut takes two to three seconds, counted in the connections' ticks of a second. That is longer than a tenancy, so a host that is cut from its shard's
   leader may lose its objects before its detour is there.
-- A link that loses many packets takes a detour only [from 30% on](lossy-region-keeps-its-objects.md).
+- A link that loses many packets takes a detour only [from 30% on](bugs/lossy-region-keeps-its-objects.md).
 - Relays are chosen without regard to their load, and the third region carries all that crosses the cut. We have not measured a cut at full load.
 - The simulation replaces `net`, so it has no detours, and its cuts are those that no relay bridges.

@@ -10,7 +10,7 @@ takes 150 ms or more, and the claims of 30,000 objects queued in the same stream
 
 | Option | What became of it |
 |---|---|
-| The leader answers claims from its memory, before they commit | Rejected. A deposed leader can promise one object to two hosts. `models/shares.pml` shows it with `SHARE_IN_LEADERS_MEMORY`. |
+| The leader answers claims from its memory, before they commit | Rejected. A deposed leader can promise one object to two hosts. `testing/models/shares.pml` shows it with `SHARE_IN_LEADERS_MEMORY`. |
 | The entry that ends a tenancy names one successor | Not built. Edges spread a lost host's objects over the whole crew, and the shard does not know which hosts the edges can reach. |
 | Every object is always covered by a share | Not built. It would also save a commit on every cold write, but rebalancing and releasing would have to move shares, not leases. It remains a lead for speed. |
 | A share covers only orphans, and goes to the first host that asks | Built. |
@@ -35,7 +35,7 @@ The first design let a leader answer whenever the claimant had the share. The mo
 settled, and lost, could be answered from a later state. A leader now answers only claims whose batch it has not applied. A host believes an
 answer only if that leader has applied every batch that the host knows to be applied, and every batch in which it gave up a share.
 ([The first of these was later relaxed](the-seconds-after-a-loss.md#early-answers-were-thrown-away).)
-`models/check` takes each rule out and demands a counterexample.
+`testing/models/check` takes each rule out and demands a counterexample.
 
 The first code also used one hash for a name's shard and for its share, so a shard's names fell into few shares. `RefugesTest` noticed the uneven spread.
 

@@ -17,7 +17,7 @@ This page is about the move itself. [docs/moves.md](../docs/moves.md) describes 
 | Verdict | target | Opens the object, or discards the copy of a move that was aborted |
 | New home | directory | Only a hint by now |
 
-We modelled it first, in `models/migration.pml`. It holds in all 4.6 million states, and breaks when any one of eight rules is taken out. Three of those concern leases that the log does not fully show:
+We modelled it first, in `testing/models/migration.pml`. It holds in all 4.6 million states, and breaks when any one of eight rules is taken out. Three of those concern leases that the log does not fully show:
 
 - The heir to a share runs an object before its claim is in the log. So a lease with an heir cannot be frozen, and the heir is first asked to give up that share.
 - A frozen lease must not be inherited when its holder dies.

@@ -69,4 +69,4 @@ no difference, and every group recovered. With the gate taken out, the first see
 ## Not covered
 
 A table may be ahead of its own log. That is harmless while some replica still has those entries. If an operator vouches them away,
-this replica keeps their effects and the others do not. That is [now detected](replicas-differ-after-a-false-vouch.md).
+this replica keeps their effects and the others do not. That is [now detected](bugs/replicas-differ-after-a-false-vouch.md).

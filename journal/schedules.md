@@ -102,7 +102,7 @@ counts as forgetful until its node has heard the current map, and the schedules 
 
 ## The rule for disks, which we narrowed twice
 
-The gate has [since been fixed](two-old-disks-erase-the-third.md), and the rule is wide again: any disk may forget while a good copy is left.
+The gate has [since been fixed](bugs/two-old-disks-erase-the-third.md), and the rule is wide again: any disk may forget while a good copy is left.
 
 At first a second disk of a group could forget as soon as the group had committed a new entry, since the whole log is then on two disks again. That is more than assumption 2 promises: the first disk may
 still be empty, so nothing has been copied again. We changed the default to wait until it is refilled or replaced, and kept the first rule as `--disk-rule committed`. The second narrowing is the one above.

@@ -113,7 +113,7 @@ Now the encodings are compared in blocks, wherever fields end. The format of a c
 | Connections to seeds | kept by any node with under 32 links, so a seed had nearly all | closed after two idle minutes |
 | `/v1/admin/shards` | looked at every group for each answer | looks at one. It still asks every replica, so do not poll it on every edge |
 
-The first had been [found and mended](bugs.md) once before. That cure pinged a shard's hosts after 400 ms of trouble. But a call that had merely
+The first had been [found and mended](bugs/earlier.md) once before. That cure pinged a shard's hosts after 400 ms of trouble. But a call that had merely
 *chosen* a dead host moved on at once, and so the trouble never lasted that long.
 
 The slower pings have a price. An edge that only listens to a dead host's rooms, and has rooms on a hundred other hosts, may now take 6 s to notice.

@@ -70,7 +70,7 @@ which we changed together, they took at most about two. A program cannot ask for
 An heir believed a leader's early answer only if that leader had applied every batch that the heir knew to be applied. But the answer is read on another thread, and a busy host
 gets the result of a batch every 4 ms. So the answers to large batches were often overtaken, and their objects waited for two commits after all.
 What matters is that the leader has seen every earlier claim of the same object, and all of those were answered before this claim was sent. The host now compares with what it knew at that
-time. `models/shares.pml` holds with the weaker rule, also with six operations (39 million states), and still fails without any.
+time. `testing/models/shares.pml` holds with the weaker rule, also with six operations (39 million states), and still fails without any.
 
 No test had counted how many early answers were used. The simulation demanded only that some were.
 

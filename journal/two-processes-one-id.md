@@ -40,7 +40,7 @@ So a process is only dismissed once another was alive after it began, which neve
 
 - Dismissals are kept in memory. Suppose that X is cut off while X' replaces it, then B restarts, and X reaches B before X' does and
   never reaches A. B and X are then a quorum again. Closing that needs the dismissals in the Raft log, or a new pass through the gate
-  whenever a peer restarts. It has [since been closed](replaced-store-wakes-and-forks-a-shard.md) in a third way.
+  whenever a peer restarts. It has [since been closed](bugs/replaced-store-wakes-and-forks-a-shard.md) in a third way.
 - A machine that is cloned *with its memory* has the same random number.
 - A twin whose only seed is the original is turned away without being told why.
-- A new twin could end both processes. That [now takes a partition](twin-reaches-a-node-without-a-link.md).
+- A new twin could end both processes. That [now takes a partition](bugs/twin-reaches-a-node-without-a-link.md).

@@ -55,7 +55,7 @@ Through the proxy it took 13 to 15 s. The proxy looks up every new connection in
 After a long outage under real load, add the time to [fetch a checkpoint](refilling.md). We did not measure that here. A group of three voters could not have committed anything with that replica
 before then either. The difference is that it would have recovered by itself, whereas this one waits for the survivor or for `vouch`.
 
-**Two old disks were more dangerous than before.** This has [since been fixed](two-old-disks-erase-the-third.md), and two survivors that both restart now wait for the third. Suppose that both survivors are copied while they are the only voters, the third returns, and later both are restored from those
+**Two old disks were more dangerous than before.** This has [since been fixed](bugs/two-old-disks-erase-the-third.md), and two survivors that both restart now wait for the third. Suppose that both survivors are copied while they are the only voters, the third returns, and later both are restored from those
 copies. They then agree that they are the only voters. Nothing tells that from an honest restart of both, which is the case that we set out to allow. With three fixed voters they would have waited for the third.
 `moves.pml` with `TWO_DISK_FAULTS` shows the difference, and needs only one of the disks to be old if the other is empty. So a gate that finds two voters still waits five probes, a little over a second,
 for the third member, which sets them right if it answers. The rest is now part of [assumption 2](../docs/guarantees.md#assumptions).

@@ -45,7 +45,7 @@ export interface CallOptions extends RequestOptions {
 export interface ReadOptions extends RequestOptions {
   // Makes a read right whatever the clocks do. Off because it took 37 to 87 ms, against 2 ms from
   // the lease. Use it if a hypervisor may stop all of a host's clocks. See journal/leases.md and
-  // journal/suspended-owner-answers-a-stale-read.md.
+  // journal/bugs/suspended-owner-answers-a-stale-read.md.
   /** Confirms the read with storage, instead of trusting the owner's lease. */
   quorum?: boolean;
 }

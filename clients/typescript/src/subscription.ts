@@ -25,7 +25,7 @@ export interface SubscribeOptions<Event> {
   onEvent?(data: Event, seq: number): void;
   // Lets a subscription go on after a gap. Off so that no gap goes unnoticed. Supply it if you can
   // reload the state. Not measured. Only a bug of it has an entry:
-  // journal/client-misses-the-reset-after-a-restore.md.
+  // journal/bugs/client-misses-the-reset-after-a-restore.md.
   /**
    * Events were missed that the object no longer keeps, or the cluster was restored from a backup.
    * The next will be `seq + 1`. Reload the state here. Without this handler, a reset ends the

@@ -118,7 +118,7 @@ class LikeAClusterTest {
     assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne();
   }
 
-  /** Expected to fail: see journal/test-kit-answers-otherwise-than-a-cluster.md. */
+  /** Expected to fail: see journal/bugs/test-kit-answers-otherwise-than-a-cluster.md. */
   @Test
   void alarmLeavesOutTheRefundThatItHasMade_itDoesNotTakeEffect_expectedToFail() {
     var lodge = tenure.object(Lodge.class, "x");

@@ -27,7 +27,7 @@ public final class DrainCommand implements Callable<Integer> {
 
   // Undoes a drain. Off because the command is there to begin one. Give it when a drain was a
   // mistake, or cannot finish. Not measured. Only a bug of it has an entry:
-  // journal/cancelled-drain-starts-again.md.
+  // journal/bugs/cancelled-drain-starts-again.md.
   @Option(names = "--cancel", description = "Puts the node back into service.")
   boolean cancel;
 

@@ -16,7 +16,7 @@ import java.util.Set;
  *
  * <p>One seed may be a node of a lost cluster that has come back at its address. So a cluster that
  * serves is joined on the word of two seeds. One is enough only if nothing speaks against it, once
- * the others have answered or have had time to. {@code models/joining.pml} checks this.
+ * the others have answered or have had time to. {@code testing/models/joining.pml} checks this.
  */
 final class SeedAnswers {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();

@@ -27,7 +27,7 @@ final class BrowserOptions {
   // Lets browsers use these names, and refuses unknown ones for all clients, which stops DNS
   // rebinding. Off because a node cannot know its public names. Set it if browsers use a DNS name,
   // or if a proxy is in front of a loopback port. The gain was not measured. See
-  // journal/foreign-pages.md and journal/rebound-page-can-read.md.
+  // journal/foreign-pages.md and journal/bugs/rebound-page-can-read.md.
   @Option(
       names = "--allow-host",
       split = ",",

@@ -46,7 +46,7 @@ final class CoordinatorOptions {
   // Keeps a new cluster empty for a restore, even while clients retry at it, and keeps its nodes
   // out of the lost one. Off because the cluster serves nothing until then. Give it to every node
   // of a cluster that is to be restored. The gain was not measured. See journal/backups.md and
-  // journal/old-node-takes-over-the-new-cluster.md.
+  // journal/bugs/old-node-takes-over-the-new-cluster.md.
   @Option(
       names = "--await-restore",
       description =

@@ -34,7 +34,7 @@ final class LimitOptions {
 
   // Holds back one caller's flood, which is the only help for other calls that look just like that
   // flood. Off because one caller may be a whole backend or a proxy. Set it on a public edge with
-  // tokens. The gain was not measured. See journal/flood-starves-other-objects.md.
+  // tokens. The gain was not measured. See journal/bugs/flood-starves-other-objects.md.
   @Option(
       names = "--max-rate-per-caller",
       paramLabel = "N",

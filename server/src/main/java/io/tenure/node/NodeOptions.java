@@ -72,7 +72,7 @@ final class NodeOptions {
   // Keeps a firewall between two nodes from being bypassed through a third. Set it only for that.
   // It gains no speed: failovers took 2.2 to 4.0 s with it, and 2.0 to 3.4 s without. Off because
   // objects stay available in a partial partition, or beside a lossy region, only with detours. See
-  // journal/detours.md and journal/lossy-region-keeps-its-objects.md.
+  // journal/detours.md and journal/bugs/lossy-region-keeps-its-objects.md.
   @Option(
       names = "--no-detours",
       description = "Never reach a node through a third one, nor relay for others.")

@@ -36,8 +36,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Where the log ended is noted in the name of an empty file, until the replica has caught up.
  * That file is set aside with the folder, so that no crash can part them, and the next start moves
- * it to the new one. {@code models/moves.pml} and {@code models/restart.pml} check the rules. Only
- * the raft loop calls this.
+ * it to the new one. {@code testing/models/moves.pml} and {@code testing/models/restart.pml} check
+ * the rules. Only the raft loop calls this.
  */
 final class FormerLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FormerLog.class);

@@ -275,7 +275,7 @@ class JoiningTest {
     assertThat(store.outcome()).isEqualTo("old");
   }
 
-  /** Expected to fail: see journal/emptied-coordinators-found-a-second-cluster.md. */
+  /** Expected to fail: see journal/bugs/emptied-coordinators-found-a-second-cluster.md. */
   @Test
   void storeOfTheirClusterCallsLate_noSecondOneIsFounded_expectedToFail() {
     List<Node> seeds = emptySeeds();
@@ -287,7 +287,7 @@ class JoiningTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: see journal/emptied-coordinators-found-a-second-cluster.md. */
+  /** Expected to fail: see journal/bugs/emptied-coordinators-found-a-second-cluster.md. */
   @Test
   void anEdgeNamesAClusterThatItMadeUp_theSeedsFoundTheirs_expectedToFail() {
     List<Node> seeds = emptySeeds();
@@ -300,7 +300,7 @@ class JoiningTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: see journal/old-node-takes-over-the-new-cluster.md. */
+  /** Expected to fail: see journal/bugs/old-node-takes-over-the-new-cluster.md. */
   @Test
   void twoSeedsDisagree_andTheOldOneIsStopped_aStoreJoinsTheOther_expectedToFail() {
     new Node(SEEDS.get(0), OLD);

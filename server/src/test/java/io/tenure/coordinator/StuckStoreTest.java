@@ -120,7 +120,7 @@ class StuckStoreTest {
     assertThat(group().getRevision()).isZero();
   }
 
-  /** Expected to fail: see journal/store-that-dies-as-it-joins-fails-every-edge.md. */
+  /** Expected to fail: see journal/bugs/store-that-dies-as-it-joins-fails-every-edge.md. */
   @Test
   void founderOfAPartitionIsGoneAfterAnEarlierVersionGaveAShardHosts_itIsReplaced_expectedToFail() {
     beUnfoundedPartition();

@@ -145,7 +145,7 @@ class DeadlineTest {
     assertNothingWasAdded();
   }
 
-  /** Expected to fail: see journal/dropped-call-runs-later.md. */
+  /** Expected to fail: see journal/bugs/dropped-call-runs-later.md. */
   @Test
   void aFirstCallIsDelayedByAsMuchAsTheHostsWallClockIsBehind_itNeverRuns_expectedToFail() {
     delayAFirstCall(15_000, /* hostBehindMillis= */ 15_000);

@@ -322,7 +322,7 @@ class DetourTest {
     b.awaitNews(toB);
   }
 
-  /** Expected to fail: see journal/lossy-region-keeps-its-objects.md. */
+  /** Expected to fail: see journal/bugs/lossy-region-keeps-its-objects.md. */
   @Test
   void detoursAreForbidden_aLossyRouteIsHeldDown_expectedToFail() throws Exception {
     Node a = start("a");
@@ -337,7 +337,7 @@ class DetourTest {
     assertThatThrownBy(() -> assertHeldDown(a, "b")).isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: see journal/lossy-region-keeps-its-objects.md. */
+  /** Expected to fail: see journal/bugs/lossy-region-keeps-its-objects.md. */
   @Test
   void aRouteKeepsStallingBeyondAProxy_itIsHeldDown_expectedToFail() throws Exception {
     Node a = start("a");

@@ -286,7 +286,7 @@ class IncarnationGuardTest {
     assertThat(isDismissed(SECOND)).isTrue();
   }
 
-  /** Expected to fail: see journal/twin-reaches-a-node-without-a-link.md. */
+  /** Expected to fail: see journal/bugs/twin-reaches-a-node-without-a-link.md. */
   @Test
   void newTwinHearsItsDismissalBeforeItIsToldOfItsPredecessor_oneOfThemIsLeft_expectedToFail() {
     Peer connected = established(FIRST);

@@ -170,7 +170,7 @@ class MailboxTest {
     return List.of(named("unknown fields", batch.build()), named("empty texts", call.build()));
   }
 
-  /** Expected to fail: see journal/peer-fills-a-node-through-its-links.md. */
+  /** Expected to fail: see journal/bugs/peer-fills-a-node-through-its-links.md. */
   @Test
   void oneHostFloodsAShard_anothersBatchStillGetsThrough_expectedToFail() {
     var loop = new ManualLoop();

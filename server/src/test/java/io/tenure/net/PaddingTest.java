@@ -61,7 +61,7 @@ class PaddingTest {
     assertSendsNoJumboFrames(dial(loops, EpollSocketChannel::new, address));
   }
 
-  /** Expected to fail: see journal/route-that-drops-only-jumbo-frames.md. */
+  /** Expected to fail: see journal/bugs/route-that-drops-only-jumbo-frames.md. */
   @Test
   void aNodeWithoutEpollDialsAProxy_noJumboFramesAreSentToIt_expectedToFail() throws Exception {
     assumeTrue(Epoll.isAvailable());

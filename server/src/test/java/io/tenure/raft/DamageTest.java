@@ -225,7 +225,7 @@ class DamageTest extends GroupTestBase {
     await().until(() -> group.status("c").admitted());
   }
 
-  /** Expected to fail: see journal/nothing-measures-free-disk-space.md. */
+  /** Expected to fail: see journal/bugs/nothing-measures-free-disk-space.md. */
   @Test
   void diskIsFull_theReplicaTellsAnEdgeThatAsksIt_expectedToFail() {
     group.beforeApplying.put(

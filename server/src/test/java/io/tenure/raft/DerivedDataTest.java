@@ -447,7 +447,7 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
   }
 
-  /** As if d105f5d5 had cut it: see journal/former-log-that-begins-where-a-peers-ends.md. */
+  /** As if d105f5d5 had cut it: see journal/bugs/former-log-that-begins-where-a-peers-ends.md. */
   @Test
   void sharedFilesAreDamaged_andTheTermBeforeTheLogIsNotKnown_theThirdIsNotElected()
       throws IOException {
@@ -548,7 +548,8 @@ class DerivedDataTest extends GroupTestBase {
   }
 
   /**
-   * No disk has the entries in between any more: see journal/damaged-tables-discard-sound-logs.md.
+   * No disk has the entries in between any more: see
+   * journal/bugs/damaged-tables-discard-sound-logs.md.
    */
   @Test
   void sharedFilesAreDamagedAfterTheLogsWereCutBeyondTheThirds_itIsNotElected() throws IOException {

@@ -212,7 +212,9 @@ class MembershipTest extends GroupTestBase {
     group.write("b", 1);
   }
 
-  /** Expected to fail: see journal/two-partial-voters-depose-each-other.md. It shows by chance. */
+  /**
+   * Expected to fail: see journal/bugs/two-partial-voters-depose-each-other.md. It shows by chance.
+   */
   @Test
   void onlyTheLeavingAndTheArrivingReplicaHaveTheLog_andOneIsFar_oneLeadsInTime_expectedToFail() {
     List.of("a", "b", "d").forEach(node -> group.network.delayOneWay(node, "c", 250));

@@ -54,7 +54,7 @@ class OrderlyStopTest extends GroupTestBase {
     group.awaitAllSavedOn(survivor, "c");
   }
 
-  /** Expected to fail: see journal/stop-during-a-short-pause-stops-every-shard.md. */
+  /** Expected to fail: see journal/bugs/stop-during-a-short-pause-stops-every-shard.md. */
   @Test
   void theThirdReturnsFromALongPauseAfterTheStop_theGroupGoesOn_expectedToFail() {
     group.network.isolate("c");
@@ -68,7 +68,7 @@ class OrderlyStopTest extends GroupTestBase {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: see journal/stop-during-a-short-pause-stops-every-shard.md. */
+  /** Expected to fail: see journal/bugs/stop-during-a-short-pause-stops-every-shard.md. */
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void theThirdHasOnlyJustBeenLost_theReplicaComesBackAlone_expectedToFail(String restarted) {

@@ -94,7 +94,7 @@ class NestedArgumentsTest {
     assertThat(JsonMapping.VALUES.readValue(json, Branch.class)).isNotNull();
   }
 
-  /** Expected to fail: see journal/nested-variants-exhaust-the-heap.md. */
+  /** Expected to fail: see journal/bugs/nested-variants-exhaust-the-heap.md. */
   @Test
   void suchJsonIsReadByTheObjectsCode_itsDepthCostsLittle_expectedToFail() {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -271,7 +271,7 @@ class ChangedJarMessagesTest {
     assertThat(notesOf("agent/x")).isEqualTo("a;");
   }
 
-  /** Expected to fail: see journal/added-member-drops-messages.md. */
+  /** Expected to fail: see journal/bugs/added-member-drops-messages.md. */
   @Test
   void messageRepeatsAnAppliedCallWithAnAddedMember_itTakesEffect_expectedToFail() {
     jars.put("agent", oldJar);

@@ -107,7 +107,7 @@ class FreshReadsTest {
     assertThat(status()).isEqualTo("new");
   }
 
-  /** Expected to fail: see journal/alarm-believes-in-a-call-that-it-took-back.md. */
+  /** Expected to fail: see journal/bugs/alarm-believes-in-a-call-that-it-took-back.md. */
   @Test
   void alarmCalledAnObjectTwiceAndTheWalletIsFilled_itTakesEffect_expectedToFail() {
     beginWithAnEmptyWallet("tells the desk twice");
@@ -119,7 +119,7 @@ class FreshReadsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: see journal/alarm-never-sees-its-callee-change.md. */
+  /** Expected to fail: see journal/bugs/alarm-never-sees-its-callee-change.md. */
   @Test
   void calleeIsCancelledWhileTheAlarmFails_nothingIsCharged_expectedToFail() {
     beginWithAnEmptyWallet("unless cancelled");

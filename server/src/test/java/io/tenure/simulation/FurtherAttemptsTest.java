@@ -117,7 +117,7 @@ class FurtherAttemptsTest {
     assertThat(bench.call("payroll/ann", "payments", Map.of()).asLong()).isZero();
   }
 
-  /** Expected to fail: see journal/fresh-read-pays-beside-the-fallback.md. */
+  /** Expected to fail: see journal/bugs/fresh-read-pays-beside-the-fallback.md. */
   @Test
   void fallbackDependsOnAWordAndTheObstacleOnAnOldRead_theFirstChoiceIsNotPaid_expectedToFail() {
     rejectTwoAndRecover("asks first, and pays cy unless ann thanks");
@@ -127,7 +127,7 @@ class FurtherAttemptsTest {
     assertThatThrownBy(() -> assertThat(payments).isZero()).isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: see journal/fresh-read-pays-beside-the-fallback.md. */
+  /** Expected to fail: see journal/bugs/fresh-read-pays-beside-the-fallback.md. */
   @Test
   void freshReadAddsACallThatHasToAnswerWithAWord_itIsMade_expectedToFail() {
     setReady("ann", false);
@@ -154,7 +154,7 @@ class FurtherAttemptsTest {
     assertFinishesWithPayments(1, 0, 1);
   }
 
-  /** Expected to fail: see journal/alarm-that-collects-two-failures-never-ends.md. */
+  /** Expected to fail: see journal/bugs/alarm-that-collects-two-failures-never-ends.md. */
   @Test
   void alarmCollectsTwoRejections_itGetsOverThem_expectedToFail() {
     rejectTwoAndRecover("collects two rejections");
@@ -163,7 +163,7 @@ class FurtherAttemptsTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: see journal/alarm-that-stumbles-in-rehearsals-never-ends.md. */
+  /** Expected to fail: see journal/bugs/alarm-that-stumbles-in-rehearsals-never-ends.md. */
   @ParameterizedTest
   @ValueSource(strings = {"reads each balance", "takes the first receipt"})
   void alarmStumblesOverEveryInventedResult_itGoesOn_expectedToFail(String way) {
@@ -272,7 +272,7 @@ class FurtherAttemptsTest {
     assertFinishesWithPayments(1, 1, 0);
   }
 
-  /** Expected to fail: see journal/invented-result-refuses-a-sound-turn.md. */
+  /** Expected to fail: see journal/bugs/invented-result-refuses-a-sound-turn.md. */
   @Test
   void retryBeginsWithAnotherMemberAndWantsOneWord_itSucceeds_expectedToFail() {
     assertThatThrownBy(() -> retryWithMembers("until one does not thank", "ann", "bob,ann"))

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class LateRetryTest {
   private final Workbench bench = new Workbench(1, Duration.ofSeconds(60), Till.class);
 
-  /** Expected to fail: see journal/late-retry-of-a-half-done-call-is-a-500.md. */
+  /** Expected to fail: see journal/bugs/late-retry-of-a-half-done-call-is-a-500.md. */
   @Test
   void itIsToldThatItsKeyHasExpired_expectedToFail() {
     bench.call("till/x", "add", Map.of());

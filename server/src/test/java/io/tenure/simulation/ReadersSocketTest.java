@@ -267,7 +267,7 @@ class ReadersSocketTest {
     assertThat(guest.refusal.code()).isEqualTo(Code.REJECTED);
   }
 
-  /** Expected to fail: see journal/reader-fills-the-stores-disks.md. */
+  /** Expected to fail: see journal/bugs/reader-fills-the-stores-disks.md. */
   @Test
   void theTypeAdmitsItsSockets_nothingIsStoredForOneThatItRefuses_expectedToFail() {
     new Guest(bench.cluster, edge, "club/unused", "wrong", READER);
@@ -276,7 +276,7 @@ class ReadersSocketTest {
     assertThatThrownBy(() -> assertThat(stored).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: see journal/reader-fills-the-stores-disks.md. */
+  /** Expected to fail: see journal/bugs/reader-fills-the-stores-disks.md. */
   @Test
   void itAsksForPresence_itSeesWhoIsThere_expectedToFail() {
     SimSocket viewer = openViewer();

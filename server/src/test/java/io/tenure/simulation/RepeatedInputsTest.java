@@ -334,7 +334,7 @@ class RepeatedInputsTest {
     assertFinishedWithCharges(1, 0);
   }
 
-  /** It cannot be fixed: see journal/alarm-forgets-what-it-read.md. */
+  /** It cannot be fixed: see journal/bugs/alarm-forgets-what-it-read.md. */
   @Test
   void freshInputsWouldLeadToAnotherCall_theTurnKeepsFailingAndMakesNone() {
     throwUntil("alarm", "complains", () -> setValue("rates", 1));

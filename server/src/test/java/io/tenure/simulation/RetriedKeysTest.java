@@ -251,7 +251,7 @@ class RetriedKeysTest {
     assertThat(totalOf(X)).isOne();
   }
 
-  /** It cannot be fixed: see journal/turning-tokens-on-doubles-a-retry.md. */
+  /** It cannot be fixed: see journal/bugs/turning-tokens-on-doubles-a-retry.md. */
   @Test
   void olderEdgeTookTheCallWithAToken_aRetryThatHasNoneIsNotApplied_expectedToFail() {
     letOlderEdgesTakeTokens();

@@ -58,7 +58,7 @@ class SlowCommitsTest {
     assertThat(bench.call("till/new", "add", Map.of()).asLong()).isOne();
   }
 
-  /** Expected to fail: see journal/slow-commits-outlast-every-tenancy.md. */
+  /** Expected to fail: see journal/bugs/slow-commits-outlast-every-tenancy.md. */
   @Test
   void homeIsLostAsCommitsTurnSlow_everyWriteSucceedsWithinTenSeconds_expectedToFail() {
     writeFor(5000);

@@ -153,7 +153,7 @@ class WellTypedMessagesTest {
     assertThat(bookedBy("payee")).isEmpty();
   }
 
-  /** Expected to fail: see journal/well-typed-message-is-dropped.md. */
+  /** Expected to fail: see journal/bugs/well-typed-message-is-dropped.md. */
   @Test
   void anAliasHasTheNameOfAGetterWithAnotherValue_theMemberArrives_expectedToFail() {
     pay("delay");

@@ -233,7 +233,7 @@ class WriteBarrierTest {
     assertThat(count(FAR, "sum")).isEqualTo(5);
   }
 
-  /** It cannot be fixed: see journal/alarm-is-told-that-other-arguments-were-applied.md. */
+  /** It cannot be fixed: see journal/bugs/alarm-is-told-that-other-arguments-were-applied.md. */
   @Test
   void calleeFailsAfterACallAndItsStateChanges_theAlarmIsNeverToldThatItSucceeded() {
     setQuoting("fails");

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class LostHistoryTest {
-  /** Expected to fail: see journal/bare-client-keeps-a-lost-history.md. */
+  /** Expected to fail: see journal/bugs/bare-client-keeps-a-lost-history.md. */
   @Test
   void clientNamesNoGenerationAndComesBackLate_itIsDoubted_expectedToFail() {
     ClusterMap.Builder restored = ClusterMap.newBuilder().setGeneration(7);

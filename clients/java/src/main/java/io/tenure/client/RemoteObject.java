@@ -97,7 +97,7 @@ public final class RemoteObject {
 
   // Makes a read right whatever the clocks do. Off because it took 37 to 87 ms, against 2 ms from
   // the lease. Use it if a hypervisor may stop all of a host's clocks. See journal/leases.md and
-  // journal/suspended-owner-answers-a-stale-read.md.
+  // journal/bugs/suspended-owner-answers-a-stale-read.md.
   /** Returns a reference whose reads are confirmed by storage, and not by the owner's lease. */
   public RemoteObject withQuorumReads() {
     return with(new CallOptions(options.timeout(), options.key(), options.home(), true));

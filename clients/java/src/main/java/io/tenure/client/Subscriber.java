@@ -14,7 +14,7 @@ public interface Subscriber<E> {
 
   // Lets a subscription go on after a gap. Off so that no gap goes unnoticed. Supply it if you can
   // reload the state. Not measured. Only a bug of it has an entry:
-  // journal/client-misses-the-reset-after-a-restore.md.
+  // journal/bugs/client-misses-the-reset-after-a-restore.md.
   /**
    * Events were missed that the object no longer keeps, or the cluster was restored from a backup.
    * The next will be {@code seq + 1}. Reload the state here. By default this ends the subscription,

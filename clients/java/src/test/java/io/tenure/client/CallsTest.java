@@ -197,7 +197,7 @@ class CallsTest {
     assertThat(proxy.requests).hasSize(1);
   }
 
-  /** It cannot be fixed: see journal/browser-resend-makes-the-client-say-refused.md. */
+  /** It cannot be fixed: see journal/bugs/browser-resend-makes-the-client-say-refused.md. */
   @Test
   void hiddenProxyRepeatsAnAppliedCallAndTheCopyIsShed_theOutcomeIsUnknown_expectedToFail()
       throws IOException {

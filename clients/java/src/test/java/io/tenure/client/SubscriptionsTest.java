@@ -88,7 +88,7 @@ class SubscriptionsTest implements Subscriber<Json> {
     assertThat(edge.queries).containsExactly("after=20", "after=20");
   }
 
-  /** Expected to fail: see journal/bare-client-keeps-a-lost-history.md. */
+  /** Expected to fail: see journal/bugs/bare-client-keeps-a-lost-history.md. */
   @Test
   void anotherSubscriberComesFirstWithALostNumber_itIsNotBelieved_expectedToFail()
       throws Exception {

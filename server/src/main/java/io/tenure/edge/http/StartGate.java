@@ -54,7 +54,7 @@ final class StartGate extends ChannelDuplexHandler {
     // This header keeps the JDK's WebSocket from losing bytes, which hit about 2 in 1,000 sockets
     // that resumed. Off because the client must then speak first, and the JDK is recognised without
     // it. Send it from behind a proxy that removes User-Agent. See
-    // journal/jdk-socket-gets-a-wrong-event.md.
+    // journal/bugs/jdk-socket-gets-a-wrong-event.md.
     if (upgrade.contains("Tenure-Start", "after-first-frame", /* ignoreCase= */ true)) {
       return Optional.of(new StartGate(Client.ASKING));
     } else if (agent == null || upgrade.contains(SEC_WEBSOCKET_EXTENSIONS)) {

@@ -34,8 +34,8 @@ import java.util.stream.Stream;
  * <p>An attempt that has failed runs again with fresh inputs. Such a run is dropped unless it would
  * repeat all of the {@link AppliedCalls}, besides any new one. It is also dropped if it wants a new
  * call before it has repeated one that may have undone another. No rehearsal can excuse that, since
- * an invented result may be what leads it to the undoing call. {@code models/replay.pml} checks
- * these rules.
+ * an invented result may be what leads it to the undoing call. {@code testing/models/replay.pml}
+ * checks these rules.
  */
 final class Replay {
   /** A client's log is part of its key's record, and a lookup sets no room aside for it. */

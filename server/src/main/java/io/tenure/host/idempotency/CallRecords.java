@@ -17,8 +17,8 @@ import java.util.List;
  * <p>A result is final. A failure changed nothing here, so a later call under the same key may
  * replace it: after {@code cycle} any later call, and after another failure one that insists. Calls
  * are numbered, and a failure's record has the highest number that was given that failure. So no
- * delayed copy can succeed once its caller has been told that it failed. {@code models/calls.pml}
- * checks these rules.
+ * delayed copy can succeed once its caller has been told that it failed. {@code
+ * testing/models/calls.pml} checks these rules.
  */
 public final class CallRecords {
   private static final ByteString OTHER_ARGUMENTS =

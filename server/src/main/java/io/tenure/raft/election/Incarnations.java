@@ -33,8 +33,8 @@ import java.util.random.RandomGenerator;
  *       present start. That one is superseded in turn.
  * </ol>
  *
- * <p>{@code models/incarnations.pml} checks these rules. Only the raft loop may call this class,
- * except for {@link #header}. It does no I/O and reads no clock.
+ * <p>{@code testing/models/incarnations.pml} checks these rules. Only the raft loop may call this
+ * class, except for {@link #header}. It does no I/O and reads no clock.
  */
 public final class Incarnations {
   /** What to do about a message. */

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 
 /**
  * What Raft's joint consensus needs besides, when replicas can forget and JRaft is the engine.
- * {@code models/joint.pml} has a counterexample for each rule.
+ * {@code testing/models/joint.pml} has a counterexample for each rule.
  *
  * <p>While the voters change, the replica that is leaving and the one that is arriving are each in
  * only one of the two sets. We call them <em>partial voters</em>. A {@link RestartGate} may open

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * been given another is a stranger to the quorums that the first was in.
  *
  * <p>There is one gate for each start. It does no I/O and reads no clock. {@code
- * models/restart.pml} and {@code models/moves.pml} check its rules.
+ * testing/models/restart.pml} and {@code testing/models/moves.pml} check its rules.
  */
 public final class RestartGate {
   /** The last entry of a log, ordered as Raft orders logs. */

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  *       nothing has been committed without it.
  * </ol>
  *
- * <p>{@code models/joint.pml} and {@code models/moves.pml} check these rules.
+ * <p>{@code testing/models/joint.pml} and {@code testing/models/moves.pml} check these rules.
  */
 public final class TwoVoters {
   private static final int PAIR = 2;

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * orphan in it. Nobody else can win one of those until the heir gives the share up or ends. The
  * heir's own claims of them are therefore certain to win, and it need not wait for their commit. A
  * share never covers a lease that is held or was released, so the two kinds of grant cannot
- * overlap. {@code models/shares.pml} checks this.
+ * overlap. {@code testing/models/shares.pml} checks this.
  */
 record Heirs(Tenancies tenancies) {
   boolean isOrphan(Lease lease) {

@@ -28,8 +28,8 @@ import java.util.Map;
  * object.
  *
  * <p>An object's moves are numbered, and the count travels in its lease. Each shard takes nothing
- * from a move with a lower number than it has seen. {@code models/migration.pml} checks these
- * rules.
+ * from a move with a lower number than it has seen. {@code testing/models/migration.pml} checks
+ * these rules.
  */
 final class MoveRules {
   record Id(String object, long move) {

@@ -761,7 +761,7 @@ class YjsSocketTest {
     assertThat(visitor.heard()).containsExactly("synced 2:0-100000 1:0-" + length);
   }
 
-  /** Expected to fail: see journal/yjs-limits-on-deletions-and-offline-edits.md. */
+  /** Expected to fail: see journal/bugs/yjs-limits-on-deletions-and-offline-edits.md. */
   @Test
   void deletionsPassTheLimit_editsAreStillSaved_expectedToFail() {
     YjsClient author = synced();

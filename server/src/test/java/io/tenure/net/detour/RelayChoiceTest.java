@@ -106,7 +106,7 @@ class RelayChoiceTest {
         .hasSizeLessThanOrEqualTo(3 + RelayChoice.SWEEP_STEP);
   }
 
-  /** Expected to fail: see journal/search-misses-the-only-relay.md. */
+  /** Expected to fail: see journal/bugs/search-misses-the-only-relay.md. */
   @Test
   void theOnlyRelayIsOneOfAHundred_itIsAskedWithinTenSeconds_expectedToFail() {
     List<Candidate> all =

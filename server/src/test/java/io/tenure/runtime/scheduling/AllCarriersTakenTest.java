@@ -18,7 +18,7 @@ class AllCarriersTakenTest {
   private static final int EFFECTS = 1025;
   private static final int SOME_NEVER_STARTED = 3;
 
-  /** Expected to fail: see journal/busy-effects-stop-all-others.md. */
+  /** Expected to fail: see journal/bugs/busy-effects-stop-all-others.md. */
   @Test
   void moreEffectsKeepTheirCarriersThanThereCanBe_allOfThemStart_expectedToFail()
       throws IOException, InterruptedException {

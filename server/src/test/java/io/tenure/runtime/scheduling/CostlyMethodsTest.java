@@ -67,7 +67,7 @@ class CostlyMethodsTest {
     assertThat(bystanderWaitsMillis).hasSizeGreaterThan(30).allMatch(millis -> millis < 50);
   }
 
-  /** Expected to fail: see journal/flood-starves-other-objects.md. */
+  /** Expected to fail: see journal/bugs/flood-starves-other-objects.md. */
   @Test
   void aBystanderIsLikeTheFloodInEveryWay_itIsStillServedInTime_expectedToFail() {
     flood(3000, /* mayBeRefused= */ true);

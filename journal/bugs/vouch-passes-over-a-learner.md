@@ -1,0 +1,59 @@
+# `vouch` passed over a learner's copy
+
+We found it while mending [the same for a newcomer](vouch-beside-a-spare-store-empties-a-shard.md#the-same-among-three-voters).
+
+## How it showed
+
+One voter of a partition was down, and the two others lost their disks. Only the partition's learner had the last writes. The voters waited, and `status` asked for `vouch` without a word about that copy.
+After `vouch` the partition went on without those writes, and the learner stopped. The same could befall a newcomer that had arrived while the voters were changing, and so was in neither set of the joint configuration.
+
+## Cause
+
+The floor of a restart gate is the highest log of those replicas that can be elected to pass it on. Neither of these can, so the gate ignored their logs.
+
+The coordinator could also delete the copy while the partition waited. It let a learner go as soon as the member that it stood in for was back, or 10 s after naming a successor, whether or not anybody led.
+
+## Fix
+
+An operator's word now waits while such a replica has answered with a higher log that may hold acknowledged writes (`UncountedCopies`). That is so in two cases:
+
+- The replica knows of a commit beyond the floor.
+- Some quorum has only voters that are silent or emptied, so no disk can say what it committed.
+
+`status` names the replica. The operator [copies its folder to a voter](../../docs/operating.md#when-something-dies), and the group goes on from it as from any restored disk.
+Or the operator stops its node and vouches again. That further word counts only once the gate has named the replica, and the replica has been silent for about 5 s.
+So a pause or a restart of that node gives nothing up, and nor does a script that repeats `vouch` while the node runs.
+
+The gate looks at these copies only after `vouch`. No election, message or file has changed.
+
+The coordinator keeps a partition's learners while no leader reports for it, unless an operator drains or removes their stores (`Learners`). Only a leader could fill a successor anyway.
+
+We did not let these replicas stand as a newcomer does. In a joint configuration that needs a third set of voters, for which an entry has no room. And a learner would begin to probe and to stand in groups for which nobody has vouched.
+
+## Cost
+
+Using the copy is manual work. And beside a silent or emptied quorum, the learner's last entries may never have been committed. Nobody can tell, so the operator must still copy them or give them up.
+A dead learner is replaced only once its partition has a leader. The operator in the schedules does neither, so a seed that got there would report no progress.
+
+## What cannot be fixed
+
+- A store that has not answered since the gate began to wait is a silent peer, and `vouch` is the word to go on without those.
+- A learner is often a few entries ahead when a leader dies. If the voters answer with their disks, and the learner knows of no commit beyond those, the gate believes the operator that the disks are current.
+  An old disk looks just the same. To wait here would keep a true word from ending the wait after the loss of a region.
+
+In both cases the replica keeps its files when it meets the new leader, as after any false word.
+
+## A bug of the instructions
+
+A tester followed the first text of the steps, and vouched while the two stores were still booting. The other voters then called the learner silent, and said that a word would lose its entries, which it did.
+The steps now say to wait until no replica says "Not going on". `checks/defects/vouch-right-after-copying-a-learner.js` follows them, and with `--too-early` still shows that loss. The stores that hold the copy then stop, and keep their files.
+
+## Tests
+
+A reviewer asked whether the model's case `NEWCOMER_IS_IGNORED` still needs its own flag. It does: with only that flag removed, and `LAST_INDEX=4`, the model holds.
+
+`testing/models/moves.pml` holds with `VOUCH_FOR_A_COPY`, both with `LEARNER` and with `SHRINK` during a move, and with an operator who may copy the highest log. With `VOUCH_PASSES_OVER_COPIES` it loses an entry in both.
+Its logs have only committed entries, so the two cases above, and the further word, are left to the tests.
+
+These fail without the fix: `LearnersCopyTest`, which takes both ways out with real groups, and seven cases of `RestartGateTest` that name a learner or a replica in neither set. So do the two cases of `LearnersTest` in which nobody leads.
+`checks/defects/vouch-passes-over-a-learner.js` shows it on real processes, and copies the folder as the documents say.
