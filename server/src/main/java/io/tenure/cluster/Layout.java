@@ -7,6 +7,7 @@ import static java.util.Comparator.comparingLong;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ClusterMapOrBuilder;
 import io.tenure.wire.Distance;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
@@ -65,6 +66,11 @@ public final class Layout {
       distances.put(List.of(distance.getFromRegion(), distance.getToRegion()), millis);
       distances.put(List.of(distance.getToRegion(), distance.getFromRegion()), millis);
     }
+  }
+
+  /** Whether every node supports this one of the {@link Formats}, so that it may be used. */
+  public boolean hasFormat(int format) {
+    return Formats.of(map.getFormat()) >= format;
   }
 
   public ClusterMap map() {

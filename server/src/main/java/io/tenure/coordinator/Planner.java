@@ -18,6 +18,7 @@ import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -56,6 +57,7 @@ public final class Planner {
             .addAllMembers(founders.stream().map(NodeInfo::getId).toList());
     return ClusterMap.newBuilder()
         .setCluster(cluster)
+        .setFormat(Formats.NEWEST)
         .addAllNodes(founders)
         .addGroups(group)
         .build();
