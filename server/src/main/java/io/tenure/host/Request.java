@@ -6,6 +6,7 @@ import io.tenure.flow.Deadline;
 import io.tenure.flow.Limiter;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.calls.WaitingTurn;
+import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
@@ -46,6 +47,9 @@ public final class Request {
 
   /** The same for the call's rival key. */
   public FoundKey foundRival;
+
+  /** Null unless a client has written its key in quotes or in capitals. */
+  public final UsualSpelling usualSpelling;
 
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
   public long lookedUpAtBatch = -1;
@@ -122,6 +126,7 @@ public final class Request {
     this.type = type;
     this.readOnly = call.getMethod().isEmpty() || type.readOnlyMethods().contains(call.getMethod());
     this.keyMillis = needsKeyCheck() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
+    this.usualSpelling = UsualSpelling.of(call);
     this.replier = replier;
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.edge.Code;
+import io.tenure.wire.KeySpellings;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -75,7 +76,7 @@ final class Inputs {
     if (key == null) {
       return "";
     }
-    boolean isSound = !key.isEmpty() && key.length() <= MAX_KEY_LENGTH;
+    boolean isSound = !key.isEmpty() && isShortEnough(key);
     for (int i = 0; isSound && i < key.length(); i++) {
       isSound = key.charAt(i) > ' ' && key.charAt(i) <= '~';
     }
@@ -84,6 +85,13 @@ final class Inputs {
           "an idempotency key is 1 to " + MAX_KEY_LENGTH + " visible ASCII characters");
     }
     return key;
+  }
+
+  /** Quotes do not count, nor do the escapes within them, which can double a key's length. */
+  private static boolean isShortEnough(String key) {
+    return key.length() <= MAX_KEY_LENGTH
+        || (key.length() <= 2 * MAX_KEY_LENGTH + 2
+            && KeySpellings.usual(key).length() <= MAX_KEY_LENGTH);
   }
 
   /** Calls and sockets keep the region that they ask for, so it must be short. */

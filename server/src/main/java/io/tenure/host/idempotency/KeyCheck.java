@@ -2,6 +2,7 @@ package io.tenure.host.idempotency;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
+import io.tenure.wire.Call;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
@@ -54,12 +55,49 @@ public final class KeyCheck {
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
   public FoundKey check(Request request, RecentKeys recent, long horizonMillis) {
-    FoundKey own = check(request, request.call.getKey(), request.found, recent, horizonMillis);
-    String rivalKey = request.call.getRivalKey();
+    FoundKey asSent =
+        checkSpelling(
+            request,
+            request.call,
+            request.keyMillis,
+            request.found,
+            request.foundRival,
+            recent,
+            horizonMillis);
+    UsualSpelling usual = request.usualSpelling;
+    if (usual == null || asSent == null) {
+      return asSent;
+    }
+    FoundKey asUsual =
+        checkSpelling(
+            request,
+            usual.keys,
+            usual.keyMillis,
+            usual.found,
+            usual.foundRival,
+            recent,
+            horizonMillis);
+    if (asUsual == null) {
+      return null;
+    }
+    CallRecords.takeOver(request, asSent.getRecord());
+    return KeyLookup.decisiveOf(asSent, asUsual);
+  }
+
+  private FoundKey checkSpelling(
+      Request request,
+      Call keys,
+      long millis,
+      FoundKey stored,
+      FoundKey storedRival,
+      RecentKeys recent,
+      long horizonMillis) {
+    FoundKey own = checkKey(request, keys.getKey(), millis, stored, recent, horizonMillis);
+    String rivalKey = keys.getRivalKey();
     if (own == null || rivalKey.isEmpty() || isAnswerTo(request, own)) {
       return own;
     }
-    FoundKey rival = check(request, rivalKey, request.foundRival, recent, horizonMillis);
+    FoundKey rival = checkKey(request, rivalKey, millis, storedRival, recent, horizonMillis);
     if (rival == null) {
       return null;
     }
@@ -73,9 +111,13 @@ public final class KeyCheck {
         && !Fingerprints.isOperators(record.getFingerprint());
   }
 
-  private FoundKey check(
-      Request request, String key, FoundKey stored, RecentKeys recent, long horizonMillis) {
-    long millis = request.keyMillis;
+  private FoundKey checkKey(
+      Request request,
+      String key,
+      long millis,
+      FoundKey stored,
+      RecentKeys recent,
+      long horizonMillis) {
     KeyRecord record = millis > newestRecentMillis ? null : recent.find(this, key);
     if (record != null) {
       return FoundKey.newBuilder().setRecord(record).build();
@@ -130,10 +172,12 @@ public final class KeyCheck {
    * Whether the call has held up the calls behind it for too long, over a shard they do not need.
    */
   public boolean isStuckAtEarlierHome(Request request, int presentShard, long nowNanos) {
+    UsualSpelling usual = request.usualSpelling;
+    long keyMillis = usual == null ? request.keyMillis : usual.keyMillis;
     return request.lookedUpAtBatch >= 0
         && KeyLookup.isUnanswered(request)
         && nowNanos - request.queuedNanos > EARLIER_HOME_PATIENCE_NANOS
-        && !earlierHomesOf(request.keyMillis, presentShard).isEmpty();
+        && !earlierHomesOf(keyMillis, presentShard).isEmpty();
   }
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */

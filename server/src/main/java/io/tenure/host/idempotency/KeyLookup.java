@@ -48,12 +48,16 @@ public final class KeyLookup implements Consumer<Answer> {
 
   /** Whether an answer is still on its way, or has brought the result that the call will get. */
   public static boolean needsRoom(Request request) {
-    return isUnanswered(request) || KeyCheck.isAnswerTo(request, request.found);
+    return isUnanswered(request)
+        || KeyCheck.isAnswerTo(request, request.found)
+        || (request.usualSpelling != null
+            && KeyCheck.isAnswerTo(request, request.usualSpelling.found));
   }
 
   static boolean isUnanswered(Request request) {
     return request.found == null
-        || (request.foundRival == null && !request.call.getRivalKey().isEmpty());
+        || (request.foundRival == null && !request.call.getRivalKey().isEmpty())
+        || (request.usualSpelling != null && request.usualSpelling.isUnanswered());
   }
 
   /** Keeps only whether the key was used, and with which status. */
@@ -61,6 +65,17 @@ public final class KeyLookup implements Consumer<Answer> {
     return found.hasRecord()
         ? found.toBuilder().setRecord(found.getRecord().toBuilder().clearValue()).build()
         : found;
+  }
+
+  /**
+   * Chooses between what is known of a key's two spellings. Both can have a result only if {@link
+   * io.tenure.wire.Formats#FIRST} took them for two keys, and then the call is owed its own. Of two
+   * records that leave the key free, the one in the usual spelling is the later.
+   */
+  static FoundKey decisiveOf(FoundKey asSent, FoundKey asUsual) {
+    boolean hasOwnResult =
+        asSent.hasRecord() && !Keys.leavesKeyFree(asSent.getRecord().getStatus());
+    return hasOwnResult || rankOf(asSent) > rankOf(asUsual) ? asSent : asUsual;
   }
 
   /** A key is used up once at most. A shard that has forgotten it may be where that happened. */

@@ -17,6 +17,7 @@ import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.idempotency.KeyLookup;
+import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
@@ -26,6 +27,7 @@ import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
 import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Commit;
 import io.tenure.wire.EarlierHome;
@@ -281,7 +283,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private boolean isCopyOfFirst(Request request) {
     Request first = waiting.first();
     return request.equals(first)
-        || (request.isKeyed() && request.call.getKey().equals(first.call.getKey()));
+        || (request.isKeyed() && UsualSpelling.haveSameKey(request, first));
   }
 
   private int expectedBytes() {
@@ -349,6 +351,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           isWanted,
           found -> noteRival(request, isWanted, found));
     }
+    if (request.usualSpelling != null) {
+      request.usualSpelling.lookUp((key, note) -> find(request, key, isWanted, note));
+    }
   }
 
   /** A rival whose record has expired does not count if it was an operator's: see CallerKeys. */
@@ -370,7 +375,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void find(
       Request request, String key, BooleanSupplier isWanted, Consumer<FoundKey> note) {
-    List<EarlierHome> earlier = live.keys.earlierHomesOf(request.keyMillis, tenancy.shard());
+    List<EarlierHome> earlier = live.keys.earlierHomesOf(Keys.timeOf(key), tenancy.shard());
     var lookup =
         new KeyLookup(
             1 + earlier.size(),
@@ -835,7 +840,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         || commit.getClearsCount() > 0
         || commit.getWritesCount() > 0
         || commit.getEventsCount() > 0) {
-      leaveMarker(request, commit);
+      Call keys = UsualSpelling.keysToRecord(request, tenancy.shared.context().layout());
+      if (request.usualSpelling != null && commit.hasKey()) {
+        commit.getKeyBuilder().setKey(keys.getKey());
+      }
+      leaveMarker(request, keys.getMarkerKey(), commit);
       Commit built = commit.build();
       long batch = tenancy.commit(activation.object, built);
       live.committed(built, batch);
@@ -845,15 +854,18 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       }
       if (built.hasKey()) {
         tenancy.recentKeys.add(
-            live.keys, built.getKey(), request.keyMillis, batch, tenancy.nanoTime());
+            live.keys,
+            built.getKey(),
+            UsualSpelling.timeOf(request, built.getKey()),
+            batch,
+            tenancy.nanoTime());
       }
     }
     return commitBytes;
   }
 
   /** The marker has a commit of its own, which goes first, so the key is never used without it. */
-  private void leaveMarker(Request request, Commit.Builder commit) {
-    String marker = request.call.getMarkerKey();
+  private void leaveMarker(Request request, String marker, Commit.Builder commit) {
     Status status = commit.getKey().getStatus();
     if (marker.isEmpty()
         || !commit.hasKey()
@@ -866,7 +878,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Commit marking = live.nextCommit().setKey(record).build();
     long batch = tenancy.commit(activation.object, marking);
     live.committed(marking, batch);
-    tenancy.recentKeys.add(live.keys, record, request.keyMillis, batch, tenancy.nanoTime());
+    tenancy.recentKeys.add(
+        live.keys, record, UsualSpelling.timeOf(request, record), batch, tenancy.nanoTime());
     commit.setSequence(marking.getSequence() + 1);
   }
 

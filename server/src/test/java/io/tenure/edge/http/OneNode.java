@@ -76,6 +76,7 @@ final class OneNode implements NodeControls {
 
   final ManualLoop loop = new ManualLoop();
   final Lane lane;
+  Layout layout = LAYOUT;
   OriginPolicy origins = new OriginPolicy(List.of(), HostNames.LOOPBACK);
   HttpSecurity security = HttpSecurity.OPEN;
 
@@ -125,7 +126,7 @@ final class OneNode implements NodeControls {
   private Context context(Address address) {
     var meters = new CompositeMeterRegistry();
     return new Context(
-        SELF, address, loop, outbox(address), new SplittableRandom(1), () -> LAYOUT, meters);
+        SELF, address, loop, outbox(address), new SplittableRandom(1), () -> layout, meters);
   }
 
   private Outbox outbox(Address from) {

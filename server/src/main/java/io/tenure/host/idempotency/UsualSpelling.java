@@ -1,0 +1,93 @@
+package io.tenure.host.idempotency;
+
+import io.tenure.cluster.Layout;
+import io.tenure.host.Request;
+import io.tenure.wire.Call;
+import io.tenure.wire.CallerKeys;
+import io.tenure.wire.Formats;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.KeySpellings;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Methods;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The keys that a call would have had, if its client had written its key in the {@linkplain
+ * KeySpellings usual way}. Only a call whose key is in quotes, or a UUID in capitals, has one.
+ *
+ * <p>Such a call is looked up under both spellings, because hosts of {@link Formats#FIRST} record a
+ * key as it was sent. They look up nothing else, so it is recorded that way for as long as one of
+ * them could take the object over. From {@link Formats#SECOND} on it is recorded in the usual
+ * spelling, where a retry in any spelling finds it.
+ */
+public final class UsualSpelling {
+  /** Only its key, rival key and marker key matter. */
+  final Call keys;
+
+  final long keyMillis;
+
+  /** What storage said about the key and about its rival; null until it has answered. */
+  FoundKey found;
+
+  FoundKey foundRival;
+
+  private UsualSpelling(Call keys) {
+    this.keys = keys;
+    this.keyMillis = Keys.timeOf(keys.getKey());
+  }
+
+  /** Returns null unless the key is a client's, and is written in an unusual way. */
+  public static UsualSpelling of(Call call) {
+    if (call.getEdgeKey() || call.hasOrigin()) {
+      return null;
+    }
+    // With a token the key has become a hash, and its rival is what the client sent.
+    boolean isScoped =
+        !call.getCaller().getSubject().isEmpty() && !Methods.isOperators(call.getMethod());
+    String sent = isScoped ? call.getRivalKey() : call.getKey();
+    String usual = KeySpellings.usual(sent);
+    if (usual.equals(sent)) {
+      return null;
+    }
+    Call.Builder keys = Call.newBuilder().setMethod(call.getMethod());
+    CallerKeys.assign(keys, call.getCaller(), usual);
+    return new UsualSpelling(keys.build());
+  }
+
+  /** A call whose keys are the same however the request's client has spelled its own. */
+  public static Call keysOf(Request request) {
+    return request.usualSpelling == null ? request.call : request.usualSpelling.keys;
+  }
+
+  public static boolean haveSameKey(Request one, Request other) {
+    return keysOf(one).getKey().equals(keysOf(other).getKey());
+  }
+
+  /** A call with the key and the marker key under which the request's outcome is to be recorded. */
+  public static Call keysToRecord(Request request, Layout layout) {
+    return request.usualSpelling != null && layout.hasFormat(Formats.SECOND)
+        ? request.usualSpelling.keys
+        : request.call;
+  }
+
+  /** The time that is carried by the key of a record which was made for this request. */
+  public static long timeOf(Request request, KeyRecord record) {
+    return request.usualSpelling == null ? request.keyMillis : Keys.timeOf(record.getKey());
+  }
+
+  /** Asks storage afresh. {@code find} takes a key, and what to do with the answer. */
+  public void lookUp(BiConsumer<String, Consumer<FoundKey>> find) {
+    found = null;
+    foundRival = null;
+    find.accept(keys.getKey(), answer -> found = answer);
+    if (!keys.getRivalKey().isEmpty()) {
+      find.accept(keys.getRivalKey(), answer -> foundRival = KeyLookup.withoutResult(answer));
+    }
+  }
+
+  boolean isUnanswered() {
+    return found == null || (foundRival == null && !keys.getRivalKey().isEmpty());
+  }
+}
