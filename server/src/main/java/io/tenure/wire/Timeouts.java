@@ -21,7 +21,7 @@ public record Timeouts(long tenancyNanos) {
 
   /**
    * A renewal from a far host takes two round trips to commit, and the next is sent within a fifth
-   * of the tenancy. With eight, nearly half of the tenancy is still left for pauses and queues.
+   * of the tenancy. With eight, a third of the tenancy is still left for pauses and queues.
    */
   private static final int ROUND_TRIPS_PER_TENANCY = 8;
 

@@ -2,13 +2,14 @@ package io.tenure.host.lease;
 
 import io.tenure.host.commit.SendTime;
 import io.tenure.loop.Loop;
+import io.tenure.wire.ClockRates;
 import java.time.Duration;
 
 /**
  * How long a host may rely on its tenancy, or on a trial lease.
  *
  * <p>The host counts from when it first sent the last batch that was applied, and replicas count
- * from when they had it, which is later. So as long as no clock runs a ninth faster than another,
+ * from when they had it, which is later. So as long as no clock runs {@linkplain ClockRates a quarter faster} than another,
  * the host stops before any replica would end the tenancy.
  *
  * <p>The monotonic clock stands still while a machine is suspended, and the wall clock does not. So
@@ -25,7 +26,7 @@ public final class TenancyClock {
   /** Starts out run down: a tenancy is of no use until a batch has renewed it. */
   public TenancyClock(int lengthMillis, Loop clocks) {
     this.clocks = clocks;
-    reliedOnNanos = Duration.ofMillis(lengthMillis).toNanos() * 9 / 10;
+    reliedOnNanos = ClockRates.leastOwnNanos(Duration.ofMillis(lengthMillis).toNanos());
     reliedOnMillis = Duration.ofNanos(reliedOnNanos).toMillis();
     runDown();
   }

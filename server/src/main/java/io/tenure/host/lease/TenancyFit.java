@@ -1,5 +1,6 @@
 package io.tenure.host.lease;
 
+import io.tenure.wire.ClockRates;
 import io.tenure.wire.Timeouts;
 import java.time.Duration;
 
@@ -46,7 +47,7 @@ final class TenancyFit {
    */
   boolean isTooShort(boolean areAnswersLate) {
     return asked.stretchedFor(commitNanos).tenancyNanos() > granted.tenancyNanos()
-        && (areAnswersLate || commitNanos > granted.tenancyNanos() * 9 / 10);
+        && (areAnswersLate || commitNanos > ClockRates.leastOwnNanos(granted.tenancyNanos()));
   }
 
   /** Whether it would delay a failover for no reason. */
