@@ -39,14 +39,9 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Objects whose home was OLD get NEW. Several regions may go to one.")
   private Map<String, String> renaming = new LinkedHashMap<>();
 
-  @Option(
-      names = "--reload-sockets-for",
-      paramLabel = "TIME",
-      defaultValue = "1h",
-      description =
-          "For so long, a socket that resumes without naming its generation is told to reload."
-              + " Default: ${DEFAULT-VALUE}.")
-  private Duration reloadSocketsFor;
+  /** Sockets are told to reload for ever, which is as long as anybody can ask for. */
+  @Option(names = "--reload-sockets-for", hidden = true)
+  Duration reloadSocketsFor;
 
   @Option(
       names = {"-h", "--help"},
@@ -62,8 +57,7 @@ public final class RestoreCommand implements Callable<Integer> {
         backup.verify();
         System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
       } else {
-        new Restorer(backup, clusterOptions.connect(), System.out::println)
-            .restore(renaming, reloadSocketsFor);
+        new Restorer(backup, clusterOptions.connect(), System.out::println).restore(renaming);
       }
       return 0;
     } catch (BackupException e) {

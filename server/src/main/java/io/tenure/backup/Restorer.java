@@ -26,7 +26,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
   /** The coordinator makes its last shards up to 90 s after the first stores arrive. */
   private static final Duration LONGEST_WAIT_FOR_SHARDS = Duration.ofMinutes(2);
 
-  void restore(Map<String, String> renaming, Duration reloadSocketsFor)
+  void restore(Map<String, String> renaming)
       throws BackupException, IOException, InterruptedException {
     Manifest manifest = backup.manifest;
     cluster.awaitStart(progress);
@@ -52,10 +52,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     RestorePlan.requireSame(begun, manifest, renaming);
     if (!begun.getIsComplete()) {
       fill(begun, moved);
-      long reloadUntilMillis = System.currentTimeMillis() + reloadSocketsFor.toMillis();
-      request(
-          begun.toBuilder().setIsComplete(true).setReloadUntilMillis(reloadUntilMillis).build(),
-          Restore::getIsComplete);
+      request(begun.toBuilder().setIsComplete(true).build(), Restore::getIsComplete);
     }
     if (!await(Restorer::isStaffed, cluster.patience())) {
       progress.accept("Some shards have no host yet. See ./tenure status.");

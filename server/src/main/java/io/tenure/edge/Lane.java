@@ -147,10 +147,18 @@ public final class Lane implements Receiver {
     return context.layout().map().getGeneration();
   }
 
+  /** The generation is not told until the cluster serves, since a restore changes it until then. */
+  public Result describeGeneration() {
+    if (!context.layout().canServe() || Generations.awaitsRestore(context.layout().map())) {
+      return Result.refusal(Code.UNAVAILABLE, "the cluster does not serve yet");
+    }
+    ByteString json = ByteString.copyFromUtf8("{\"generation\":" + generation() + "}");
+    return new Result(Code.OK, json, "", 0, /* mayHaveApplied= */ false);
+  }
+
   /** Whether a socket that resumes, and names this generation or none, has to reload. */
   public boolean isAnotherHistory(OptionalLong generation) {
-    return Generations.isAnotherHistory(
-        context.layout().map(), generation, context.loop().wallMillis());
+    return Generations.isAnotherHistory(context.layout().map(), generation);
   }
 
   /** How long a request may be left unread, for the sake of reading several at once. */

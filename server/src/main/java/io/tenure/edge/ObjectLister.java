@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
-import io.tenure.wire.ClockRates;
 import io.tenure.wire.Answer;
+import io.tenure.wire.ClockRates;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
@@ -113,7 +113,8 @@ public final class ObjectLister {
 
     private void listed(int shard, Names names) {
       if (names.hasRememberedNanos()
-          && ClockRates.leastOwnNanos(names.getRememberedNanos()) < context.nanoTime() - startedNanos) {
+          && ClockRates.leastOwnNanos(names.getRememberedNanos())
+              < context.nanoTime() - startedNanos) {
         // That replica started during this attempt, and knows nothing of the moves before then.
         isAbandoned = true;
         new Listing(typePrefix, request, done).proceed();

@@ -38,6 +38,7 @@ public final class Sockets {
   private static final int PROBE_INTERVAL_SECONDS = 15;
   private static final int PROBES = 4;
   private static final int SILENCE_BEFORE_PROBES_SECONDS = 60;
+  private static final int LONGEST_UNACKNOWLEDGED_MILLIS = 105_000;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
   private static final IntegerUnixChannelOption TCP_MAXSEG =
@@ -123,6 +124,16 @@ public final class Sockets {
           .setTcpKeepIdle(SILENCE_BEFORE_PROBES_SECONDS)
           .setTcpKeepIntvl(PROBE_INTERVAL_SECONDS)
           .setTcpKeepCnt(PROBES);
+      limitUnacknowledgedTime(epoll);
+    }
+  }
+
+  /** Linux sends no probes while data is unacknowledged, and would resend it for 15 minutes. */
+  private static void limitUnacknowledgedTime(EpollSocketChannel channel) {
+    try {
+      channel.config().setTcpUserTimeout(LONGEST_UNACKNOWLEDGED_MILLIS);
+    } catch (ChannelException _) {
+      // Some sandboxes lack the option, and the node's own timeouts then close the connection.
     }
   }
 

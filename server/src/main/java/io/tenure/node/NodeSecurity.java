@@ -44,9 +44,7 @@ final class NodeSecurity {
             .map(
                 file ->
                     watch("the admin tokens", file, () -> AdminTokens.in(file), AdminTokens.NONE));
-    tokens =
-        signingKeys(options)
-            .map(keys -> new TokenVerifier(keys, options.jwtIssuer, options.jwtAudience));
+    tokens = signingKeys(options).map(keys -> new TokenVerifier(keys, options.claimRules()));
     ClientLimits limits = node.limits.limits();
     http = new HttpSecurity(https, new AccessControl(tokens, admin, limits), limits);
     links.ifPresent(credentials -> measureExpiry("links", () -> credentials.get().expiry()));

@@ -3,6 +3,7 @@ package io.tenure.node;
 import static io.tenure.node.NodeOptions.require;
 
 import io.tenure.net.Sockets;
+import io.tenure.security.tokens.ClaimRules;
 import io.tenure.wire.Role;
 import java.net.InetAddress;
 import java.net.URI;
@@ -73,13 +74,25 @@ final class SecurityOptions {
   String jwtIssuer;
 
   // Refuses tokens that were meant for another service. Off because only the operator knows the
-  // name. Set it if the keys sign for other services too; keys from a URL require it. Not measured,
+  // name. Set it if the keys sign for other services too; keys from a URL require it for any token
+  // that names one. Not measured,
   // and no journal entry treats it.
   @Option(
       names = "--jwt-audience",
       paramLabel = "AUD",
       description = "Edge: the audience that a JWT must name.")
   String jwtAudience;
+
+  // Takes access rights from a claim of your choice. Off because the default claims are those that
+  // users of the common providers cannot fill themselves. Set it if your rights are in another, or
+  // if your provider checks each user's right to a scope. Not measured. See
+  // journal/tokens-of-providers.md.
+  @Option(
+      names = "--jwt-scope-claim",
+      paramLabel = "CLAIM",
+      split = ",",
+      description = "Edge: only these claims of a JWT say which objects it may reach.")
+  List<String> jwtScopeClaims = List.of();
 
   // Lets a node start without some of the options above. Off so that no port is exposed by mistake.
   // Set it on a network that you trust, or behind a load balancer that ends TLS. Going without all
@@ -94,16 +107,21 @@ final class SecurityOptions {
     return jwtKeys != null && jwtKeys.matches("https?://.*");
   }
 
+  ClaimRules claimRules() {
+    return new ClaimRules(jwtIssuer, jwtAudience, hasRemoteKeys(), jwtScopeClaims);
+  }
+
   void check(NodeOptions node) {
     boolean hasKeys = jwtKeys != null || jwtSecretFile != null;
     require(
         jwtKeys == null || jwtSecretFile == null, "give --jwt-keys or --jwt-secret-file, not both");
     require(
-        hasKeys || (jwtIssuer == null && jwtAudience == null),
-        "--jwt-issuer and --jwt-audience need --jwt-keys or --jwt-secret-file");
+        hasKeys || (jwtIssuer == null && jwtAudience == null && jwtScopeClaims.isEmpty()),
+        "--jwt-scope-claim, --jwt-issuer and --jwt-audience need --jwt-keys or --jwt-secret-file");
     require(
-        !hasRemoteKeys() || jwtAudience != null,
-        "an identity provider signs tokens for other services too, so give --jwt-audience");
+        !hasRemoteKeys() || jwtAudience != null || jwtIssuer != null,
+        "an identity provider signs tokens for other services too, so give --jwt-audience, or"
+            + " --jwt-issuer if its tokens name no audience");
     if (isInsecureAllowed) {
       return;
     }

@@ -39,11 +39,10 @@ public final class Generations {
 
   /**
    * Whether a client's last event may be from another history than this cluster's. A client that
-   * names no generation is doubted for some time after a restore, and believed from then on.
+   * names no generation counts as having known only generation 0, so a restored cluster never
+   * believes it.
    */
-  public static boolean isAnotherHistory(ClusterMap map, OptionalLong named, long wallMillis) {
-    return named.isPresent()
-        ? named.getAsLong() != map.getGeneration()
-        : wallMillis < map.getRestore().getReloadUntilMillis();
+  public static boolean isAnotherHistory(ClusterMap map, OptionalLong named) {
+    return named.orElse(0) != map.getGeneration();
   }
 }

@@ -1,20 +1,24 @@
 package io.tenure.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class LostHistoryTest {
-  /** Expected to fail: see journal/bugs/bare-client-keeps-a-lost-history.md. */
+  private static final ClusterMap RESTORED = ClusterMap.newBuilder().setGeneration(7).build();
+  private static final ClusterMap ORDINARY = ClusterMap.getDefaultInstance();
+
   @Test
-  void clientNamesNoGenerationAndComesBackLate_itIsDoubted_expectedToFail() {
-    ClusterMap.Builder restored = ClusterMap.newBuilder().setGeneration(7);
-    restored.getRestoreBuilder().setIsComplete(true).setReloadUntilMillis(1_000);
+  void clientNamesNoGeneration_onlyARestoredClusterDoubtsIt() {
+    assertThat(Generations.isAnotherHistory(RESTORED, OptionalLong.empty())).isTrue();
+    assertThat(Generations.isAnotherHistory(ORDINARY, OptionalLong.empty())).isFalse();
+  }
 
-    boolean isDoubted = Generations.isAnotherHistory(restored.build(), OptionalLong.empty(), 2_000);
-
-    assertThatThrownBy(() -> assertThat(isDoubted).isTrue()).isInstanceOf(AssertionError.class);
+  @Test
+  void clientNamesAGeneration_itIsBelievedOnlyInThatOne() {
+    assertThat(Generations.isAnotherHistory(RESTORED, OptionalLong.of(7))).isFalse();
+    assertThat(Generations.isAnotherHistory(RESTORED, OptionalLong.of(0))).isTrue();
+    assertThat(Generations.isAnotherHistory(ORDINARY, OptionalLong.of(7))).isTrue();
   }
 }

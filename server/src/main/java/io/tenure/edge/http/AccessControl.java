@@ -1,7 +1,6 @@
 package io.tenure.edge.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
-import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 
 import io.netty.channel.Channel;
@@ -37,7 +36,8 @@ public final class AccessControl {
 
   private static final String SUBPROTOCOL_BEARER = "bearer.";
   private static final String BEARER = "Bearer ";
-  private static final Set<String> PUBLIC_PATHS = Set.of("/healthz", "/readyz", "/readyz/edge");
+  private static final Set<String> PUBLIC_PATHS =
+      Set.of("/healthz", SocketCheck.PATH, "/readyz", "/readyz/edge");
 
   /** Each of these four is null if the node does without it. */
   private final TokenVerifier tokens;
@@ -178,7 +178,7 @@ public final class AccessControl {
   static CallerInfo callerOf(AccessToken token, String object) throws Refusal {
     return token
         .callerOf(object)
-        .orElseThrow(() -> new Refusal(Code.FORBIDDEN, "the token has no scope for this object"));
+        .orElseThrow(() -> new Refusal(Code.FORBIDDEN, token.whyOutOfScope()));
   }
 
   /** See {@link io.tenure.wire.CallerKeys}. */
@@ -211,12 +211,9 @@ public final class AccessControl {
   }
 
   private static String socketTokenIn(HttpRequest request, Map<String, String> query) {
-    for (String header : request.headers().getAll(SEC_WEBSOCKET_PROTOCOL)) {
-      for (String offered : header.split(",", -1)) {
-        if (offered.strip().startsWith(SUBPROTOCOL_BEARER)) {
-          return offered.strip().substring(SUBPROTOCOL_BEARER.length());
-        }
-      }
+    String offered = Inputs.subprotocol(request.headers(), SUBPROTOCOL_BEARER);
+    if (offered != null) {
+      return offered;
     }
     String inHeader = bearerIn(request);
     return inHeader != null ? inHeader : Inputs.accessToken(query);

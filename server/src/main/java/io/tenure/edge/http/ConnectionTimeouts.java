@@ -17,7 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * which one sweep a second compares with the count of sweeps. So a request reads no clock, and a
  * process that was frozen does not wake up and blame its clients.
  *
- * <p>A WebSocket that only listens is not idle. TCP's keep-alive finds those whose client has gone.
+ * <p>A WebSocket that only listens is not idle. {@link SocketHeartbeat} finds those whose client
+ * has gone.
  */
 final class ConnectionTimeouts {
   static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);

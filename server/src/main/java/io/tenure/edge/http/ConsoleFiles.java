@@ -20,8 +20,7 @@ final class ConsoleFiles {
           + " connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none';"
           + " frame-ancestors 'none'; require-trusted-types-for 'script'\r\n"
           + "cross-origin-opener-policy: same-origin\r\n"
-          + "x-content-type-options: nosniff\r\n"
-          + "cache-control: no-cache\r\n";
+          + "x-content-type-options: nosniff\r\n";
 
   private static final EncodedResponse PAGE = load("index.html", "text/html");
   private static final Map<String, EncodedResponse> BY_PATH =

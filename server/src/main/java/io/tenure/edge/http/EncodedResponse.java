@@ -49,8 +49,9 @@ record EncodedResponse(byte[] head, byte[] body) {
         : new EncodedResponse((new String(head, ISO_8859_1) + lines).getBytes(ISO_8859_1), body);
   }
 
+  /** No cache may keep a response, since a read that it repeated could be out of date. */
   static String firstLines(int status, String contentType) {
-    return "HTTP/1.1 %s\r\ncontent-type: %s\r\n"
+    return "HTTP/1.1 %s\r\ncontent-type: %s\r\ncache-control: no-store\r\n"
         .formatted(HttpResponseStatus.valueOf(status), contentType);
   }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.tenure.edge.Code;
 import io.tenure.wire.KeySpellings;
 import java.util.ArrayList;
@@ -175,6 +177,18 @@ final class Inputs {
   /** Null if none was given. */
   static String accessToken(Map<String, String> query) {
     return query.get("access_token");
+  }
+
+  /** What follows this prefix in one of the subprotocols that a WebSocket offers, or null. */
+  static String subprotocol(HttpHeaders headers, String prefix) {
+    for (String header : headers.getAll(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL)) {
+      for (String offered : header.split(",", -1)) {
+        if (offered.strip().startsWith(prefix)) {
+          return offered.strip().substring(prefix.length());
+        }
+      }
+    }
+    return null;
   }
 
   static boolean wantsPresence(Map<String, String> query) throws Refusal {

@@ -10,6 +10,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
@@ -30,11 +31,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /** Says what each path means, for the connections of one event loop. */
 final class Routes {
   private static final String OBJECTS = "/v1/objects/";
   private static final String NAMES = "/v1/names";
+  private static final String GENERATION = "/v1/generation";
   private static final String YJS = "/yjs/";
   private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
@@ -47,6 +50,10 @@ final class Routes {
   /** A read of the type that every host has built in for this purpose. */
   private static final Invocation DESCRIBE_APPLICATION =
       new Invocation(".application/any", "openapi", ByteString.EMPTY, true, "", "", false);
+
+  /** Other values are ignored, since some tools name a character set in Content-Encoding. */
+  private static final Pattern COMPRESSION =
+      Pattern.compile("(?i)\\b(gzip|deflate|br|zstd|compress)\\b");
 
   private static final SecureRandom UNGUESSABLE = new SecureRandom();
 
@@ -89,6 +96,7 @@ final class Routes {
     int mark = uri.indexOf('?');
     String path = mark < 0 ? uri : uri.substring(0, mark);
     String query = mark < 0 ? "" : uri.substring(mark + 1);
+    SentPath.check(request, path);
     if (path.startsWith(OBJECTS)) {
       serveObject(request, segmentsOf(path, OBJECTS), query, client);
       return;
@@ -102,6 +110,12 @@ final class Routes {
       access.admitAnyClient(request, client.context().channel());
       allow(request, POST);
       client.answer(edge().generateName(request.headers().get(HOME, ""), UNGUESSABLE));
+      return;
+    }
+    if (path.equals(GENERATION)) {
+      access.admitAnyClient(request, client.context().channel());
+      allow(request, GET, HEAD);
+      client.answer(edge().describeGeneration());
       return;
     }
     access.admitOther(request, path);
@@ -127,6 +141,7 @@ final class Routes {
     }
     switch (path) {
       case "/healthz" -> client.respond(Responses.text(200, "ok\n"));
+      case SocketCheck.PATH -> SocketCheck.serve(request, client);
       case "/readyz" -> client.respond(readiness(node.obstacles()));
       case "/readyz/edge" -> {
         edge();
@@ -261,7 +276,12 @@ final class Routes {
         : Tracing.UNTRACED;
   }
 
-  private static ByteString bodyOf(FullHttpRequest request) {
+  private static ByteString bodyOf(FullHttpRequest request) throws Refusal {
+    String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING);
+    if (encoding != null && COMPRESSION.matcher(encoding).find()) {
+      throw Refusal.badRequest(
+          "the body has a Content-Encoding that compresses it; send it uncompressed");
+    }
     return UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(request.content()));
   }
 

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
@@ -67,6 +68,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
           WebSocketCloseStatus.TRY_AGAIN_LATER.code(),
           "this edge cannot reach the object; resume at another with ?after=");
 
+  private static final WebSocketCloseStatus SILENT =
+      new WebSocketCloseStatus(
+          WebSocketCloseStatus.TRY_AGAIN_LATER.code(), "no ping was answered; resume with ?after=");
+
   private static final WebSocketCloseStatus EXPELLED =
       new WebSocketCloseStatus(4409, "the object has refused this socket");
 
@@ -79,6 +84,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private FullHttpRequest upgrade;
   private HttpConnection connection;
   private SocketWriter writer;
+  private SocketHeartbeat heartbeat;
   private SocketSession session;
   private RoomMember seat;
   private ByteString parameters;
@@ -113,13 +119,12 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher, boolean wantsViews)
       throws Refusal {
-    HttpHeaders headers = request.headers();
-    if (!request.method().equals(HttpMethod.GET)
-        || !headers.containsValue(CONNECTION, HttpHeaderValues.UPGRADE, true)
-        || !headers.contains(UPGRADE, HttpHeaderValues.WEBSOCKET, true)
-        || !headers.contains(SEC_WEBSOCKET_VERSION, "13", false)
-        || !headers.contains(SEC_WEBSOCKET_KEY)) {
-      throw Refusal.badRequest("this path takes a WebSocket; for a call, add /{method}");
+    if (!isUpgrade(request)) {
+      throw Refusal.badRequest(
+          request.headers().contains(SEC_WEBSOCKET_KEY)
+              ? "this path takes a WebSocket, and the request is no upgrade to version 13. A proxy"
+                  + " must pass on the headers Upgrade and Connection, over HTTP/1.1"
+              : "this path takes a WebSocket; for a call, add /{method}");
     }
     this.upgrade = request.replace(Unpooled.EMPTY_BUFFER);
     this.upgrade.trailingHeaders().clear();
@@ -130,6 +135,15 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     this.flusher = flusher;
     this.wantsViews = wantsViews;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+  }
+
+  static boolean isUpgrade(HttpRequest request) {
+    HttpHeaders headers = request.headers();
+    return request.method().equals(HttpMethod.GET)
+        && headers.containsValue(CONNECTION, HttpHeaderValues.UPGRADE, true)
+        && headers.contains(UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+        && headers.contains(SEC_WEBSOCKET_VERSION, "13", false)
+        && headers.contains(SEC_WEBSOCKET_KEY);
   }
 
   void admitted(SocketSession session) {
@@ -205,11 +219,19 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       StartGate.forClientOf(upgrade.headers())
           .ifPresent(gate -> pipeline.addBefore(throttle, null, gate));
       writer = new SocketWriter(encoder, flusher, holding, this::drained);
+      heartbeat = new SocketHeartbeat(channel, writer, this::closeAsVanished);
       firstWords.run();
       session.begin(() -> dismiss(SocketSession.EXPIRED));
     }
     forgetRequest();
     connection = null;
+  }
+
+  /** The close frame is only for a client that was asleep, so nothing waits for its answer. */
+  private void closeAsVanished() {
+    writer.close(SILENT, SILENT.reasonText());
+    leave();
+    channel.close();
   }
 
   int maxMessageBytes() {
@@ -553,6 +575,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
    */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (heartbeat != null) {
+      heartbeat.heard();
+    }
     isPaused = wasWaiting;
     wasWaiting = seat.isWaiting();
     readIfAllowed();

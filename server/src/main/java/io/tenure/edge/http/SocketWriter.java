@@ -35,6 +35,7 @@ final class SocketWriter {
   // The first byte of a frame that is a whole message.
   private static final byte TEXT = (byte) 0x81;
   private static final byte BINARY = (byte) 0x82;
+  private static final byte PING = (byte) 0x89;
   private static final byte PONG = (byte) 0x8a;
 
   /** The bit of that byte which says that the message ends with this frame. */
@@ -59,6 +60,7 @@ final class SocketWriter {
   private int ownBytes;
 
   private long backlogBytes;
+  private long sentBytes;
   private boolean closing;
 
   /** Writes through {@code wire} go straight to the socket. */
@@ -108,6 +110,16 @@ final class SocketWriter {
     return !closing && backlogBytes < READY_BELOW_BYTES;
   }
 
+  /** Whether the kernel's buffer for this socket is full, so that written bytes are waiting. */
+  boolean isBehind() {
+    return holding.hasUnsentBytes();
+  }
+
+  /** How much the kernel has taken so far. */
+  long sentBytes() {
+    return sentBytes;
+  }
+
   boolean isClosing() {
     return closing;
   }
@@ -129,6 +141,10 @@ final class SocketWriter {
       wire.flush();
       holding.report();
     }
+  }
+
+  void ping() {
+    writeAnySize(header(PING, 0, 0).flip());
   }
 
   void pong(byte[] payload) {
@@ -242,6 +258,7 @@ final class SocketWriter {
   private void sent(int bytes) {
     boolean wasReady = isReady();
     backlogBytes -= bytes;
+    sentBytes += bytes;
     if (!wasReady && isReady()) {
       wire.executor().execute(onDrained);
     }

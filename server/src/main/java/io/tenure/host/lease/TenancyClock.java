@@ -9,8 +9,8 @@ import java.time.Duration;
  * How long a host may rely on its tenancy, or on a trial lease.
  *
  * <p>The host counts from when it first sent the last batch that was applied, and replicas count
- * from when they had it, which is later. So as long as no clock runs {@linkplain ClockRates a quarter faster} than another,
- * the host stops before any replica would end the tenancy.
+ * from when they had it, which is later. So as long as no clock runs {@linkplain ClockRates a
+ * quarter faster} than another, the host stops before any replica would end the tenancy.
  *
  * <p>The monotonic clock stands still while a machine is suspended, and the wall clock does not. So
  * the time must be within the limit by both. A wall clock that jumps can only end the host's

@@ -11,19 +11,32 @@ public final class AccessToken {
 
   private final long expiryMillis;
   private final Scopes scopes;
+  private final String whyOutOfScope;
   private final CallerInfo asWriter;
   private final CallerInfo asReader;
 
-  AccessToken(String subject, long expiryMillis, Scopes scopes, ByteString claims, JWK signer) {
+  AccessToken(
+      String subject,
+      long expiryMillis,
+      Scopes scopes,
+      String whyOutOfScope,
+      ByteString claims,
+      JWK signer) {
     this.signer = signer;
     this.expiryMillis = expiryMillis;
     this.scopes = scopes;
+    this.whyOutOfScope = whyOutOfScope;
     this.asWriter = CallerInfo.newBuilder().setSubject(subject).setClaims(claims).build();
     this.asReader = asWriter.toBuilder().setReadOnly(true).build();
   }
 
   public String subject() {
     return asWriter.getSubject();
+  }
+
+  /** For whoever has sent the token to an object that it does not reach. */
+  public String whyOutOfScope() {
+    return whyOutOfScope;
   }
 
   /** Since 1970. */

@@ -2,7 +2,10 @@ package io.tenure.security.tokens;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tenure.security.NoCredentialException;
+import io.tenure.wire.Hashes;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,12 +17,16 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * An identity provider's published keys. They are fetched in the background, so no request ever
  * waits for the provider, and the last good set stays in use while it is down.
+ *
+ * <p>Some providers sign with a new key as soon as they have made it. So an unknown key counts as
+ * false only once a fetch that began after its first token arrived has come back without it.
  */
 public final class RemoteKeySet implements KeySource {
   private static final Logger log = LoggerFactory.getLogger(RemoteKeySet.class);
@@ -32,6 +39,25 @@ public final class RemoteKeySet implements KeySource {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int LARGEST_SET_BYTES = 1 << 20;
+
+  private static final int MOST_UNKNOWN_KEYS = 10_000;
+
+  /** After this an unknown key is looked for afresh, in case it was published late. */
+  private static final Duration UNKNOWN_KEY_LIFETIME = Duration.ofSeconds(30);
+
+  /** By the hash of an unknown key's id, the number of the fetch that will show if it exists. */
+  private final Cache<Long, Long> decidingFetches =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MOST_UNKNOWN_KEYS)
+          .expireAfterWrite(UNKNOWN_KEY_LIFETIME)
+          .build();
+
+  private final AtomicLong lastBegunFetch = new AtomicLong();
+  private volatile long lastGoodFetch;
+
+  /** The set before the present one. A key that has just been withdrawn need not be looked for. */
+  private volatile SigningKeys formerKeys = SigningKeys.NONE;
 
   private final URI address;
   private final HttpClient http = HttpClient.newBuilder().connectTimeout(TIMEOUT).build();
@@ -53,8 +79,11 @@ public final class RemoteKeySet implements KeySource {
   }
 
   @Override
-  public void keyWasMissing() {
+  public boolean isLookingFor(String keyId) {
+    long decidingFetch = decidingFetches.get(Hashes.of(keyId), _ -> lastBegunFetch.get() + 1);
     isFetchWanted = true;
+    boolean isKnown = keys.hasKeyWithId(keyId) || formerKeys.hasKeyWithId(keyId);
+    return !isKnown && lastGoodFetch < decidingFetch;
   }
 
   private void fetchIfDue() {
@@ -63,12 +92,16 @@ public final class RemoteKeySet implements KeySource {
     }
     try {
       isFetchWanted = false;
+      long number = lastBegunFetch.incrementAndGet();
       String text = fetch();
       if (!text.equals(fetchedText)) {
-        keys = keysIn(text);
+        SigningKeys fetched = keysIn(text);
+        formerKeys = keys;
+        keys = fetched;
         fetchedText = text;
         log.info("Fetched the signing keys from {}", address);
       }
+      lastGoodFetch = number;
       fetchedNanos = System.nanoTime();
       lastFailure = "";
     } catch (IOException | GeneralSecurityException | RuntimeException e) {

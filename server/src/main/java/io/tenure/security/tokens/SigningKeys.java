@@ -126,6 +126,14 @@ public final class SigningKeys {
     return KeyConverter.toJavaKeys(suitableFor(header));
   }
 
+  boolean mayHaveSigned(JWSHeader header) {
+    return !suitableFor(header).isEmpty();
+  }
+
+  boolean hasKeyWithId(String id) {
+    return keys.stream().anyMatch(key -> id.equals(key.getKeyID()));
+  }
+
   private List<JWK> suitableFor(JWSHeader header) {
     JWKMatcher suitable = JWKMatcher.forJWSHeader(new JWSHeader(header.getAlgorithm()));
     String id = header.getKeyID();

@@ -14,12 +14,11 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import java.security.Key;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Verifies JSON Web Tokens. Checking a signature can cost many times as much as serving a call, so
@@ -39,6 +38,7 @@ public final class TokenVerifier {
   private record Keys(SigningKeys keys) implements SecurityContext {}
 
   private final KeySource source;
+  private final ClaimRules rules;
   private final DefaultJWTProcessor<Keys> processor = new DefaultJWTProcessor<>();
   private final Cache<String, Verified> cache =
       Caffeine.newBuilder()
@@ -49,21 +49,24 @@ public final class TokenVerifier {
 
   /** An issuer or an audience that is null is not checked. */
   public TokenVerifier(KeySource source, String issuer, String audience) {
+    this(source, new ClaimRules(issuer, audience, /* areKeysShared= */ false, List.of()));
+  }
+
+  public TokenVerifier(KeySource source, ClaimRules rules) {
     this.source = source;
+    this.rules = rules;
+    // A type is a media type, whose "application/" may be left out (RFC 7515, section 4.1.9).
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-    processor.setJWSKeySelector(
-        (header, context) -> {
-          List<Key> candidates = context.keys().candidatesFor(header);
-          if (candidates.isEmpty()) {
-            source.keyWasMissing();
-          }
-          return candidates;
-        });
-    JWTClaimsSet exact = issuer == null ? null : new JWTClaimsSet.Builder().issuer(issuer).build();
-    processor.setJWTClaimsSetVerifier(
-        new DefaultJWTClaimsVerifier<>(audience, exact, Set.of("sub", "exp")));
+            JOSEObjectType.JWT,
+            new JOSEObjectType("application/jwt"),
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
+    processor.setJWSKeySelector((header, context) -> context.keys().candidatesFor(header));
+    JWTClaimsSet exact =
+        rules.issuer() == null ? null : new JWTClaimsSet.Builder().issuer(rules.issuer()).build();
+    processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(exact, Set.of("sub", "exp")));
   }
 
   /** It is true also if all of them have been withdrawn. */
@@ -107,12 +110,18 @@ public final class TokenVerifier {
     }
     try {
       SignedJWT token = SignedJWT.parse(text);
+      if (mayHaveNewKey(token, keys)) {
+        throw new InvalidTokenException(
+            "the token's key is new to this edge, which is asking the provider for it",
+            /* isTemporary= */ true);
+      }
       JWTClaimsSet claims = processor.process(token, new Keys(keys));
+      rules.checkAudience(claims);
       return new AccessToken(
           subjectOf(claims),
           claims.getExpirationTime().toInstant().toEpochMilli(),
-          new Scopes(
-              Stream.of("scope", "scp").flatMap(name -> words(claims.getClaim(name))).toList()),
+          rules.scopesOf(claims),
+          rules.whyOutOfScope(claims),
           ByteString.copyFromUtf8(claims.toString()),
           keys.signerOf(token));
     } catch (BadJOSEException e) {
@@ -121,6 +130,13 @@ public final class TokenVerifier {
       // The library throws unchecked exceptions too, for some headers that only a forger sends.
       throw new InvalidTokenException("the token is not a signed JWT that this edge can check");
     }
+  }
+
+  /** The set may also have changed since it was read, and then have that very key. */
+  private boolean mayHaveNewKey(SignedJWT token, SigningKeys keys) {
+    String keyId = Objects.toString(token.getHeader().getKeyID(), "");
+    return !keys.mayHaveSigned(token.getHeader())
+        && (source.isLookingFor(keyId) || !keys.equals(source.current()));
   }
 
   /** A subject that UTF-8 cannot carry would reach the host as some other subject. */
@@ -133,14 +149,5 @@ public final class TokenVerifier {
       throw new InvalidTokenException("a token's 'sub' is 1 to " + LONGEST_SUBJECT + " characters");
     }
     return subject;
-  }
-
-  /** Providers differ: some give one string with spaces, and some a list. */
-  private static Stream<String> words(Object claim) {
-    return switch (claim) {
-      case String text -> Stream.of(text.split(" ", -1));
-      case List<?> list -> list.stream().filter(String.class::isInstance).map(String.class::cast);
-      case null, default -> Stream.empty();
-    };
   }
 }

@@ -15,7 +15,7 @@ final class Conversation {
       Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==""";
 
   private final OneNode node;
-  private final Wire wire = new Wire();
+  final Wire wire = new Wire();
   private int heardBytes;
 
   Conversation(OneNode node) {

@@ -111,7 +111,7 @@ class WithdrawalTest {
       verifier.verify(token);
 
       published.set(NO_KEYS);
-      keys.keyWasMissing();
+      keys.isLookingFor("");
       awaitOtherThan(fetched, keys);
 
       assertRefusedForGood(verifier);

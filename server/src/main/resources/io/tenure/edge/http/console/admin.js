@@ -18,7 +18,11 @@ export const read = (path) => send("GET", path);
 export async function send(method, path) {
   const response = await fetch(`/v1/admin/${path}`, {
     method,
-    headers: hasToken() ? { Authorization: `Bearer ${token}` } : {},
+    headers: {
+      // The node refuses the request if a proxy has changed its path, and so its object.
+      "Tenure-Path": `/v1/admin/${path.split("?")[0]}`,
+      ...(hasToken() && { Authorization: `Bearer ${token}` }),
+    },
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });

@@ -237,7 +237,6 @@ class TokensTest extends OnSecureCluster {
     String next = Tokens.signed(second, "{'alg':'ES256','kid':'2'}", claims);
     List<String> forged =
         List.of(
-            next,
             Tokens.signed(first, "{'alg':'ES256'}", claims.deepCopy().put("aud", "other")),
             Tokens.signed(first, "{'alg':'ES256'}", claims.deepCopy().put("iss", "other")),
             Tokens.signed(second, "{'alg':'ES256','kid':'1'}", claims),
@@ -255,6 +254,9 @@ class TokensTest extends OnSecureCluster {
       Client client = node.client();
       assertThat(client.insist(as(old, read)).value().asString()).isEqualTo("ann");
       forged.forEach(token -> assertRefused(client.send(as(token, read)), 401, "unauthenticated"));
+
+      assertRefused(client.send(as(next, read)), 503, "unavailable");
+      assertRefused(client.insist(as(next, read)), 401, "unauthenticated");
 
       published.set(Tokens.jwkOf(second, "2"));
 
