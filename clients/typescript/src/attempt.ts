@@ -12,24 +12,6 @@ const NEVER_CONNECTED = new Set([
   "UND_ERR_CONNECT_TIMEOUT",
 ]);
 
-/**
- * The refusals that speak for every copy of a request: one that is stored under its key, and those
- * that follow from the request alone.
- */
-const REFUSALS_OF_EVERY_COPY = new Set([
-  "rejected",
-  "bad_request",
-  "forbidden",
-  "key_reused",
-  "not_found",
-  "too_large",
-  "unknown_method",
-  "unknown_type",
-]);
-
-/** An edge sends none of these headers, except the first if it has seen a proxy. */
-const PROXY_TRACES = ["tenure-proxied", "via", "server"];
-
 /** Sends a request once. It throws only if the request is malformed, and so was not sent. */
 export async function attempt(
   url: string,
@@ -58,8 +40,7 @@ export async function attempt(
       return { body };
     }
     const retryAfterMs = 1_000 * (Number(response.headers.get("retry-after")) || 0);
-    const problem = problemIn(body, response.status, json);
-    return { problem: mayBeCopy(response) ? forEveryCopy(problem) : problem, retryAfterMs };
+    return { problem: problemIn(body, response.status, json), retryAfterMs };
   } catch (error) {
     const cause = (error as { cause?: { code?: string } }).cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : (cause ?? String(error));
@@ -76,20 +57,6 @@ export async function attempt(
   }
 }
 
-/**
- * A browser sends a request again by itself when a kept-alive connection breaks, and does not say
- * so. Node is known not to do that, but a proxy may.
- */
-function mayBeCopy(response: Response): boolean {
-  const isNode = !globalThis.navigator || globalThis.navigator.userAgent?.startsWith("Node.js");
-  return !isNode || PROXY_TRACES.some((name) => response.headers.has(name));
-}
-
-/** The edge's "no" is about the last copy only. */
-function forEveryCopy(problem: Problem): Problem {
-  return REFUSALS_OF_EVERY_COPY.has(problem.code) ? problem : { ...problem, applied: "unknown" };
-}
-
 /** Adds the token to the request. If there is none to be had just now, it says why. */
 async function authorize(
   request: Request,
@@ -102,9 +69,13 @@ async function authorize(
       request.headers.set("Authorization", `Bearer ${bearer}`);
     }
   } catch (error) {
-    const detail = `cannot get a token: ${error}`;
-    return { code: "unauthenticated", detail, retryable: true, applied: "no" };
+    return tokenProblem(error);
   }
+}
+
+export function tokenProblem(error: unknown): Problem {
+  const detail = `cannot get a token: ${error}`;
+  return { code: "unauthenticated", detail, retryable: true, applied: "no" };
 }
 
 export function unlessAborted<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {

@@ -4,9 +4,26 @@ import type { EdgeSelector } from "./edges.js";
 import { OutcomeUnknownError, RefusedError, type Problem } from "./errors.js";
 import { newKey, randomKey } from "./keys.js";
 import type { CallOptions, ReadOptions, Settings } from "./options.js";
+import { headersGuarding } from "./paths.js";
+import { Reloads } from "./reloads.js";
 
 type Ending = { value: unknown } | { problem: Problem; mayHaveApplied: boolean };
-import { Reloads } from "./reloads.js";
+
+/**
+ * A proxy or a browser may send a request twice without a trace, and show only the second answer.
+ * An edge's `applied: "no"` is about the copy that it got. These refusals speak for every copy,
+ * because they are stored under the call's key, or follow from the request alone.
+ */
+const REFUSALS_OF_EVERY_COPY = new Set([
+  "rejected",
+  "object_failed",
+  "key_reused",
+  "bad_request",
+  "forbidden",
+  "too_large",
+  "unknown_method",
+  "unknown_type",
+]);
 
 const ABORTED: Problem = {
   code: "aborted",
@@ -26,37 +43,37 @@ export class Caller {
   ) {}
 
   async write(path: string, args: object, options: CallOptions): Promise<unknown> {
-    const makeKey = this.#makeKey;
-    const key = options.key ?? makeKey();
-    const headers: Record<string, string> = {
+    const key = options.key ?? this.#makeKey();
+    const headers = {
       "Content-Type": "application/json",
       "Idempotency-Key": key,
+      ...homeHeader(options),
+      ...headersGuarding(path),
     };
-    if (options.home !== undefined) {
-      headers["Tenure-Home"] = options.home;
-    }
     const body = this.settings.json.stringify(args);
     const ending = await this.#send(path, { method: "POST", headers, body }, options);
     if ("value" in ending) {
       return ending.value;
     }
-    const isClockWrong =
-      options.key === undefined && makeKey === newKey && blamesTheClock(ending.problem);
-    if (isClockWrong) {
+    let { problem } = ending;
+    if (options.key === undefined && blamesTheClock(problem)) {
       this.#makeKey = randomKey;
+      problem = { ...problem, detail: `${problem.detail}; is this machine's clock behind?` };
     }
-    if (ending.mayHaveApplied) {
-      throw new OutcomeUnknownError(ending.problem, key);
-    }
-    if (isClockWrong) {
-      // Nothing was applied under the refused key, so it is safe to start again under another.
-      return this.write(path, args, options);
-    }
-    throw new RefusedError(ending.problem);
+    throw ending.mayHaveApplied ? new OutcomeUnknownError(problem, key) : new RefusedError(problem);
+  }
+
+  /** For a POST that stores nothing, and so needs no key. */
+  async postWithoutEffect(path: string, options: CallOptions): Promise<unknown> {
+    return valueOf(
+      await this.#send(path, { method: "POST", headers: homeHeader(options) }, options),
+    );
   }
 
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path: string, args: object, options: ReadOptions): Promise<unknown> {
+    // This throws if the arguments are in a Map or the like, whose entries would not be seen.
+    this.settings.json.stringify(args);
     const given = Object.entries(args)
       .map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" }))
       // A query cannot tell null from the text "null". To an object, null and absent are alike.
@@ -64,16 +81,15 @@ export class Caller {
     const query = given
       .map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`)
       .join("&");
-    const headers: Record<string, string> = options.quorum ? { "Tenure-Read": "quorum" } : {};
+    const headers = headersGuarding(path);
+    if (options.quorum) {
+      headers["Tenure-Read"] = "quorum";
+    }
     const strings = given.filter(({ json }) => isStringThatMayBeJson(json));
     if (strings.length > 0) {
       headers["Tenure-Strings"] = strings.map(({ name }) => encodeURIComponent(name)).join(",");
     }
-    const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
-    if ("value" in ending) {
-      return ending.value;
-    }
-    throw new RefusedError(ending.problem);
+    return valueOf(await this.#send(query ? `${path}?${query}` : path, { headers }, options));
   }
 
   async #send(path: string, init: RequestInit, options: CallOptions): Promise<Ending> {
@@ -96,8 +112,7 @@ export class Caller {
       const { problem, retryAfterMs } = result;
       // An edge's "no" covers its own attempt only. A rejection is the result that is stored
       // under the key, so it speaks for every attempt, and for the calls that they made.
-      mayHaveApplied =
-        problem.applied === "unknown" || (mayHaveApplied && problem.code !== "rejected");
+      mayHaveApplied = mayAnyCopyApply(problem) || (mayHaveApplied && problem.code !== "rejected");
       if (signal?.aborted) {
         break;
       }
@@ -115,6 +130,23 @@ export class Caller {
     }
     return { problem: ABORTED, mayHaveApplied };
   }
+}
+
+function homeHeader({ home }: CallOptions): Record<string, string> {
+  return home === undefined ? {} : { "Tenure-Home": home };
+}
+
+/** For a request that has no effect. */
+function valueOf(ending: Ending): unknown {
+  if ("value" in ending) {
+    return ending.value;
+  }
+  throw new RefusedError(ending.problem);
+}
+
+/** A "no" without a status is the client's own, for a request that it never sent. */
+function mayAnyCopyApply({ applied, status, code }: Problem): boolean {
+  return applied === "unknown" || (status !== undefined && !REFUSALS_OF_EVERY_COPY.has(code));
 }
 
 /** Whatever is a string in JSON, such as a date, goes without its quotes. */

@@ -1,6 +1,7 @@
 import { Caller } from "./caller.js";
 import { EdgeSelector } from "./edges.js";
 import { withDefaults, type CallOptions, type ClientOptions, type ReadOptions } from "./options.js";
+import { segment } from "./paths.js";
 import { ResumingSubscription, type SubscribeOptions, type Subscription } from "./subscription.js";
 
 /** The methods of an object whose type was not described. */
@@ -38,7 +39,16 @@ export class Tenure {
    * object lives in the region `home`, or else in the edge's, and its first write is quicker.
    */
   async newName(options: CallOptions = {}): Promise<string> {
-    return ((await this.#caller.write("/v1/names", {}, options)) as { name: string }).name;
+    return ((await this.#caller.postWithoutEffect("/v1/names", options)) as { name: string }).name;
+  }
+
+  /**
+   * Asks which history the cluster's event numbers belong to. It is 0 unless the cluster was
+   * restored from a backup. Ask before you read an object's state, and subscribe with the answer.
+   */
+  async generation(options: ReadOptions = {}): Promise<number> {
+    const answer = await this.#caller.read("/v1/generation", {}, options);
+    return Number((answer as { generation: unknown }).generation);
   }
 }
 
@@ -84,12 +94,4 @@ export class ObjectRef<Methods = AnyMethods, Event = any> {
   subscribe(options: SubscribeOptions<Event>): Subscription {
     return new ResumingSubscription(this.#caller, this.#path, options);
   }
-}
-
-function segment(text: string): string {
-  if (text === "." || text === "..") {
-    // However they are escaped, URL parsers resolve these, and the call would go somewhere else.
-    throw new RangeError(`"${text}" cannot be part of a URL's path`);
-  }
-  return encodeURIComponent(text);
 }

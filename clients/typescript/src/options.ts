@@ -1,3 +1,5 @@
+import { strictJson, type Json } from "./json.js";
+
 export interface ClientOptions {
   /** The edges' base URLs, nearest first. Later ones are used while earlier ones fail. */
   edges: string | string[];
@@ -25,7 +27,7 @@ export interface ClientOptions {
   // Can keep large integers exact. Off so that the client needs no library. Set it if your values
   // can pass 2^53. Not measured, and no journal entry treats it.
   /** Replaces the built-in JSON, for instance with one that keeps integers above 2^53 exact. */
-  json?: { parse(text: string): any; stringify(value: unknown): string | undefined };
+  json?: Json;
 }
 
 interface RequestOptions {
@@ -52,6 +54,7 @@ export interface ReadOptions extends RequestOptions {
 
 export type Settings = Required<Omit<ClientOptions, "edges" | "token">> & {
   token(): Promise<string | undefined>;
+  canRenewToken: boolean;
 };
 
 export function withDefaults(options: ClientOptions): Settings {
@@ -60,14 +63,7 @@ export function withDefaults(options: ClientOptions): Settings {
     attemptTimeoutMs: options.attemptTimeoutMs ?? 12_000,
     heartbeatMs: options.heartbeatMs ?? 3_000,
     token: async () => (typeof options.token === "function" ? options.token() : options.token),
-    json: options.json ?? { parse: JSON.parse, stringify: (it) => JSON.stringify(it, unchanged) },
+    canRenewToken: typeof options.token === "function",
+    json: strictJson(options.json),
   };
-}
-
-/** By itself, JSON.stringify writes NaN and the infinities as null, and a Map or a Set as {}. */
-function unchanged(_name: string, value: unknown): unknown {
-  if (value instanceof Map || value instanceof Set) {
-    throw new TypeError("JSON has no Map and no Set, so pass a plain object or an array");
-  }
-  return typeof value === "number" && !Number.isFinite(value) ? String(value) : value;
 }

@@ -1,49 +1,46 @@
 const MOST_OBJECTS = 1024;
+const RELOAD_INTERVAL_MS = 1_000;
 
-/** A subscriber that reloads does so at once. */
-const MOST_RELOAD_MS = 30_000;
-
-/** A reset that a subscription was given, and the generation of the cluster that gave it. */
-export interface Reset {
-  /** The `onReset` that was told. */
-  handler: unknown;
-  seq: number;
-  generation: number;
-  atMs: number;
+interface Resets {
+  /** By the `onReset` that was told, the generation of the cluster that told it. */
+  generations: WeakMap<object, number>;
+  lastMs: number;
 }
 
 /**
  * Many subscribers answer a reset by closing their subscription, reading the state, and subscribing
- * afresh. Their new number is from the reset's generation, and a cluster that was lately restored
- * has to be told so, or it would ask for another reload. No other subscription may claim that
- * generation, since its number may be from the lost history.
+ * afresh. Their new number is from the reset's generation, and a restored cluster has to be told
+ * so, or it would ask for another reload. A subscriber is known by its `onReset`. No other may
+ * claim that generation, since its number may be from the lost history.
  */
 export class Reloads {
-  readonly #resets = new Map<string, Reset>();
+  readonly #byPath = new Map<string, Resets>();
 
-  /** A subscription that had this reset has been closed. */
-  expectSuccessor(path: string, reset: Reset): void {
-    this.#resets.delete(path);
-    this.#resets.set(path, reset);
-    if (this.#resets.size > MOST_OBJECTS) {
-      this.#resets.delete(this.#resets.keys().next().value!);
+  /** A subscription has been closed after this handler was given a reset. */
+  expectSuccessor(path: string, handler: object, generation: number): void {
+    const generations = this.#byPath.get(path)?.generations ?? new WeakMap<object, number>();
+    generations.set(handler, generation);
+    this.#byPath.delete(path);
+    this.#byPath.set(path, { generations, lastMs: performance.now() });
+    if (this.#byPath.size > MOST_OBJECTS) {
+      this.#byPath.delete(this.#byPath.keys().next().value!);
     }
   }
 
+  /** The generation of a new subscription's number, if that subscription is such a successor. */
+  claim(path: string, handler: object): number | undefined {
+    const generations = this.#byPath.get(path)?.generations;
+    const generation = generations?.get(handler);
+    generations?.delete(handler);
+    return generation;
+  }
+
   /**
-   * The generation of a new subscription's number, if that subscription is such a successor. The
-   * handler that was told to reload may go back to any number, such as a snapshot's.
+   * How long a subscription with a number of unknown generation waits before it connects. A program
+   * that comes back with a new handler each time is reset each time, and must not spin.
    */
-  claim(path: string, handler: unknown, after: number): number | undefined {
-    const reset = this.#resets.get(path);
-    if (
-      !reset ||
-      (after < reset.seq && handler !== reset.handler) ||
-      performance.now() - reset.atMs > MOST_RELOAD_MS
-    ) {
-      return undefined;
-    }
-    this.#resets.delete(path);
-    return reset.generation;
+  pauseMs(path: string): number {
+    const lastMs = this.#byPath.get(path)?.lastMs ?? -Infinity;
+    return Math.max(0, lastMs + RELOAD_INTERVAL_MS - performance.now());
   }
 }

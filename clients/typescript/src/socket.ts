@@ -1,12 +1,8 @@
+import { sleep } from "./backoff.js";
 import type { Patience } from "./patience.js";
 
 /** Browsers cannot send the protocol's own pings. */
 export const PING = '{"t":"ping"}';
-
-/** The platform's WebSocket. Node has had one only since version 22. */
-export async function webSocketClass(): Promise<typeof WebSocket> {
-  return globalThis.WebSocket ?? ((await import("ws")).default as unknown as typeof WebSocket);
-}
 
 /**
  * Resolves when the socket has closed, has stopped answering pings, or is no longer wanted. In the
@@ -39,9 +35,8 @@ export function listen(
       clearInterval(heartbeat);
       signal.removeEventListener("abort", end);
       socket.onmessage = socket.onclose = null;
-      // A polite close waits for the peer, which may be frozen. Node's ws can skip that.
-      const abruptly = (socket as { terminate?(): void }).terminate;
-      (abruptly ?? socket.close).call(socket);
+      socket.onerror = () => {};
+      hangUp(socket);
       resolve((event as CloseEvent | undefined)?.code);
     };
     socket.onmessage = (message) => {
@@ -51,8 +46,36 @@ export function listen(
         end();
       }
     };
-    socket.onerror = () => {}; // A close follows every error.
+    // The WebSocket of some versions of Node reports no close after an upgrade has failed.
+    socket.onerror = end;
     socket.onclose = end;
     signal.addEventListener("abort", end);
   });
+}
+
+/** Says whether the socket opens in time, and then closes it. */
+export async function opens(
+  socket: WebSocket,
+  timeoutMs: number,
+  signal: AbortSignal,
+): Promise<boolean> {
+  const settled = new AbortController();
+  const settle = () => settled.abort();
+  let hasOpened = false;
+  socket.onopen = () => {
+    hasOpened = true;
+    settle();
+  };
+  socket.onerror = socket.onclose = settle;
+  signal.addEventListener("abort", settle);
+  await sleep(timeoutMs, settled.signal);
+  signal.removeEventListener("abort", settle);
+  hangUp(socket);
+  return hasOpened;
+}
+
+/** A polite close waits for the peer, which may be frozen. Node's ws can skip that. */
+function hangUp(socket: WebSocket): void {
+  const abruptly = (socket as { terminate?(): void }).terminate;
+  (abruptly ?? socket.close).call(socket);
 }

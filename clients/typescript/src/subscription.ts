@@ -1,10 +1,12 @@
-import { attempt, unlessAborted } from "./attempt.js";
+import { tokenProblem, unlessAborted } from "./attempt.js";
 import { Backoff, sleep } from "./backoff.js";
 import type { Caller } from "./caller.js";
-import { RefusedError } from "./errors.js";
+import { Diagnosis } from "./diagnosis.js";
+import { RefusedError, type Problem } from "./errors.js";
+import { subprotocolsGuarding } from "./paths.js";
 import { Patience } from "./patience.js";
-import type { Reset } from "./reloads.js";
-import { listen, PING, webSocketClass } from "./socket.js";
+import { listen, PING } from "./socket.js";
+import { webSocketClass } from "./websocket.js";
 
 /** Who is viewing an object. */
 export interface Presence {
@@ -22,6 +24,11 @@ export interface SubscribeOptions<Event> {
   // no journal entry treats it.
   /** The number of the last event that the caller already has. By default, only new ones come. */
   after?: number;
+  /**
+   * The history that `after` is from: see `Tenure.generation` and `Subscription.generation`. In a
+   * cluster that was restored from a backup, an `after` without it is answered with a reset.
+   */
+  generation?: number;
   onEvent?(data: Event, seq: number): void;
   // Lets a subscription go on after a gap. Off so that no gap goes unnoticed. Supply it if you can
   // reload the state. Not measured. Only a bug of it has an entry:
@@ -42,14 +49,19 @@ export interface SubscribeOptions<Event> {
   onPresence?(presence: Presence): void;
   /** Gets the edge's URL whenever a connection is made, and null whenever it is lost. */
   onConnection?(edge: string | null): void;
+  /** Says why an attempt to connect has failed. The subscription will try again. */
+  onProblem?(problem: Problem): void;
 }
 
 export interface Subscription {
   /**
    * Resolves after `close`. It rejects with a `RefusedError` if the cluster or the object
-   * refuses the subscription for good, or with whatever a handler threw. Lost connections never end it.
+   * refuses the subscription for good, or if a proxy lets no WebSocket through. It also rejects with
+   * whatever a handler threw. Lost connections never end it.
    */
   readonly closed: Promise<void>;
+  /** The history that the last event or reset is from. Keep it wherever you keep that number. */
+  readonly generation: number | undefined;
   /** Shows the other viewers up to 1 KiB of JSON, such as a cursor. It outlasts reconnections. */
   setPresence(data: unknown): void;
   close(): void;
@@ -74,12 +86,12 @@ export class ResumingSubscription<Event> implements Subscription {
   readonly #options: SubscribeOptions<Event>;
   readonly #stop = new AbortController();
   readonly #patience = new Patience();
+  readonly #diagnosis: Diagnosis;
   #failure?: { error: unknown };
-  #hadTokenRefused = false;
   #lastSeq?: number;
   /** The history that the last number is from, if that is known. */
   #lastGeneration?: number;
-  #lastReset?: Reset;
+  #wasReset = false;
   #presenceFrame?: string;
   #willResendPresence = false;
   /** The present socket, once its edge has said hello. */
@@ -89,11 +101,11 @@ export class ResumingSubscription<Event> implements Subscription {
     this.#caller = caller;
     this.#path = path;
     this.#options = options;
-    if (
-      options.after !== undefined &&
-      !(Number.isSafeInteger(options.after) && options.after >= 0)
-    ) {
+    if (!isAbsentOrCount(options.after)) {
       throw new RangeError("after must be the number of an event, or 0");
+    }
+    if (!isAbsentOrCount(options.generation)) {
+      throw new RangeError("generation must be that of a cluster or of a subscription");
     }
     // This throws on half an emoji, which a URL would silently replace.
     Object.entries(options.parameters ?? {})
@@ -105,9 +117,16 @@ export class ResumingSubscription<Event> implements Subscription {
     }
     this.#lastSeq = options.after;
     if (options.after !== undefined) {
-      this.#lastGeneration = caller.reloads.claim(path, options.onReset, options.after);
+      const inherited = options.onReset && caller.reloads.claim(path, options.onReset);
+      this.#lastGeneration = options.generation ?? inherited;
     }
+    const query = String(new URLSearchParams(options.parameters));
+    this.#diagnosis = new Diagnosis(caller.settings, path, query, this.#stop.signal);
     this.closed = this.#run();
+  }
+
+  get generation(): number | undefined {
+    return this.#lastGeneration;
   }
 
   setPresence(data: unknown): void {
@@ -123,22 +142,27 @@ export class ResumingSubscription<Event> implements Subscription {
   }
 
   close(): void {
-    if (this.#lastReset && !this.#stop.signal.aborted) {
-      this.#caller.reloads.expectSuccessor(this.#path, this.#lastReset);
+    const { onReset } = this.#options;
+    if (onReset && this.#wasReset && !this.#stop.signal.aborted) {
+      this.#caller.reloads.expectSuccessor(this.#path, onReset, this.#lastGeneration!);
     }
     this.#stop.abort();
   }
 
   async #run(): Promise<void> {
-    const { edges, settings } = this.#caller;
+    const { edges, reloads, settings } = this.#caller;
     const { signal } = this.#stop;
     const Socket = await webSocketClass();
+    if (this.#lastSeq && this.#lastGeneration === undefined) {
+      await sleep(reloads.pauseMs(this.#path), signal);
+    }
     let backoff = new Backoff();
     while (!signal.aborted) {
       let token;
       try {
         token = await unlessAborted(settings.token(), signal);
-      } catch {
+      } catch (error) {
+        this.#report(tokenProblem(error));
         // Whoever hands out tokens may be back soon.
         await sleep(backoff.nextPauseMs(), signal);
         continue;
@@ -149,7 +173,9 @@ export class ResumingSubscription<Event> implements Subscription {
       const edge = edges.current();
       const openedMs = performance.now();
       // A browser cannot set a header here, and a token in the URL would end up in logs.
-      const protocols = token === undefined ? [] : ["tenure", `bearer.${token}`];
+      const offers = token === undefined ? [] : [`bearer.${token}`];
+      offers.push(...subprotocolsGuarding(this.#path));
+      const protocols = offers.length === 0 ? [] : ["tenure", ...offers];
       const socket = new Socket(this.#urlAt(edge), protocols);
       const closeCode = await listen(
         socket,
@@ -176,10 +202,10 @@ export class ResumingSubscription<Event> implements Subscription {
         edges.failed(edge);
       }
       if (wasLive) {
-        this.#hadTokenRefused = false;
+        this.#diagnosis.connected();
         this.#options.onConnection?.(null);
       } else {
-        await this.#throwIfRefused(edge);
+        this.#report(await this.#diagnosis.explain(edge, token));
       }
       if (wasLive && performance.now() - openedMs > settings.heartbeatMs) {
         backoff = new Backoff();
@@ -188,6 +214,12 @@ export class ResumingSubscription<Event> implements Subscription {
     }
     if (this.#failure) {
       throw this.#failure.error;
+    }
+  }
+
+  #report(problem: Problem): void {
+    if (!this.#stop.signal.aborted) {
+      this.#options.onProblem?.(problem);
     }
   }
 
@@ -244,12 +276,7 @@ export class ResumingSubscription<Event> implements Subscription {
       case "reset":
         this.#reach(frame.seq);
         if (this.#options.onReset) {
-          this.#lastReset = {
-            handler: this.#options.onReset,
-            seq: Number(frame.seq),
-            generation: this.#live!.generation,
-            atMs: performance.now(),
-          };
+          this.#wasReset = true;
           this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
           throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);
@@ -291,26 +318,8 @@ export class ResumingSubscription<Event> implements Subscription {
     this.#willResendPresence = false;
     this.#sendPresence();
   }
+}
 
-  /**
-   * A WebSocket does not reveal why it could not be opened. So this asks the same edge over HTTP,
-   * by reading a method that cannot exist. Any lasting error but `unknown_method` is the reason.
-   * The probe has the same parameters, because a proxy may have refused those.
-   */
-  async #throwIfRefused(edge: string): Promise<void> {
-    const { settings } = this.#caller;
-    const init = { signal: this.#stop.signal };
-    const query = String(new URLSearchParams(this.#options.parameters));
-    const url = `${edge}${this.#path}/-${query && "?"}${query}`;
-    const result = await attempt(url, init, settings.heartbeatMs, settings);
-    const followsRefusedToken = this.#hadTokenRefused;
-    // A token may have expired on its way, so a refused one is asked for once more.
-    this.#hadTokenRefused = "problem" in result && result.problem.status === 401;
-    if ("problem" in result && !result.problem.retryable) {
-      const mayRetry = this.#hadTokenRefused && !followsRefusedToken;
-      if (result.problem.code !== "unknown_method" && !mayRetry) {
-        throw new RefusedError(result.problem);
-      }
-    }
-  }
+function isAbsentOrCount(value: number | undefined): boolean {
+  return value === undefined || (Number.isSafeInteger(value) && value >= 0);
 }

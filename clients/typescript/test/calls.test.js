@@ -68,7 +68,9 @@ test("the client returns to the nearest edge once that is ready again", async (t
 
 for (const [story, answers, expected] of [
   ["a refusal", [problem(400, "bad_request", "no")], RefusedError],
-  ["overload until the deadline", [problem(429, "overloaded", "no")], RefusedError],
+  ["overload until the deadline", [problem(429, "overloaded", "no")], OutcomeUnknownError],
+  ["a failure that is stored under the key", [problem(500, "object_failed", "no")], RefusedError],
+  ["an answer from a node that is no edge", [problem(404, "not_found", "no")], OutcomeUnknownError],
   ["a lost answer, then overload", [hangUp, problem(429, "overloaded", "no")], OutcomeUnknownError],
   [
     "a time-out, then a refusal",
@@ -133,6 +135,8 @@ test("a wrong clock makes the client change to keys without a time, but not the 
   const counter = counterAt(edge.url);
 
   await assert.rejects(counter.call("add", {}, { key: "mine" }), { code: "key_expired" });
+  await assert.rejects(counter.call("add"), { name: "OutcomeUnknownError", message: /clock/ });
+  assert.equal(edge.requests.length, 2, "the call is not repeated under another key");
   assert.equal(await counter.call("add"), 1);
 
   assert.doesNotMatch(edge.requests[2].key, UUID_V7);
@@ -159,14 +163,31 @@ test("a read names the strings that could pass for JSON", async (t) => {
   assert.deepEqual(marked, ["a,c", undefined]);
 });
 
-for (const header of ["Tenure-Proxied", "Via", "Server"]) {
-  test(`an overload whose answer has ${header} may be that of a proxy's second copy`, async (t) => {
-    const shed = problem(429, "overloaded", "no", { "Retry-After": 60, [header]: "any" });
-    const edge = await scriptedEdge(t, shed);
+test("a request for a name has no effect, so its failure is a refusal", async (t) => {
+  const edge = await scriptedEdge(t, problem(429, "overloaded", "no", { "Retry-After": 60 }));
 
-    await assert.rejects(counterAt(edge.url).call("add"), { name: "OutcomeUnknownError" });
-  });
-}
+  await assert.rejects(new Tenure({ edges: edge.url }).newName(), RefusedError);
+});
+
+test("a path that a proxy could change is repeated in a header, and a plain one is not", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+  const tenure = new Tenure({ edges: `${edge.url}/prefix` });
+
+  await tenure.object("counter", "ann/../bob").call("add");
+  await tenure.object("counter", "/bob").read("get", { of: 1 });
+  await tenure.object("counter", "").call("add");
+  await tenure.object("counter", "~Bob_7-x").call("add");
+
+  assert.deepEqual(
+    edge.requests.map(({ headers }) => headers["tenure-path"]),
+    [
+      "/v1/objects/counter/ann%2F..%2Fbob/add",
+      "/v1/objects/counter/%2Fbob/get",
+      "/v1/objects/counter//add",
+      undefined,
+    ],
+  );
+});
 
 test("a name that a URL would resolve away is an error", () => {
   assert.throws(() => new Tenure({ edges: DEAD_EDGE }).object("counter", ".."), RangeError);
@@ -179,7 +200,10 @@ test("a refused token is asked for once more, and the call keeps its key", async
   const counter = counterAt(edge.url, { token: async () => `token-${++count}` });
 
   assert.equal(await counter.call("add"), 1);
-  await assert.rejects(counter.call("add"), { name: "RefusedError", code: "unauthenticated" });
+  await assert.rejects(counter.call("add"), {
+    name: "OutcomeUnknownError",
+    code: "unauthenticated",
+  });
 
   const [first, second] = edge.requests;
   assert.deepEqual([second.headers.authorization, second.key], ["Bearer token-2", first.key]);
@@ -198,7 +222,12 @@ test("no token can be had after a lost answer, and the outcome stays unknown", a
 test("a read leaves out what is null in JSON, and keeps the text null", async (t) => {
   const edge = await scriptedEdge(t, ok(1));
 
-  await counterAt(edge.url).read("find", { a: null, b: new Date(NaN), c: "null", d: [null] });
+  await counterAt(edge.url).read("find", {
+    a: null,
+    b: { toJSON: () => null },
+    c: "null",
+    d: [null],
+  });
 
   assert.equal(edge.requests[0].url.split("?")[1], "c=null&d=%5Bnull%5D");
 });

@@ -54,7 +54,11 @@ test("a restored cluster's generation is named only once its reset has arrived",
 
   const stale = chat.subscribe({ after: 15, onReset: () => stale.close() });
   await stale.closed;
-  const reloaded = chat.subscribe({ after: 21, onEvent: () => reloaded.close() });
+  const reloaded = chat.subscribe({
+    after: 21,
+    generation: stale.generation,
+    onEvent: () => reloaded.close(),
+  });
   await reloaded.closed;
 
   const queries = edge.urls.filter((url) => url.includes("?")).map((url) => url.split("?")[1]);
@@ -255,7 +259,7 @@ for (const generation of [undefined, 7]) {
   });
 }
 
-test("only the subscription that replaces one with a reset inherits its generation", async (t) => {
+test("no other subscriber inherits the generation of one that had a reset", async (t) => {
   const reset = (send) =>
     [
       { ...hello(15), generation: 7 },
@@ -278,7 +282,7 @@ test("only the subscription that replaces one with a reset inherits its generati
 
   assert.deepEqual(
     edge.urls.map((url) => url.split("?")[1]),
-    ["after=15", "after=21", "after=19", "after=22&generation=7", "after=23"],
+    ["after=15", "after=21", "after=19", "after=22", "after=23"],
   );
 });
 

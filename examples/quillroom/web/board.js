@@ -67,6 +67,7 @@ export class SharedBoard {
 
       this.#subscription = this.#object.subscribe({
         after: seq,
+        generation: this.#subscription?.generation,
         onEvent: (change, seq) => this.#apply(change, seq),
         onReset: () => this.#subscription.close(),
         onPresence: this.#handlers.onPresence,

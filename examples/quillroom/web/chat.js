@@ -17,15 +17,18 @@ export async function startChat(chat, name) {
     list.append(html("li", { className: author === name ? "mine" : "" }, who, text));
     list.scrollTop = list.scrollHeight;
   };
+  let generation;
   for (;;) {
     const history = await chat.read("history", { limit: 50 });
     byId("messages").replaceChildren();
     history.forEach(show);
     const subscription = chat.subscribe({
       after: history.at(-1)?.seq ?? 0,
+      generation,
       onEvent: show,
       onReset: () => subscription.close(),
     });
     await subscription.closed;
+    generation = subscription.generation;
   }
 }

@@ -1,4 +1,10 @@
 // Generated from clients/typescript by "npm run bundle" in ../web-tests.
+var __require = /* @__PURE__ */ ((x) => typeof require !== "undefined" ? require : typeof Proxy !== "undefined" ? new Proxy(x, {
+  get: (a, b) => (typeof require !== "undefined" ? require : a)[b]
+}) : x)(function(x) {
+  if (typeof require !== "undefined") return require.apply(this, arguments);
+  throw Error('Dynamic require of "' + x + '" is not supported');
+});
 
 // src/attempt.ts
 var NEVER_CONNECTED = /* @__PURE__ */ new Set([
@@ -7,17 +13,6 @@ var NEVER_CONNECTED = /* @__PURE__ */ new Set([
   "EAI_AGAIN",
   "UND_ERR_CONNECT_TIMEOUT"
 ]);
-var REFUSALS_OF_EVERY_COPY = /* @__PURE__ */ new Set([
-  "rejected",
-  "bad_request",
-  "forbidden",
-  "key_reused",
-  "not_found",
-  "too_large",
-  "unknown_method",
-  "unknown_type"
-]);
-var PROXY_TRACES = ["tenure-proxied", "via", "server"];
 async function attempt(url, init, timeoutMs, { json, token }) {
   const controller = new AbortController();
   const request = new Request(url, {
@@ -40,8 +35,7 @@ async function attempt(url, init, timeoutMs, { json, token }) {
       return { body };
     }
     const retryAfterMs = 1e3 * (Number(response.headers.get("retry-after")) || 0);
-    const problem = problemIn(body, response.status, json);
-    return { problem: mayBeCopy(response) ? forEveryCopy(problem) : problem, retryAfterMs };
+    return { problem: problemIn(body, response.status, json), retryAfterMs };
   } catch (error) {
     const cause = error.cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : cause ?? String(error);
@@ -57,13 +51,6 @@ async function attempt(url, init, timeoutMs, { json, token }) {
     init.signal?.removeEventListener("abort", abort);
   }
 }
-function mayBeCopy(response) {
-  const isNode = !globalThis.navigator || globalThis.navigator.userAgent?.startsWith("Node.js");
-  return !isNode || PROXY_TRACES.some((name) => response.headers.has(name));
-}
-function forEveryCopy(problem) {
-  return REFUSALS_OF_EVERY_COPY.has(problem.code) ? problem : { ...problem, applied: "unknown" };
-}
 async function authorize(request, token, signal) {
   try {
     const bearer = await unlessAborted(token(), signal);
@@ -71,9 +58,12 @@ async function authorize(request, token, signal) {
       request.headers.set("Authorization", `Bearer ${bearer}`);
     }
   } catch (error) {
-    const detail = `cannot get a token: ${error}`;
-    return { code: "unauthenticated", detail, retryable: true, applied: "no" };
+    return tokenProblem(error);
   }
+}
+function tokenProblem(error) {
+  const detail = `cannot get a token: ${error}`;
+  return { code: "unauthenticated", detail, retryable: true, applied: "no" };
 }
 function unlessAborted(promise, signal) {
   return new Promise((resolve, reject) => {
@@ -161,34 +151,65 @@ function randomKey() {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
+// src/paths.ts
+var PLAIN_PATH = /^(\/[\w~-]+)+$/;
+function segment(text) {
+  if (text === "." || text === "..") {
+    throw new RangeError(`"${text}" cannot be part of a URL's path`);
+  }
+  return encodeURIComponent(text);
+}
+function headersGuarding(path) {
+  return PLAIN_PATH.test(path) ? {} : { "Tenure-Path": path };
+}
+function subprotocolsGuarding(path) {
+  const escaped = encodeURIComponent(path).replaceAll("(", "%28").replaceAll(")", "%29");
+  return PLAIN_PATH.test(path) ? [] : [`path.${escaped}`];
+}
+
 // src/reloads.ts
 var MOST_OBJECTS = 1024;
-var MOST_RELOAD_MS = 3e4;
+var RELOAD_INTERVAL_MS = 1e3;
 var Reloads = class {
-  #resets = /* @__PURE__ */ new Map();
-  /** A subscription that had this reset has been closed. */
-  expectSuccessor(path, reset) {
-    this.#resets.delete(path);
-    this.#resets.set(path, reset);
-    if (this.#resets.size > MOST_OBJECTS) {
-      this.#resets.delete(this.#resets.keys().next().value);
+  #byPath = /* @__PURE__ */ new Map();
+  /** A subscription has been closed after this handler was given a reset. */
+  expectSuccessor(path, handler, generation) {
+    const generations = this.#byPath.get(path)?.generations ?? /* @__PURE__ */ new WeakMap();
+    generations.set(handler, generation);
+    this.#byPath.delete(path);
+    this.#byPath.set(path, { generations, lastMs: performance.now() });
+    if (this.#byPath.size > MOST_OBJECTS) {
+      this.#byPath.delete(this.#byPath.keys().next().value);
     }
   }
+  /** The generation of a new subscription's number, if that subscription is such a successor. */
+  claim(path, handler) {
+    const generations = this.#byPath.get(path)?.generations;
+    const generation = generations?.get(handler);
+    generations?.delete(handler);
+    return generation;
+  }
   /**
-   * The generation of a new subscription's number, if that subscription is such a successor. The
-   * handler that was told to reload may go back to any number, such as a snapshot's.
+   * How long a subscription with a number of unknown generation waits before it connects. A program
+   * that comes back with a new handler each time is reset each time, and must not spin.
    */
-  claim(path, handler, after) {
-    const reset = this.#resets.get(path);
-    if (!reset || after < reset.seq && handler !== reset.handler || performance.now() - reset.atMs > MOST_RELOAD_MS) {
-      return void 0;
-    }
-    this.#resets.delete(path);
-    return reset.generation;
+  pauseMs(path) {
+    const lastMs = this.#byPath.get(path)?.lastMs ?? -Infinity;
+    return Math.max(0, lastMs + RELOAD_INTERVAL_MS - performance.now());
   }
 };
 
 // src/caller.ts
+var REFUSALS_OF_EVERY_COPY = /* @__PURE__ */ new Set([
+  "rejected",
+  "object_failed",
+  "key_reused",
+  "bad_request",
+  "forbidden",
+  "too_large",
+  "unknown_method",
+  "unknown_type"
+]);
 var ABORTED = {
   code: "aborted",
   detail: "the caller stopped waiting",
@@ -205,46 +226,45 @@ var Caller = class {
   reloads = new Reloads();
   #makeKey = newKey;
   async write(path, args, options) {
-    const makeKey = this.#makeKey;
-    const key = options.key ?? makeKey();
+    const key = options.key ?? this.#makeKey();
     const headers = {
       "Content-Type": "application/json",
-      "Idempotency-Key": key
+      "Idempotency-Key": key,
+      ...homeHeader(options),
+      ...headersGuarding(path)
     };
-    if (options.home !== void 0) {
-      headers["Tenure-Home"] = options.home;
-    }
     const body = this.settings.json.stringify(args);
     const ending = await this.#send(path, { method: "POST", headers, body }, options);
     if ("value" in ending) {
       return ending.value;
     }
-    const isClockWrong = options.key === void 0 && makeKey === newKey && blamesTheClock(ending.problem);
-    if (isClockWrong) {
+    let { problem } = ending;
+    if (options.key === void 0 && blamesTheClock(problem)) {
       this.#makeKey = randomKey;
+      problem = { ...problem, detail: `${problem.detail}; is this machine's clock behind?` };
     }
-    if (ending.mayHaveApplied) {
-      throw new OutcomeUnknownError(ending.problem, key);
-    }
-    if (isClockWrong) {
-      return this.write(path, args, options);
-    }
-    throw new RefusedError(ending.problem);
+    throw ending.mayHaveApplied ? new OutcomeUnknownError(problem, key) : new RefusedError(problem);
+  }
+  /** For a POST that stores nothing, and so needs no key. */
+  async postWithoutEffect(path, options) {
+    return valueOf(
+      await this.#send(path, { method: "POST", headers: homeHeader(options) }, options)
+    );
   }
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path, args, options) {
+    this.settings.json.stringify(args);
     const given = Object.entries(args).map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" })).filter(({ json }) => json !== "null");
     const query = given.map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`).join("&");
-    const headers = options.quorum ? { "Tenure-Read": "quorum" } : {};
+    const headers = headersGuarding(path);
+    if (options.quorum) {
+      headers["Tenure-Read"] = "quorum";
+    }
     const strings = given.filter(({ json }) => isStringThatMayBeJson(json));
     if (strings.length > 0) {
       headers["Tenure-Strings"] = strings.map(({ name }) => encodeURIComponent(name)).join(",");
     }
-    const ending = await this.#send(query ? `${path}?${query}` : path, { headers }, options);
-    if ("value" in ending) {
-      return ending.value;
-    }
-    throw new RefusedError(ending.problem);
+    return valueOf(await this.#send(query ? `${path}?${query}` : path, { headers }, options));
   }
   async #send(path, init, options) {
     const { attemptTimeoutMs, json } = this.settings;
@@ -263,7 +283,7 @@ var Caller = class {
         return { value: json.parse(result.body) };
       }
       const { problem, retryAfterMs } = result;
-      mayHaveApplied = problem.applied === "unknown" || mayHaveApplied && problem.code !== "rejected";
+      mayHaveApplied = mayAnyCopyApply(problem) || mayHaveApplied && problem.code !== "rejected";
       if (signal?.aborted) {
         break;
       }
@@ -281,6 +301,18 @@ var Caller = class {
     return { problem: ABORTED, mayHaveApplied };
   }
 };
+function homeHeader({ home }) {
+  return home === void 0 ? {} : { "Tenure-Home": home };
+}
+function valueOf(ending) {
+  if ("value" in ending) {
+    return ending.value;
+  }
+  throw new RefusedError(ending.problem);
+}
+function mayAnyCopyApply({ applied, status, code }) {
+  return applied === "unknown" || status !== void 0 && !REFUSALS_OF_EVERY_COPY.has(code);
+}
 function inQuery(json) {
   return encodeURIComponent(json.startsWith('"') ? JSON.parse(json) : json);
 }
@@ -332,6 +364,95 @@ var EdgeSelector = class {
   }
 };
 
+// src/json.ts
+function strictJson(library) {
+  if (library === void 0) {
+    return { parse: JSON.parse, stringify: (value) => JSON.stringify(value, keepWhole) };
+  }
+  return {
+    parse: (text) => library.parse(text),
+    stringify(value) {
+      checkFor(library, value);
+      return library.stringify(value);
+    }
+  };
+}
+function keepWhole(name, value) {
+  if (typeof value === "number") {
+    return Number.isFinite(value) ? value : String(value);
+  }
+  const loss = lossIn(this, name, value);
+  if (loss !== void 0) {
+    throw refusal(name, loss);
+  }
+  return value;
+}
+function checkFor(library, root) {
+  JSON.stringify(root, function(name, value) {
+    const loss = lossIn(this, name, value);
+    if (loss === void 0) {
+      return typeof value === "bigint" ? null : value;
+    }
+    if (library.stringify(this[name]) === JSON.stringify(this[name])) {
+      throw refusal(name, loss);
+    }
+    return null;
+  });
+}
+function refusal(name, loss) {
+  return new TypeError(`JSON cannot carry ${name ? `"${name}"` : "this value"}: it is ${loss}`);
+}
+function lossIn(holder, name, value) {
+  switch (typeof value) {
+    case "function":
+    case "symbol":
+      return `a ${typeof value}`;
+    case "number":
+      return Number.isFinite(value) ? void 0 : String(value);
+    case "undefined":
+      return Array.isArray(holder) ? "undefined, in an array; use null" : void 0;
+    case "object":
+      if (value === null) {
+        return kindOf(holder[name]) === "Date" ? "an invalid Date" : void 0;
+      }
+      return lossInObject(value);
+    default:
+      return void 0;
+  }
+}
+function lossInObject(value) {
+  if (Array.isArray(value)) {
+    return void 0;
+  }
+  const prototype = Object.getPrototypeOf(value);
+  if (prototype === null || prototype === Object.prototype) {
+    return void 0;
+  }
+  const kind = kindOf(value);
+  if (kind === "String" || kind === "Boolean" || kind === "Number" && isFinite(Number(value))) {
+    return void 0;
+  }
+  if (ArrayBuffer.isView(value) || /^((Shared)?ArrayBuffer|Blob|File)$/.test(kind)) {
+    return `binary (${kind}); pass its bytes as a string in base64, which a byte[] takes`;
+  }
+  if (kind !== "Object" || hidesData(value, prototype)) {
+    const className = value.constructor?.name || kind;
+    return `of the class ${className}; pass a plain object or an array, or give it a toJSON method`;
+  }
+  return void 0;
+}
+function kindOf(value) {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
+}
+function hidesData(instance, prototype) {
+  const parent = Object.getPrototypeOf(prototype);
+  if (parent === null) {
+    return false;
+  }
+  const members = Object.values(Object.getOwnPropertyDescriptors(prototype));
+  return members.some(({ enumerable, value }) => enumerable && typeof value !== "function") || /\bthis\.#[\w$]+(?![\w$(])/.test(String(prototype.constructor)) || Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0 || hidesData(instance, parent);
+}
+
 // src/options.ts
 function withDefaults(options) {
   return {
@@ -339,14 +460,192 @@ function withDefaults(options) {
     attemptTimeoutMs: options.attemptTimeoutMs ?? 12e3,
     heartbeatMs: options.heartbeatMs ?? 3e3,
     token: async () => typeof options.token === "function" ? options.token() : options.token,
-    json: options.json ?? { parse: JSON.parse, stringify: (it) => JSON.stringify(it, unchanged) }
+    canRenewToken: typeof options.token === "function",
+    json: strictJson(options.json)
   };
 }
-function unchanged(_name, value) {
-  if (value instanceof Map || value instanceof Set) {
-    throw new TypeError("JSON has no Map and no Set, so pass a plain object or an array");
+
+// src/socket.ts
+var PING = '{"t":"ping"}';
+function listen(socket, heartbeatMs, patience, signal, onFrame) {
+  return new Promise((resolve) => {
+    let silentTicks = 0;
+    let hasHeard = false;
+    const heartbeat = setInterval(() => {
+      silentTicks++;
+      if (silentTicks > patience.silentTicks(hasHeard)) {
+        if (hasHeard) {
+          patience.ranOut();
+        }
+        end();
+      } else if (socket.readyState === socket.OPEN && silentTicks === 2) {
+        socket.send(PING);
+      }
+    }, heartbeatMs);
+    const end = (event) => {
+      clearInterval(heartbeat);
+      signal.removeEventListener("abort", end);
+      socket.onmessage = socket.onclose = null;
+      socket.onerror = () => {
+      };
+      hangUp(socket);
+      resolve(event?.code);
+    };
+    socket.onmessage = (message) => {
+      silentTicks = 0;
+      hasHeard = true;
+      if (!onFrame(message.data)) {
+        end();
+      }
+    };
+    socket.onerror = end;
+    socket.onclose = end;
+    signal.addEventListener("abort", end);
+  });
+}
+async function opens(socket, timeoutMs, signal) {
+  const settled = new AbortController();
+  const settle = () => settled.abort();
+  let hasOpened = false;
+  socket.onopen = () => {
+    hasOpened = true;
+    settle();
+  };
+  socket.onerror = socket.onclose = settle;
+  signal.addEventListener("abort", settle);
+  await sleep(timeoutMs, settled.signal);
+  signal.removeEventListener("abort", settle);
+  hangUp(socket);
+  return hasOpened;
+}
+function hangUp(socket) {
+  const abruptly = socket.terminate;
+  (abruptly ?? socket.close).call(socket);
+}
+
+// src/websocket.ts
+var loading;
+async function webSocketClass() {
+  return globalThis.WebSocket ?? (loading ??= loadWs());
+}
+async function loadWs() {
+  const globals = globalThis;
+  const needsRequire = typeof __require === "function" && globals.require === void 0;
+  if (needsRequire) {
+    globals.require = requireBuiltIn;
   }
-  return typeof value === "number" && !Number.isFinite(value) ? String(value) : value;
+  try {
+    return (await import("ws")).default;
+  } finally {
+    if (needsRequire) {
+      delete globals.require;
+    }
+  }
+}
+function requireBuiltIn(name) {
+  const module = globalThis.process?.getBuiltinModule?.(name);
+  if (module === void 0) {
+    throw new Error(`ws needs "${name}"; use Node 20.16 or later, or leave ws out of the bundle`);
+  }
+  return module;
+}
+
+// src/diagnosis.ts
+var SOCKET_CHECK = "/healthz/socket";
+var HEARTBEATS_WITHOUT_SOCKETS = 3;
+var Diagnosis = class {
+  #settings;
+  #path;
+  #query;
+  #signal;
+  /** By edge, since when it has answered requests while no socket got through to it. */
+  #blockedSinceMs = /* @__PURE__ */ new Map();
+  #hasConnected = false;
+  #hadTokenRefused = false;
+  constructor(settings, path, query, signal) {
+    this.#settings = settings;
+    this.#path = path;
+    this.#query = query;
+    this.#signal = signal;
+  }
+  connected() {
+    this.#hasConnected = true;
+    this.#hadTokenRefused = false;
+  }
+  /**
+   * Says why a socket with this token did not open. It asks the same edge over HTTP, by reading a
+   * method that cannot exist, so any error but `unknown_method` is the reason. The request has the
+   * socket's parameters, because a proxy may have refused those.
+   *
+   * @throws {RefusedError} if the reason will last
+   */
+  async explain(edge, token) {
+    const probe = `${this.#path}/-`;
+    const url = `${edge}${probe}${this.#query && "?"}${this.#query}`;
+    const problem = await this.#problemAt(url, headersGuarding(probe));
+    const followsRefusedToken = this.#hadTokenRefused;
+    this.#hadTokenRefused = problem?.status === 401;
+    if (problem === void 0 || problem.code === "unknown_method") {
+      return this.#explainFailedUpgrade(edge);
+    }
+    this.#blockedSinceMs.delete(edge);
+    const mayGetToken = this.#hadTokenRefused && (!followsRefusedToken || this.#awaitsRenewalOf(token));
+    if (problem.retryable || mayGetToken) {
+      return problem;
+    }
+    throw new RefusedError(problem);
+  }
+  async #explainFailedUpgrade(edge) {
+    const nowMs = performance.now();
+    if (!await this.#blocksSockets(edge)) {
+      this.#blockedSinceMs.delete(edge);
+      const detail = `${edge} did not take the socket; it may be busy, or this caller has too many`;
+      return { code: "unavailable", detail, retryable: true, applied: "no" };
+    }
+    const sinceMs = this.#blockedSinceMs.get(edge) ?? nowMs;
+    this.#blockedSinceMs.set(edge, sinceMs);
+    const patienceMs = HEARTBEATS_WITHOUT_SOCKETS * this.#settings.heartbeatMs;
+    const problem = {
+      code: "no_websocket",
+      detail: `${edge} answers requests, but no WebSocket gets through to it. A proxy must pass on the headers Upgrade, Connection and Host, over HTTP/1.1`,
+      // If sockets have worked before, this machine may only be on a bad network for a while.
+      retryable: this.#hasConnected || nowMs - sinceMs < patienceMs,
+      applied: "no"
+    };
+    if (problem.retryable) {
+      return problem;
+    }
+    throw new RefusedError(problem);
+  }
+  async #blocksSockets(edge) {
+    const Socket = await webSocketClass();
+    if (await this.#problemAt(edge + SOCKET_CHECK, {}) || this.#signal.aborted) {
+      return false;
+    }
+    const socket = new Socket(edge.replace(/^http/, "ws") + SOCKET_CHECK);
+    const hasOpened = await opens(socket, this.#settings.attemptTimeoutMs, this.#signal);
+    return !hasOpened && !this.#signal.aborted;
+  }
+  async #problemAt(url, headers) {
+    const init = { headers, signal: this.#signal };
+    const result = await attempt(url, init, this.#settings.heartbeatMs, this.#settings);
+    return "problem" in result ? result.problem : void 0;
+  }
+  /**
+   * When a signing key is withdrawn, its tokens are refused before they expire. The application
+   * does not know, and hands out the one that it has until it is time for the next.
+   */
+  #awaitsRenewalOf(token) {
+    return this.#hasConnected && this.#settings.canRenewToken && expiryMsOf(token) > Date.now();
+  }
+};
+function expiryMsOf(token = "") {
+  try {
+    const claims = token.split(".")[1] ?? "";
+    return 1e3 * JSON.parse(atob(claims.replaceAll("-", "+").replaceAll("_", "/"))).exp || 0;
+  } catch {
+    return 0;
+  }
 }
 
 // src/patience.ts
@@ -367,48 +666,6 @@ var Patience = class {
   }
 };
 
-// src/socket.ts
-var PING = '{"t":"ping"}';
-async function webSocketClass() {
-  return globalThis.WebSocket ?? (await import("ws")).default;
-}
-function listen(socket, heartbeatMs, patience, signal, onFrame) {
-  return new Promise((resolve) => {
-    let silentTicks = 0;
-    let hasHeard = false;
-    const heartbeat = setInterval(() => {
-      silentTicks++;
-      if (silentTicks > patience.silentTicks(hasHeard)) {
-        if (hasHeard) {
-          patience.ranOut();
-        }
-        end();
-      } else if (socket.readyState === socket.OPEN && silentTicks === 2) {
-        socket.send(PING);
-      }
-    }, heartbeatMs);
-    const end = (event) => {
-      clearInterval(heartbeat);
-      signal.removeEventListener("abort", end);
-      socket.onmessage = socket.onclose = null;
-      const abruptly = socket.terminate;
-      (abruptly ?? socket.close).call(socket);
-      resolve(event?.code);
-    };
-    socket.onmessage = (message) => {
-      silentTicks = 0;
-      hasHeard = true;
-      if (!onFrame(message.data)) {
-        end();
-      }
-    };
-    socket.onerror = () => {
-    };
-    socket.onclose = end;
-    signal.addEventListener("abort", end);
-  });
-}
-
 // src/subscription.ts
 var MAX_PRESENCE_BYTES = 1024;
 var PRESENCE_RETRY_MS = 250;
@@ -422,12 +679,12 @@ var ResumingSubscription = class {
   #options;
   #stop = new AbortController();
   #patience = new Patience();
+  #diagnosis;
   #failure;
-  #hadTokenRefused = false;
   #lastSeq;
   /** The history that the last number is from, if that is known. */
   #lastGeneration;
-  #lastReset;
+  #wasReset = false;
   #presenceFrame;
   #willResendPresence = false;
   /** The present socket, once its edge has said hello. */
@@ -436,8 +693,11 @@ var ResumingSubscription = class {
     this.#caller = caller;
     this.#path = path;
     this.#options = options;
-    if (options.after !== void 0 && !(Number.isSafeInteger(options.after) && options.after >= 0)) {
+    if (!isAbsentOrCount(options.after)) {
       throw new RangeError("after must be the number of an event, or 0");
+    }
+    if (!isAbsentOrCount(options.generation)) {
+      throw new RangeError("generation must be that of a cluster or of a subscription");
     }
     Object.entries(options.parameters ?? {}).flat().forEach(encodeURIComponent);
     const reserved = RESERVED_PARAMETERS.find((name) => name in (options.parameters ?? {}));
@@ -446,9 +706,15 @@ var ResumingSubscription = class {
     }
     this.#lastSeq = options.after;
     if (options.after !== void 0) {
-      this.#lastGeneration = caller.reloads.claim(path, options.onReset, options.after);
+      const inherited = options.onReset && caller.reloads.claim(path, options.onReset);
+      this.#lastGeneration = options.generation ?? inherited;
     }
+    const query = String(new URLSearchParams(options.parameters));
+    this.#diagnosis = new Diagnosis(caller.settings, path, query, this.#stop.signal);
     this.closed = this.#run();
+  }
+  get generation() {
+    return this.#lastGeneration;
   }
   setPresence(data) {
     const text = this.#caller.settings.json.stringify(data) ?? "null";
@@ -462,21 +728,26 @@ var ResumingSubscription = class {
     this.#sendPresence();
   }
   close() {
-    if (this.#lastReset && !this.#stop.signal.aborted) {
-      this.#caller.reloads.expectSuccessor(this.#path, this.#lastReset);
+    const { onReset } = this.#options;
+    if (onReset && this.#wasReset && !this.#stop.signal.aborted) {
+      this.#caller.reloads.expectSuccessor(this.#path, onReset, this.#lastGeneration);
     }
     this.#stop.abort();
   }
   async #run() {
-    const { edges, settings } = this.#caller;
+    const { edges, reloads, settings } = this.#caller;
     const { signal } = this.#stop;
     const Socket = await webSocketClass();
+    if (this.#lastSeq && this.#lastGeneration === void 0) {
+      await sleep(reloads.pauseMs(this.#path), signal);
+    }
     let backoff = new Backoff();
     while (!signal.aborted) {
       let token;
       try {
         token = await unlessAborted(settings.token(), signal);
-      } catch {
+      } catch (error) {
+        this.#report(tokenProblem(error));
         await sleep(backoff.nextPauseMs(), signal);
         continue;
       }
@@ -485,7 +756,9 @@ var ResumingSubscription = class {
       }
       const edge = edges.current();
       const openedMs = performance.now();
-      const protocols = token === void 0 ? [] : ["tenure", `bearer.${token}`];
+      const offers = token === void 0 ? [] : [`bearer.${token}`];
+      offers.push(...subprotocolsGuarding(this.#path));
+      const protocols = offers.length === 0 ? [] : ["tenure", ...offers];
       const socket = new Socket(this.#urlAt(edge), protocols);
       const closeCode = await listen(
         socket,
@@ -511,10 +784,10 @@ var ResumingSubscription = class {
         edges.failed(edge);
       }
       if (wasLive) {
-        this.#hadTokenRefused = false;
+        this.#diagnosis.connected();
         this.#options.onConnection?.(null);
       } else {
-        await this.#throwIfRefused(edge);
+        this.#report(await this.#diagnosis.explain(edge, token));
       }
       if (wasLive && performance.now() - openedMs > settings.heartbeatMs) {
         backoff = new Backoff();
@@ -523,6 +796,11 @@ var ResumingSubscription = class {
     }
     if (this.#failure) {
       throw this.#failure.error;
+    }
+  }
+  #report(problem) {
+    if (!this.#stop.signal.aborted) {
+      this.#options.onProblem?.(problem);
     }
   }
   #urlAt(edge) {
@@ -574,12 +852,7 @@ var ResumingSubscription = class {
       case "reset":
         this.#reach(frame.seq);
         if (this.#options.onReset) {
-          this.#lastReset = {
-            handler: this.#options.onReset,
-            seq: Number(frame.seq),
-            generation: this.#live.generation,
-            atMs: performance.now()
-          };
+          this.#wasReset = true;
           this.#options.onReset(Number(frame.seq));
         } else if (this.#options.onEvent) {
           throw new Error(`events up to ${frame.seq} were missed, and there is no onReset handler`);
@@ -617,27 +890,10 @@ var ResumingSubscription = class {
     this.#willResendPresence = false;
     this.#sendPresence();
   }
-  /**
-   * A WebSocket does not reveal why it could not be opened. So this asks the same edge over HTTP,
-   * by reading a method that cannot exist. Any lasting error but `unknown_method` is the reason.
-   * The probe has the same parameters, because a proxy may have refused those.
-   */
-  async #throwIfRefused(edge) {
-    const { settings } = this.#caller;
-    const init = { signal: this.#stop.signal };
-    const query = String(new URLSearchParams(this.#options.parameters));
-    const url = `${edge}${this.#path}/-${query && "?"}${query}`;
-    const result = await attempt(url, init, settings.heartbeatMs, settings);
-    const followsRefusedToken = this.#hadTokenRefused;
-    this.#hadTokenRefused = "problem" in result && result.problem.status === 401;
-    if ("problem" in result && !result.problem.retryable) {
-      const mayRetry = this.#hadTokenRefused && !followsRefusedToken;
-      if (result.problem.code !== "unknown_method" && !mayRetry) {
-        throw new RefusedError(result.problem);
-      }
-    }
-  }
 };
+function isAbsentOrCount(value) {
+  return value === void 0 || Number.isSafeInteger(value) && value >= 0;
+}
 
 // src/client.ts
 var Tenure = class {
@@ -659,7 +915,15 @@ var Tenure = class {
    * object lives in the region `home`, or else in the edge's, and its first write is quicker.
    */
   async newName(options = {}) {
-    return (await this.#caller.write("/v1/names", {}, options)).name;
+    return (await this.#caller.postWithoutEffect("/v1/names", options)).name;
+  }
+  /**
+   * Asks which history the cluster's event numbers belong to. It is 0 unless the cluster was
+   * restored from a backup. Ask before you read an object's state, and subscribe with the answer.
+   */
+  async generation(options = {}) {
+    const answer = await this.#caller.read("/v1/generation", {}, options);
+    return Number(answer.generation);
   }
 };
 var ObjectRef = class {
@@ -694,12 +958,6 @@ var ObjectRef = class {
     return new ResumingSubscription(this.#caller, this.#path, options);
   }
 };
-function segment(text) {
-  if (text === "." || text === "..") {
-    throw new RangeError(`"${text}" cannot be part of a URL's path`);
-  }
-  return encodeURIComponent(text);
-}
 export {
   ObjectRef,
   OutcomeUnknownError,

@@ -1,11 +1,14 @@
 package io.tenure.tools;
 
 import io.tenure.api.Json;
+import io.tenure.client.Problem;
 import io.tenure.client.RemoteObject;
 import io.tenure.client.Subscriber;
 import io.tenure.client.Subscription;
 import io.tenure.client.TenureClient;
 import java.net.URI;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -31,12 +34,21 @@ final class WatchCommand implements Callable<Integer>, Subscriber<Json> {
       description = "Start after this event; 0 is the beginning. Default: only new events.")
   Long after;
 
+  @Option(
+      names = "--generation",
+      paramLabel = "G",
+      description =
+          "The history that --after is from, as /v1/generation gives it. Default: 0, that of a"
+              + " cluster which was never restored.")
+  long generation;
+
   // Lets the command end by itself. Off because people watch until they interrupt it. Give it in
   // scripts. Not measured, and no journal entry treats it.
   @Option(names = "--count", paramLabel = "N", description = "Stop after this many events.")
   long remaining = Long.MAX_VALUE;
 
   private final CompletableFuture<Void> hasSeenEnough = new CompletableFuture<>();
+  private final Set<String> reported = new HashSet<>();
 
   @Override
   public Integer call() {
@@ -49,7 +61,7 @@ final class WatchCommand implements Callable<Integer>, Subscriber<Json> {
       Subscription subscription =
           after == null
               ? object.subscribe(Json.class, this)
-              : object.subscribeAfter(after, Json.class, this);
+              : object.subscribeAfter(after, generation, Json.class, this);
       CompletableFuture.anyOf(subscription.closed(), hasSeenEnough).join();
       if (StandardOutput.isIncomplete()) {
         System.err.println("tenure: the events could not be written");
@@ -81,7 +93,20 @@ final class WatchCommand implements Callable<Integer>, Subscriber<Json> {
 
   @Override
   public void onConnected(URI edge, long seq) {
+    reported.clear();
     System.err.println("tenure: watching through " + edge + ", after event " + seq);
+  }
+
+  @Override
+  public void onProblem(Problem problem) {
+    String reason = problem.code() + ": " + problem.detail();
+    if (problem.status() == 401) {
+      // The command has only one token, so no other will come.
+      throw new IllegalStateException(reason);
+    }
+    if (reported.add(reason)) {
+      System.err.println("tenure: " + reason + "; trying again");
+    }
   }
 
   @Override

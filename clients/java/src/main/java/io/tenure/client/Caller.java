@@ -42,18 +42,23 @@ final class Caller {
     if (ending.problem == null) {
       return ending.body;
     }
-    boolean hasWrongClock = usesClock && blamesTheClock(ending.problem);
-    if (hasWrongClock) {
+    Problem problem = ending.problem.forEveryCopy();
+    if (usesClock && blamesTheClock(problem)) {
       isClockWrong = true;
+      problem = problem.withAdvice("is this machine's clock behind?");
     }
-    if (ending.mayHaveApplied) {
-      throw new OutcomeUnknownException(ending.problem, key);
+    throw ending.mayHaveApplied
+        ? new OutcomeUnknownException(problem, key)
+        : new RefusedException(problem);
+  }
+
+  /** For a POST that stores nothing, and so needs no key. */
+  String postWithoutEffect(String target, CallOptions options) {
+    HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.noBody());
+    if (options.home() != null) {
+      request.header("Tenure-Home", options.home());
     }
-    if (hasWrongClock) {
-      // Nothing was applied under the refused key, so it is safe to start again under another.
-      return write(target, body, options);
-    }
-    throw new RefusedException(ending.problem);
+    return bodyOf(send(request, target, options.timeout()));
   }
 
   /** A key that was made a moment ago is out of date only if this machine's clock is wrong. */
@@ -75,7 +80,11 @@ final class Caller {
     if (options.quorum()) {
       request.header("Tenure-Read", "quorum");
     }
-    Ending ending = send(request, target, options.timeout());
+    return bodyOf(send(request, target, options.timeout()));
+  }
+
+  /** For a request that has no effect. */
+  private static String bodyOf(Ending ending) {
     if (ending.problem != null) {
       throw new RefusedException(ending.problem);
     }
@@ -86,6 +95,7 @@ final class Caller {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     // A retry with no time to be answered would only turn a refusal into an unknown outcome.
     long lastRetryNanos = deadlineNanos - Math.min(timeout.toNanos() / 4, SECONDS.toNanos(1));
+    PathGuard.protect(target, request::header);
     var backoff = new Backoff();
     boolean mayHaveApplied = false;
     boolean hadTokenRefused = false;
@@ -100,7 +110,8 @@ final class Caller {
           // An edge's "no" covers its own attempt only. A rejection is the result that is stored
           // under the key, so it speaks for every attempt, and for the calls that they made.
           mayHaveApplied =
-              problem.mayHaveApplied() || (mayHaveApplied && !problem.code().equals("rejected"));
+              problem.forEveryCopy().mayHaveApplied()
+                  || (mayHaveApplied && !problem.code().equals("rejected"));
           if (transport.isAborted()) {
             continue;
           }

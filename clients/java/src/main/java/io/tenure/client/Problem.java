@@ -25,14 +25,14 @@ public record Problem(
   static final Problem ABORTED =
       new Problem("aborted", "the caller stopped waiting", 0, true, false, null);
 
-  /** One that is stored under the call's key, and those that follow from the request alone. */
+  /** Those that are stored under the call's key, and those that follow from the request alone. */
   private static final Set<String> REFUSALS_OF_EVERY_COPY =
       Set.of(
           "rejected",
+          "object_failed",
           "bad_request",
           "forbidden",
           "key_reused",
-          "not_found",
           "too_large",
           "unknown_method",
           "unknown_type");
@@ -51,11 +51,22 @@ public record Problem(
         .map(json -> Encoding.<Body>decode(json, Body.class).rejection());
   }
 
-  /** A proxy may have sent the request twice, and the edge's "no" covers only the last copy. */
+  /**
+   * A proxy may have sent the request twice without a trace, and the edge's "no" covers only the
+   * copy that it got. A "no" without a status is for a request that was never sent.
+   */
   Problem forEveryCopy() {
-    return REFUSALS_OF_EVERY_COPY.contains(code)
+    return status == 0 || REFUSALS_OF_EVERY_COPY.contains(code)
         ? this
         : new Problem(code, detail, status, retryable, true, body);
+  }
+
+  Problem withAdvice(String advice) {
+    return new Problem(code, detail + "; " + advice, status, retryable, mayHaveApplied, body);
+  }
+
+  static Problem withoutToken(RuntimeException cause) {
+    return new Problem("unauthenticated", "cannot get a token: " + cause, 0, true, false, null);
   }
 
   static Problem unreachable(String detail, boolean mayHaveApplied) {

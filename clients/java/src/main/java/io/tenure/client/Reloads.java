@@ -2,46 +2,53 @@ package io.tenure.client;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.WeakHashMap;
 
 /**
  * Many subscribers answer a reset by closing their subscription, reading the state, and subscribing
- * afresh. Their new number is from the reset's generation, and a cluster that was lately restored
- * has to be told so, or it would ask for another reload. No other subscription may claim that
- * generation, since its number may be from the lost history.
+ * afresh. Their new number is from the reset's generation, and a restored cluster has to be told
+ * so, or it would ask for another reload. No other subscriber may claim that generation, since its
+ * number may be from the lost history.
  */
 final class Reloads {
-  /** A reset that a subscriber was given, and the generation of the cluster that gave it. */
-  record Reset(Subscriber<?> subscriber, long seq, long generation, long atNanos) {}
+  /** One object's subscribers that were reset, each with the generation that it was reset to. */
+  private record Resets(Map<Subscriber<?>, Long> generations, long lastNanos) {}
 
   private static final int MOST_OBJECTS = 1024;
+  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
-  /** A subscriber that reloads does so at once. */
-  private static final long MOST_RELOAD_NANOS = Duration.ofSeconds(30).toNanos();
+  private final SequencedMap<String, Resets> byPath = new LinkedHashMap<>();
 
-  private final SequencedMap<String, Reset> resets = new LinkedHashMap<>();
-
-  /** A subscription that had this reset has been closed. */
-  synchronized void expectSuccessor(String path, Reset reset) {
-    resets.putLast(path, reset);
-    if (resets.size() > MOST_OBJECTS) {
-      resets.pollFirstEntry();
+  /** A subscription has been closed after this subscriber was given a reset. */
+  synchronized void expectSuccessor(String path, Subscriber<?> subscriber, long generation) {
+    Resets earlier = byPath.get(path);
+    Map<Subscriber<?>, Long> generations =
+        earlier == null ? new WeakHashMap<>() : earlier.generations;
+    generations.put(subscriber, generation);
+    byPath.putLast(path, new Resets(generations, System.nanoTime()));
+    if (byPath.size() > MOST_OBJECTS) {
+      byPath.pollFirstEntry();
     }
   }
 
+  /** The generation of a new subscription's number, if that subscription is such a successor. */
+  synchronized OptionalLong claim(String path, Subscriber<?> subscriber) {
+    Resets resets = byPath.get(path);
+    Long generation = resets == null ? null : resets.generations.remove(subscriber);
+    return generation == null ? OptionalLong.empty() : OptionalLong.of(generation);
+  }
+
   /**
-   * The generation of a new subscription's number, if that subscription is such a successor. The
-   * subscriber that was told to reload may go back to any number, such as a snapshot's.
+   * How long a subscription with a number of unknown generation waits before it connects. A program
+   * that comes back with a new subscriber each time is reset each time, and must not spin.
    */
-  synchronized OptionalLong claim(String path, Subscriber<?> subscriber, long after) {
-    Reset reset = resets.get(path);
-    if (reset == null
-        || (after < reset.seq && !subscriber.equals(reset.subscriber))
-        || System.nanoTime() - reset.atNanos > MOST_RELOAD_NANOS) {
-      return OptionalLong.empty();
-    }
-    resets.remove(path);
-    return OptionalLong.of(reset.generation);
+  synchronized Duration pause(String path) {
+    Resets resets = byPath.get(path);
+    return resets == null
+        ? Duration.ZERO
+        : RELOAD_INTERVAL.minusNanos(System.nanoTime() - resets.lastNanos);
   }
 }

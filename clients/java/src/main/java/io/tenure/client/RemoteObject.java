@@ -61,19 +61,36 @@ public final class RemoteObject {
 
   /** Delivers the events from now on: in order, once each, whichever edges or owners fail. */
   public <E> Subscription subscribe(Class<E> eventType, Subscriber<E> subscriber) {
-    return subscribe(OptionalLong.empty(), eventType, subscriber);
+    return subscribe(OptionalLong.empty(), OptionalLong.empty(), eventType, subscriber);
   }
 
   // Also delivers earlier events, so that none is missed between two runs. Off because a new
   // subscriber has no position. Use it when you have kept state up to some event. Not measured, and
   // no journal entry treats it.
-  /** Delivers the events that follow number {@code seq}. Events count from 1. */
+  /**
+   * Delivers the events that follow number {@code seq}. Events count from 1. A cluster that was
+   * restored from a backup answers any number but 0 with a reset, unless this subscriber has just
+   * had one there.
+   */
   public <E> Subscription subscribeAfter(long seq, Class<E> eventType, Subscriber<E> subscriber) {
-    return subscribe(OptionalLong.of(seq), eventType, subscriber);
+    return subscribe(OptionalLong.of(seq), OptionalLong.empty(), eventType, subscriber);
   }
 
-  private <E> Subscription subscribe(OptionalLong after, Class<E> type, Subscriber<E> subscriber) {
-    return new ResumingSubscription<>(caller, path, heartbeat, after, type, subscriber).start();
+  /**
+   * Delivers the events that follow number {@code seq}, or a reset if that number is from another
+   * history than the cluster's.
+   *
+   * @param generation from {@link TenureClient#generation} or {@link Subscription#generation}
+   */
+  public <E> Subscription subscribeAfter(
+      long seq, long generation, Class<E> eventType, Subscriber<E> subscriber) {
+    return subscribe(OptionalLong.of(seq), OptionalLong.of(generation), eventType, subscriber);
+  }
+
+  private <E> Subscription subscribe(
+      OptionalLong after, OptionalLong generation, Class<E> type, Subscriber<E> subscriber) {
+    return new ResumingSubscription<>(caller, path, heartbeat, after, generation, type, subscriber)
+        .start();
   }
 
   /**

@@ -4,15 +4,15 @@ import io.tenure.api.Json;
 import io.tenure.api.spi.SurrogateEscapes;
 import java.net.URI;
 import java.net.http.WebSocket;
-import java.net.http.WebSocketHandshakeException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Opens one socket after another, each starting after the last event that was delivered. */
 final class ResumingSubscription<E> implements Subscription {
@@ -32,32 +32,32 @@ final class ResumingSubscription<E> implements Subscription {
   /** What the subscriber throws after an interrupt may be due to that, and is not reported. */
   private volatile boolean wasInterrupted;
 
-  private boolean hadTokenRefused;
+  private final Diagnosis diagnosis = new Diagnosis();
   private OptionalLong lastSeq;
 
   /** The history that {@link #lastSeq} is from, if that is known. */
-  private OptionalLong lastGeneration;
+  private volatile OptionalLong lastGeneration;
 
   private long socketsGeneration;
 
-  /** It holds null unless there has been a reset that no successor has been told of. */
-  private final AtomicReference<Reloads.Reset> lastReset = new AtomicReference<>();
+  /** Whether there has been a reset that no successor has been told of. */
+  private final AtomicBoolean wasReset = new AtomicBoolean();
 
   ResumingSubscription(
       Caller caller,
       String path,
       Duration heartbeat,
       OptionalLong after,
+      OptionalLong generation,
       Class<E> eventType,
       Subscriber<E> subscriber) {
     this.caller = caller;
     this.path = path;
     this.heartbeat = heartbeat;
     this.lastSeq = after;
-    this.lastGeneration =
-        after.isPresent()
-            ? caller.reloads.claim(path, subscriber, after.getAsLong())
-            : OptionalLong.empty();
+    OptionalLong inherited =
+        after.isPresent() ? caller.reloads.claim(path, subscriber) : OptionalLong.empty();
+    this.lastGeneration = generation.isPresent() ? generation : inherited;
     this.eventType = eventType;
     this.subscriber = subscriber;
   }
@@ -74,10 +74,14 @@ final class ResumingSubscription<E> implements Subscription {
   }
 
   @Override
+  public OptionalLong generation() {
+    return lastGeneration;
+  }
+
+  @Override
   public void close() {
-    Reloads.Reset reset = lastReset.getAndSet(null);
-    if (reset != null) {
-      caller.reloads.expectSuccessor(path, reset);
+    if (wasReset.getAndSet(false)) {
+      caller.reloads.expectSuccessor(path, subscriber, lastGeneration.orElseThrow());
     }
     isClosing = true;
     // A subscriber that closes its own subscription may go on to make calls.
@@ -93,6 +97,9 @@ final class ResumingSubscription<E> implements Subscription {
 
   private void run() {
     try {
+      if (lastSeq.orElse(0) > 0 && lastGeneration.isEmpty()) {
+        caller.transport.pause(caller.reloads.pause(path));
+      }
       var backoff = new Backoff();
       while (isWanted()) {
         URI edge = caller.edges.current();
@@ -111,7 +118,7 @@ final class ResumingSubscription<E> implements Subscription {
     } catch (RuntimeException | Error e) {
       if (!wasInterrupted && !caller.transport.isAborted()) {
         // Nothing shows that the subscriber has reloaded, and it may try its old number again.
-        lastReset.set(null);
+        wasReset.set(false);
         closed.completeExceptionally(e);
       }
     } finally {
@@ -125,11 +132,19 @@ final class ResumingSubscription<E> implements Subscription {
     lastSeq.ifPresent(seq -> parameters.put("after", seq));
     lastGeneration.ifPresent(generation -> parameters.put("generation", generation));
     String query = Query.of(parameters, Set.of()).text();
-    CompletableFuture<WebSocket> opening = caller.transport.openSocket(edge, path + query, reader);
+    Optional<String> token;
+    try {
+      token = caller.transport.authorization();
+    } catch (RuntimeException e) {
+      report(Problem.withoutToken(e));
+      return Duration.ZERO;
+    }
+    CompletableFuture<WebSocket> opening =
+        caller.transport.openSocket(edge, path + query, token, reader);
     try {
       WebSocket socket = opening.get();
       long openedNanos = System.nanoTime();
-      hadTokenRefused = false;
+      diagnosis.connected();
       for (String text;
           isWanted() && (text = reader.next(socket, heartbeat)) != null && isWanted(); ) {
         Frame frame = Encoding.decode(text, Frame.class);
@@ -144,24 +159,16 @@ final class ResumingSubscription<E> implements Subscription {
       }
       return Duration.ofNanos(System.nanoTime() - openedNanos);
     } catch (ExecutionException e) {
-      throwIfRefused(e.getCause());
+      report(diagnosis.explain(edge, token, e.getCause()));
       return Duration.ZERO;
     } finally {
       opening.thenAccept(WebSocket::abort);
     }
   }
 
-  private void throwIfRefused(Throwable failure) {
-    boolean followsRefusedToken = hadTokenRefused;
-    hadTokenRefused = false;
-    if (failure instanceof WebSocketHandshakeException handshake) {
-      var response = handshake.getResponse();
-      Problem problem = Problem.in(response.statusCode(), String.valueOf(response.body()));
-      // A token may have expired on its way, so a refused one is asked for once more.
-      hadTokenRefused = problem.status() == 401;
-      if (!problem.retryable() && (followsRefusedToken || !hadTokenRefused)) {
-        throw new RefusedException(problem);
-      }
+  private void report(Problem problem) {
+    if (isWanted()) {
+      subscriber.onProblem(problem);
     }
   }
 
@@ -192,8 +199,7 @@ final class ResumingSubscription<E> implements Subscription {
       }
       case "reset" -> {
         reached(frame.seq);
-        lastReset.set(
-            new Reloads.Reset(subscriber, frame.seq, socketsGeneration, System.nanoTime()));
+        wasReset.set(true);
         subscriber.onReset(frame.seq);
       }
       case "message" -> subscriber.onMessage(frame.data);

@@ -37,4 +37,7 @@ public interface Subscriber<E> {
 
   /** The connection was lost, and the subscription is looking for another. */
   default void onDisconnected() {}
+
+  /** Says why an attempt to connect has failed. The subscription will try again. */
+  default void onProblem(Problem problem) {}
 }

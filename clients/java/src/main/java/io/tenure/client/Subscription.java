@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** A stream of an object's events. Lost connections never end it. */
@@ -10,6 +11,12 @@ public interface Subscription extends AutoCloseable {
    * subscriber threw.
    */
   CompletableFuture<Void> closed();
+
+  /**
+   * The history that the last event or reset is from. Keep it wherever you keep that number. It may
+   * be empty until the first connection has been made.
+   */
+  OptionalLong generation();
 
   /**
    * Ends the subscription, and does not wait. A subscriber that is running is interrupted, unless

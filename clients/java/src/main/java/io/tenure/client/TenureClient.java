@@ -64,8 +64,18 @@ public final class TenureClient implements AutoCloseable {
 
   /** As {@link #newName()}, for an object that is to live in this region. */
   public String newName(String home) {
-    String answer = caller.write("/v1/names", "{}", new CallOptions(timeout, null, home, false));
+    String answer =
+        caller.postWithoutEffect("/v1/names", new CallOptions(timeout, null, home, false));
     return Encoding.JSON.readTree(answer).get("name").asString();
+  }
+
+  /**
+   * Asks which history the cluster's event numbers belong to. It is 0 unless the cluster was
+   * restored from a backup. Ask before you read an object's state, and subscribe with the answer.
+   */
+  public long generation() {
+    String answer = caller.read("/v1/generation", "", new CallOptions(timeout, null, null, false));
+    return Encoding.JSON.readTree(answer).get("generation").asLong();
   }
 
   /** Ends all subscriptions. Calls that are under way fail with the code {@code aborted}. */

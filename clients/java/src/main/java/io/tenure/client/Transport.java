@@ -12,7 +12,6 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -32,9 +31,6 @@ final class Transport {
   record Failed(Problem problem, Duration retryAfter) implements Attempt {}
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-
-  /** An edge sends none of these, except the first if it has seen a proxy. */
-  private static final List<String> PROXY_TRACES = List.of("Tenure-Proxied", "Via", "Server");
 
   private final HttpClient http;
   private final Supplier<String> token;
@@ -57,9 +53,7 @@ final class Transport {
     try {
       authorization().ifPresent(bearer -> unsigned.setHeader("Authorization", bearer));
     } catch (RuntimeException e) {
-      var problem =
-          new Problem("unauthenticated", "cannot get a token: " + e, 0, true, false, null);
-      return new Failed(problem, Duration.ZERO);
+      return new Failed(Problem.withoutToken(e), Duration.ZERO);
     }
     HttpRequest request = unsigned.build();
     // A request's own time-out would not cover an edge that freezes halfway through the body.
@@ -92,11 +86,7 @@ final class Transport {
     String seconds =
         response.headers().firstValue("Retry-After").filter(s -> s.matches("\\d{1,9}")).orElse("0");
     Problem problem = Problem.in(response.statusCode(), response.body());
-    boolean isProxied =
-        response.request().method().equals("POST")
-            && PROXY_TRACES.stream().anyMatch(it -> response.headers().firstValue(it).isPresent());
-    return new Failed(
-        isProxied ? problem.forEveryCopy() : problem, Duration.ofSeconds(Long.parseLong(seconds)));
+    return new Failed(problem, Duration.ofSeconds(Long.parseLong(seconds)));
   }
 
   private static Failed lost(String detail) {
@@ -110,14 +100,12 @@ final class Transport {
         .handle((response, _) -> response != null && response.statusCode() == 200);
   }
 
-  CompletableFuture<WebSocket> openSocket(URI edge, String target, WebSocket.Listener listener) {
+  CompletableFuture<WebSocket> openSocket(
+      URI edge, String target, Optional<String> authorization, WebSocket.Listener listener) {
     URI url = URI.create(edge.toString().replaceFirst("^http", "ws") + target);
     WebSocket.Builder socket = http.newWebSocketBuilder().connectTimeout(attemptTimeout);
-    try {
-      authorization().ifPresent(bearer -> socket.header("Authorization", bearer));
-    } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+    authorization.ifPresent(bearer -> socket.header("Authorization", bearer));
+    PathGuard.protect(target, socket::header);
     // The JDK may lose bytes that follow the upgrade at once, so the edge is to wait for a ping.
     CompletableFuture<WebSocket> opening =
         socket.header("Tenure-Start", "after-first-frame").buildAsync(url, listener);
@@ -125,7 +113,8 @@ final class Transport {
     return opening;
   }
 
-  private Optional<String> authorization() {
+  /** The value of the header, if there is a token. It throws whatever the supplier throws. */
+  Optional<String> authorization() {
     return Optional.ofNullable(token.get()).map(text -> "Bearer " + text);
   }
 

@@ -177,19 +177,16 @@ class CallsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Via, 429, overloaded, OutcomeUnknownException",
-    "Server, 503, unavailable, OutcomeUnknownException",
-    "Tenure-Proxied, 422, key_expired, OutcomeUnknownException",
-    "Tenure-Proxied, 409, rejected, RefusedException"
+    "429, overloaded, OutcomeUnknownException",
+    "503, unavailable, OutcomeUnknownException",
+    "422, key_expired, OutcomeUnknownException",
+    "404, not_found, OutcomeUnknownException",
+    "500, object_failed, RefusedException",
+    "409, rejected, RefusedException"
   })
-  void answerShowsAProxy_theCallIsRefusedOnlyIfEveryCopyWas(
-      String header, int status, String code, String ending) throws IOException {
-    ScriptedEdge proxy =
-        edge(
-            exchange -> {
-              exchange.getResponseHeaders().add(header, "any");
-              problem(status, code, "no", MUCH_LATER).handle(exchange);
-            });
+  void edgeSaysNotApplied_theCallIsRefusedOnlyIfEveryCopyMustHaveBeen(
+      int status, String code, String ending) throws IOException {
+    ScriptedEdge proxy = edge(problem(status, code, "no", MUCH_LATER));
 
     Throwable failure = catchThrowable(() -> objectAt(proxy.url()).as(Ledger.class).add(1));
 
@@ -197,10 +194,8 @@ class CallsTest {
     assertThat(proxy.requests).hasSize(1);
   }
 
-  /** It cannot be fixed: see journal/bugs/browser-resend-makes-the-client-say-refused.md. */
   @Test
-  void hiddenProxyRepeatsAnAppliedCallAndTheCopyIsShed_theOutcomeIsUnknown_expectedToFail()
-      throws IOException {
+  void hiddenProxyRepeatsAnAppliedCallAndTheCopyIsShed_theOutcomeIsUnknown() throws IOException {
     ScriptedEdge edge = edge(ok("1"));
     Ledger behindProxy = objectAt(edge.url()).as(Ledger.class);
     ScriptedEdge proxy =
@@ -214,8 +209,28 @@ class CallsTest {
     Throwable failure = catchThrowable(() -> objectAt(proxy.url()).as(Ledger.class).add(1));
 
     assertThat(edge.requests).hasSize(1);
-    assertThatThrownBy(() -> assertThat(failure).isInstanceOf(OutcomeUnknownException.class))
-        .isInstanceOf(AssertionError.class);
+    assertThat(failure).isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  void proxyCouldChangeAPath_itIsRepeatedInAHeader() throws IOException {
+    List<String> repeated = new CopyOnWriteArrayList<>();
+    ScriptedEdge edge =
+        edge(
+            exchange -> {
+              repeated.add(String.valueOf(exchange.getRequestHeaders().getFirst("Tenure-Path")));
+              ok("1").handle(exchange);
+            });
+
+    try (var client = TenureClient.of(edge.url() + "/prefix")) {
+      client.object("ledger", "ann/../bob").call("add", Map.of(), long.class);
+      client.object("ledger", "..").read("get", Map.of("of", 1), long.class);
+      client.object("ledger", "~Bob_7-x").read("get", Map.of("of", "a b"), long.class);
+    }
+
+    assertThat(repeated)
+        .containsExactly(
+            "/v1/objects/ledger/ann%2F..%2Fbob/add", "/v1/objects/ledger/../get", "null");
   }
 
   @Test
@@ -278,7 +293,7 @@ class CallsTest {
     HttpHandler overloaded = problem(429, "overloaded", "no", MUCH_LATER);
     return Stream.of(
         argumentSet("a refusal", false, List.of(problem(400, "bad_request", "no", 0))),
-        argumentSet("overload", false, List.of(problem(503, "unavailable", "no", 0), overloaded)),
+        argumentSet("overload", true, List.of(problem(503, "unavailable", "no", 0), overloaded)),
         argumentSet("a lost answer, then overload", true, List.of(HANG_UP, overloaded)),
         argumentSet(
             "a time-out, then a refusal",
@@ -337,13 +352,16 @@ class CallsTest {
   }
 
   @Test
-  void freshKeyIsRefusedAsExpired_onlyTheClientsOwnIsReplaced() throws IOException {
+  void freshKeyIsRefusedAsExpired_theCallIsNotRepeatedAndLaterKeysCarryNoTime() throws IOException {
     HttpHandler expired = problem(422, "key_expired", "no", 0);
     ScriptedEdge edge = edge(expired, expired, ok("1"));
     RemoteObject object = objectAt(edge.url());
 
     assertThatThrownBy(() -> object.withKey("mine").as(Ledger.class).add(1))
-        .isInstanceOf(RefusedException.class);
+        .isInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(() -> object.as(Ledger.class).add(1))
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("clock");
     assertThat(object.as(Ledger.class).add(1)).isOne();
 
     assertThat(UUID.fromString(edge.requests.getLast().key()).version()).isEqualTo(4);
@@ -395,7 +413,7 @@ class CallsTest {
 
       assertThat(object.call("add", Map.of(), String.class)).isEqualTo("[Bearer t2]");
       assertThatThrownBy(() -> object.call("add", Map.of(), String.class))
-          .isInstanceOf(RefusedException.class);
+          .isInstanceOf(OutcomeUnknownException.class);
     }
 
     assertThat(edge.requests).hasSize(4);

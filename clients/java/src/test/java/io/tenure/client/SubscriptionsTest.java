@@ -3,6 +3,7 @@ package io.tenure.client;
 import static io.tenure.client.ScriptedSockets.AWAIT_TEXT;
 import static io.tenure.client.ScriptedSockets.CLOSE;
 import static io.tenure.client.ScriptedSockets.REFUSE_TOKEN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import io.tenure.api.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,8 @@ class SubscriptionsTest implements Subscriber<Json> {
   private static final String RESET = "{'t':'reset','seq':20}";
 
   private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+
+  private final BlockingQueue<Problem> problems = new LinkedBlockingQueue<>();
 
   @AutoClose private ScriptedSockets edge;
   @AutoClose private TenureClient client;
@@ -55,17 +59,20 @@ class SubscriptionsTest implements Subscriber<Json> {
 
   @Test
   void subscriptionHadAReset_onlyTheOneThatReplacesItInheritsItsGeneration() throws Exception {
-    play(nCopies(5, List.of(RESTORED_HELLO, RESET)));
+    play(nCopies(6, List.of(RESTORED_HELLO, RESET)));
 
     Subscription first = subscribeAndAwait(15, "reset 20");
     subscribeAndAwait(21, "reset 20");
     first.close();
-    for (long after : List.of(19L, 22L, 23L)) {
+    for (long after : List.of(19L, 22L)) {
       failOnReset(after);
     }
+    subscribeAndAwait(22, "reset 20");
+    subscribeAndAwait(23, "reset 20");
 
     assertThat(edge.queries)
-        .containsExactly("after=15", "after=21", "after=19", "after=22&generation=7", "after=23");
+        .containsExactly(
+            "after=15", "after=21", "after=19", "after=22", "after=22&generation=7", "after=23");
   }
 
   @Test
@@ -88,17 +95,48 @@ class SubscriptionsTest implements Subscriber<Json> {
     assertThat(edge.queries).containsExactly("after=20", "after=20");
   }
 
-  /** Expected to fail: see journal/bugs/bare-client-keeps-a-lost-history.md. */
   @Test
-  void anotherSubscriberComesFirstWithALostNumber_itIsNotBelieved_expectedToFail()
-      throws Exception {
+  void anotherSubscriberComesFirstWithALostNumber_itIsNotBelieved() throws Exception {
     play(nCopies(2, List.of(RESTORED_HELLO, RESET)));
 
     subscribeAndAwait(15, "reset 20").close();
     failOnReset(20);
 
-    assertThatThrownBy(() -> assertThat(edge.queries).endsWith("after=20"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(edge.queries).endsWith("after=20");
+  }
+
+  @Test
+  void anotherSubscriberIsGivenTheGeneration_itNamesIt() throws Exception {
+    play(List.of(List.of(RESTORED_HELLO, RESET), List.of(RESTORED_HELLO, event(21))));
+    long generation = subscribeAndAwait(15, "reset 20").generation().orElseThrow();
+
+    client.object("chat", "x").subscribeAfter(20, generation, Json.class, this::onEvent);
+
+    assertThat(heard.take()).isEqualTo("event 21");
+    assertThat(edge.queries).endsWith("after=20&generation=7");
+  }
+
+  @Test
+  void keyIsWithdrawnBeforeItsTokenExpires_theSubscriptionSaysSoAndWaitsForAnother()
+      throws Exception {
+    edge =
+        new ScriptedSockets(
+            List.of(
+                List.of(HELLO, CLOSE),
+                REFUSE_TOKEN,
+                REFUSE_TOKEN,
+                REFUSE_TOKEN,
+                List.of(HELLO, event(6))));
+    String claims = Base64.getUrlEncoder().encodeToString("{\"exp\":99999999999}".getBytes(UTF_8));
+    client =
+        TenureClient.builder(List.of(URI.create(edge.url())))
+            .heartbeat(Duration.ofMinutes(1))
+            .token(() -> "a." + claims + ".b")
+            .build();
+
+    subscribeAndAwait(5, "event 6");
+
+    assertThat(problems).extracting(Problem::status).containsExactly(401, 401, 401);
   }
 
   @Test
@@ -169,6 +207,11 @@ class SubscriptionsTest implements Subscriber<Json> {
   @Override
   public void onReset(long seq) {
     heard.add("reset " + seq);
+  }
+
+  @Override
+  public void onProblem(Problem problem) {
+    problems.add(problem);
   }
 
   /** Its subscriber is another one, which has no handler for resets. */

@@ -1,0 +1,119 @@
+// JSON.stringify writes what it does not understand as {} or null, or leaves it out, and says
+// nothing. An object would then save something other than what its caller gave. So every value is
+// checked here before it is sent.
+
+export interface Json {
+  parse(text: string): any;
+  stringify(value: unknown): string | undefined;
+}
+
+/** The given library, or else the built-in one, made to throw on a value that it would change. */
+export function strictJson(library?: Json): Json {
+  if (library === undefined) {
+    return { parse: JSON.parse, stringify: (value) => JSON.stringify(value, keepWhole) };
+  }
+  return {
+    parse: (text) => library.parse(text),
+    stringify(value) {
+      checkFor(library, value);
+      return library.stringify(value);
+    },
+  };
+}
+
+type Holder = Record<string, unknown>;
+
+/** A host reads the strings "NaN", "Infinity" and "-Infinity" as those numbers. */
+function keepWhole(this: Holder, name: string, value: unknown): unknown {
+  if (typeof value === "number") {
+    return Number.isFinite(value) ? value : String(value);
+  }
+  const loss = lossIn(this, name, value);
+  if (loss !== undefined) {
+    throw refusal(name, loss);
+  }
+  return value;
+}
+
+/** Another library is trusted with a value if it writes it otherwise than the built-in one. */
+function checkFor(library: Json, root: unknown): void {
+  JSON.stringify(root, function (this: Holder, name: string, value: unknown) {
+    const loss = lossIn(this, name, value);
+    if (loss === undefined) {
+      return typeof value === "bigint" ? null : value;
+    }
+    if (library.stringify(this[name]) === JSON.stringify(this[name])) {
+      throw refusal(name, loss);
+    }
+    return null;
+  });
+}
+
+function refusal(name: string, loss: string): TypeError {
+  return new TypeError(`JSON cannot carry ${name ? `"${name}"` : "this value"}: it is ${loss}`);
+}
+
+/** Describes a member that would not arrive as it is. `value` is what its `toJSON` made of it. */
+function lossIn(holder: Holder, name: string, value: unknown): string | undefined {
+  switch (typeof value) {
+    case "function":
+    case "symbol":
+      return `a ${typeof value}`;
+    case "number":
+      return Number.isFinite(value) ? undefined : String(value);
+    case "undefined":
+      return Array.isArray(holder) ? "undefined, in an array; use null" : undefined;
+    case "object":
+      if (value === null) {
+        return kindOf(holder[name]) === "Date" ? "an invalid Date" : undefined;
+      }
+      return lossInObject(value);
+    default:
+      return undefined;
+  }
+}
+
+function lossInObject(value: object): string | undefined {
+  if (Array.isArray(value)) {
+    return undefined;
+  }
+  const prototype: object | null = Object.getPrototypeOf(value);
+  if (prototype === null || prototype === Object.prototype) {
+    return undefined;
+  }
+  const kind = kindOf(value);
+  if (kind === "String" || kind === "Boolean" || (kind === "Number" && isFinite(Number(value)))) {
+    return undefined;
+  }
+  if (ArrayBuffer.isView(value) || /^((Shared)?ArrayBuffer|Blob|File)$/.test(kind)) {
+    return `binary (${kind}); pass its bytes as a string in base64, which a byte[] takes`;
+  }
+  if (kind !== "Object" || hidesData(value, prototype)) {
+    const className = value.constructor?.name || kind;
+    return `of the class ${className}; pass a plain object or an array, or give it a toJSON method`;
+  }
+  return undefined;
+}
+
+/** Such as "Map". Unlike `instanceof`, this also knows the values of other frames and contexts. */
+function kindOf(value: unknown): string {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
+}
+
+/**
+ * JSON has only an object's own, enumerable members. An instance keeps its data elsewhere if it
+ * inherits some, has private fields, or has methods or getters but no such member for them to use.
+ */
+function hidesData(instance: object, prototype: object): boolean {
+  const parent: object | null = Object.getPrototypeOf(prototype);
+  if (parent === null) {
+    return false;
+  }
+  const members = Object.values(Object.getOwnPropertyDescriptors(prototype));
+  return (
+    members.some(({ enumerable, value }) => enumerable && typeof value !== "function") ||
+    /\bthis\.#[\w$]+(?![\w$(])/.test(String(prototype.constructor)) ||
+    (Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0) ||
+    hidesData(instance, parent)
+  );
+}

@@ -1,0 +1,118 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { runInNewContext } from "node:vm";
+import { Tenure } from "tenure-client";
+import { ok, scriptedEdge } from "./scripted-edge.js";
+
+class Money {
+  currency = "EUR";
+  #cents = 5;
+  get cents() {
+    return this.#cents;
+  }
+}
+
+const secrets = new WeakMap();
+class Compiled {
+  constructor() {
+    secrets.set(this, 5);
+  }
+  get cents() {
+    return secrets.get(this);
+  }
+}
+
+class Point {
+  x = 1;
+  get twice() {
+    return this.#times(2);
+  }
+  #times(factor) {
+    return factor * this.x;
+  }
+}
+
+const WOULD_CHANGE = {
+  "an ArrayBuffer": new ArrayBuffer(2),
+  "a SharedArrayBuffer": new SharedArrayBuffer(2),
+  "a Uint8Array": new Uint8Array(2),
+  "a DataView": new DataView(new ArrayBuffer(2)),
+  "a Blob": new Blob(["text"]),
+  "a File": new File(["text"], "a.txt"),
+  "a FormData": new FormData(),
+  "a URLSearchParams": new URLSearchParams("a=1"),
+  "a Headers": new Headers({ a: "1" }),
+  "a stream": new ReadableStream(),
+  "a Map of another context": runInNewContext("new Map([[1, 2]])"),
+  "a WeakSet": new WeakSet(),
+  "an iterator": [1].values(),
+  "a Promise": Promise.resolve(1),
+  "a RegExp": /a/,
+  "an Error": new Error("why"),
+  "an invalid Date": new Date(NaN),
+  "a boxed NaN": Object(NaN),
+  "a function": () => 1,
+  "a symbol": Symbol("a"),
+  "undefined in an array": [undefined],
+  "an instance with private fields": new Money(),
+  "an instance that inherits private fields": new (class extends Money {})(),
+  "an instance with only getters": new Compiled(),
+  "an object that inherits data": Object.create({ a: 1 }),
+};
+
+for (const [kind, value] of Object.entries(WOULD_CHANGE)) {
+  test(`${kind} is refused before anything is sent, whatever the JSON library`, async (t) => {
+    const edge = await scriptedEdge(t, ok(1));
+
+    for (const json of [undefined, JSON]) {
+      const register = new Tenure({ edges: edge.url, json }).object("register", "x");
+      await assert.rejects(register.call("set", { value: { deep: [value] } }), TypeError);
+      await assert.rejects(register.call("set", value), TypeError);
+      await assert.rejects(register.read("find", { value }), TypeError);
+      await assert.rejects(register.read("find", value), TypeError);
+    }
+
+    assert.equal(edge.requests.length, 0);
+  });
+}
+
+test("values that JSON can carry arrive whole", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+  const bare = Object.assign(Object.create(null), { a: 1 });
+  const foreign = runInNewContext("({ a: [1], none: {} })");
+  const value = [
+    new Date(0),
+    new URL("http://a.example/"),
+    new Point(),
+    Object("a"),
+    bare,
+    foreign,
+  ];
+
+  await new Tenure({ edges: edge.url })
+    .object("register", "x")
+    .call("set", { value, absent: undefined });
+
+  assert.deepEqual(JSON.parse(edge.requests[0].body), {
+    value: [
+      "1970-01-01T00:00:00.000Z",
+      "http://a.example/",
+      { x: 1 },
+      "a",
+      { a: 1 },
+      { a: [1], none: {} },
+    ],
+  });
+});
+
+test("another JSON library may write the values that it knows", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+  const write = (_, it) => (it instanceof Set ? [...it] : typeof it === "bigint" ? `${it}` : it);
+  const json = { parse: JSON.parse, stringify: (it) => JSON.stringify(it, write) };
+
+  await new Tenure({ edges: edge.url, json })
+    .object("register", "x")
+    .call("set", { tags: new Set([1]), large: 7n });
+
+  assert.equal(edge.requests[0].body, '{"tags":[1],"large":"7"}');
+});
