@@ -1,0 +1,53 @@
+// Runs the real nginx on deploy/nginx.conf, with only its names, ports and paths replaced.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+
+const SHIPPED = new URL("../../../deploy/nginx.conf", import.meta.url);
+const TEMPORARY_FILES = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+
+/** Returns its URL. `change` may alter the configuration, and nginx stops when the test ends. */
+export async function startNginx(t, { edges, certificates, change = (text) => text }) {
+  const folder = mkdtempSync(join(tmpdir(), "tenure-nginx-"));
+  const port = await freePort();
+  const site = change(readFileSync(SHIPPED, "utf8"))
+    .replace(/edge-(\d)\.example:7400/g, (_, number) => new URL(edges[number - 1]).host)
+    .replace("listen 443", `listen 127.0.0.1:${port}`)
+    .replace("server_name tenure.example", "server_name localhost")
+    .replaceAll("/etc/nginx/tenure", certificates)
+    .replace("/var/log/nginx", folder);
+  const paths = TEMPORARY_FILES.map((kind) => `${kind}_temp_path ${kind};`).join("\n");
+  const main = "daemon off; master_process off; pid nginx.pid; error_log stderr; events {}";
+  writeFileSync(join(folder, "nginx.conf"), `${main}\nhttp {\n${paths}\n${site}}`);
+
+  const nginx = spawn("nginx", ["-p", folder, "-c", "nginx.conf"], {
+    env: { PATH: `${process.env.PATH}:/usr/sbin` },
+    stdio: "inherit",
+  });
+  const exit = once(nginx, "exit");
+  t.after(async () => {
+    nginx.kill("SIGKILL");
+    await exit;
+    rmSync(folder, { recursive: true });
+  });
+
+  const url = `https://127.0.0.1:${port}`;
+  while (!(await fetch(url).catch(() => false))) {
+    assert.equal(nginx.exitCode, null, "nginx has stopped");
+    await setTimeout(50, undefined, { signal: t.signal });
+  }
+  return url;
+}
+
+async function freePort() {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address();
+  await once(server.close(), "close");
+  return port;
+}

@@ -1,0 +1,169 @@
+// SurroundingsTest runs this against a cluster with TLS and tokens. The shell's commands stand for
+// the Java client, on which they are built.
+// Usage: EDGES=URL,URL,URL CERTIFICATES=DIR TENURE_TOKEN=… TENURE_CA=FILE node nginx.test.js
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import WebSocket from "ws";
+import { Tenure } from "../../../clients/typescript/dist/index.js";
+import { startNginx } from "./nginx.js";
+
+const { EDGES, CERTIFICATES, TENURE_TOKEN } = process.env;
+const TENURE = fileURLToPath(new URL("../../../tenure", import.meta.url));
+const cluster = { edges: EDGES.split(","), certificates: CERTIFICATES };
+const clientAt = (edges) => new Tenure({ edges, token: TENURE_TOKEN });
+
+/** A proxy that normalises paths takes each of these names for the last argument. */
+const lookAlikesOf = (name) => [`/${name}`, `${name}/`, `./${name}`, `ann/../${name}`];
+
+function shell(...words) {
+  return new Promise((resolve) => {
+    execFile(TENURE, words, (error, out, err) =>
+      resolve({ status: error?.code ?? 0, said: out + err }),
+    );
+  });
+}
+
+function firstEventOf(object) {
+  return new Promise((resolve, reject) => {
+    const subscription = object.subscribe({
+      after: 0,
+      onEvent(data) {
+        subscription.close();
+        resolve(data);
+      },
+    });
+    subscription.closed.catch(reject);
+  });
+}
+
+/** A socket that sends nothing of its own, as a page's plain WebSocket does. */
+async function listener(t, proxy, target) {
+  const socket = new WebSocket(`${proxy}/v1/objects/${target}`, [
+    "tenure",
+    `bearer.${TENURE_TOKEN}`,
+  ]);
+  const frames = [];
+  socket.on("message", (text) => frames.push(JSON.parse(text)));
+  t.after(() => socket.terminate());
+  await once(socket, "message");
+  return { socket, frames };
+}
+
+async function until(t, isSo) {
+  while (!isSo()) {
+    await setTimeout(100, undefined, { signal: t.signal });
+  }
+}
+
+describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
+  test("a quiet socket outlasts nginx's timeout of a minute", async (t) => {
+    const proxy = await startNginx(t, cluster);
+    const { socket, frames } = await listener(t, proxy, "chat/quiet");
+
+    await setTimeout(102_000);
+
+    assert.equal(socket.readyState, WebSocket.OPEN);
+    await clientAt(proxy).object("chat", "quiet").call("post", { text: "late" });
+    await until(t, () => frames.at(-1).data?.text === "late");
+  });
+
+  test("a viewer that answers nothing is gone within two minutes", async (t) => {
+    const proxy = await startNginx(t, cluster);
+    const { frames } = await listener(t, proxy, "chat/viewed?presence");
+    const vanishing = await listener(t, proxy, "chat/viewed?presence");
+    await until(t, () => frames.at(-1).count === 2);
+
+    vanishing.socket.pause();
+    const vanishedMs = performance.now();
+    await until(t, () => frames.at(-1).count === 1);
+
+    assert.ok(performance.now() - vanishedMs < 120_000);
+  });
+
+  test("every name reaches its own object, and the largest requests get through", async (t) => {
+    const proxy = await startNginx(t, cluster);
+    const tenure = clientAt(proxy);
+
+    for (const name of ["eve", ...lookAlikesOf("eve"), "50% (é)?#;"]) {
+      const chat = tenure.object("chat", name);
+      assert.deepEqual(await chat.call("post", { text: name }), { seq: 1 });
+      assert.equal((await firstEventOf(chat)).text, name);
+    }
+    const posted = await shell("call", "chat/ann/../eve", "post", "text=a", `--edge=${proxy}`);
+    assert.deepEqual(JSON.parse(posted.said), { seq: 2 });
+
+    const register = tenure.object("register", await tenure.newName());
+    await register.call("set", { value: "x".repeat(1_000_000) });
+    assert.equal((await register.read("get")).length, 1_000_000);
+    await assert.rejects(register.call("set", { value: "x".repeat(1_100_000) }), {
+      code: "too_large",
+    });
+    await assert.rejects(register.read("get", { long: "x".repeat(60_000) }), {
+      code: "bad_request",
+    });
+    assert.equal(await tenure.generation(), 0);
+    assert.equal((await fetch(`${proxy}/console`)).status, 404);
+  });
+
+  test("if it normalises paths, no request reaches another object", async (t) => {
+    const change = (text) =>
+      text
+        .replace(/location ~ \S+/, "location /api/")
+        .replace("https://tenure_edges;", "https://tenure_edges/;");
+    const proxy = `${await startNginx(t, { ...cluster, change })}/api`;
+    const tenure = clientAt(proxy);
+    const refusal = { name: "RefusedError", message: /a proxy has changed/ };
+    await tenure.object("chat", "bob").call("post", { text: "mine" });
+
+    for (const name of lookAlikesOf("bob")) {
+      const chat = tenure.object("chat", name);
+      await assert.rejects(chat.call("post", { text: name }), refusal);
+      await assert.rejects(chat.read("history"), refusal);
+      await assert.rejects(firstEventOf(chat), refusal);
+    }
+    for (const words of [
+      ["call", "chat/ann/../bob", "post", "text=a"],
+      ["watch", "chat//bob", "--after=0", "--count=1"],
+    ]) {
+      const { status, said } = await shell(...words, `--edge=${proxy}`);
+      assert.match(said, refusal.message);
+      assert.equal(status, 1);
+    }
+
+    assert.equal((await tenure.object("chat", "bob").read("history")).length, 1);
+    const harmless = tenure.object("chat", "ann@example.org (é)+50%?");
+    await harmless.call("post", { text: "whole" });
+    assert.equal((await firstEventOf(harmless)).text, "whole");
+  });
+
+  test("if it is told to cache, it still repeats no read", async (t) => {
+    const change = (text) =>
+      `proxy_cache_path cache keys_zone=reads:1m; proxy_cache reads; proxy_cache_valid any 1h;\n${text}`;
+    const counter = clientAt(await startNginx(t, { ...cluster, change })).object(
+      "counter",
+      "cached",
+    );
+
+    assert.equal(await counter.read("get"), 0);
+    await counter.call("add", { by: 1 });
+
+    assert.equal(await counter.read("get"), 1);
+  });
+
+  test("if it passes no upgrade on, a subscription ends and says so", async (t) => {
+    const change = (text) => text.replace(/proxy_set_header (Upgrade|Connection) .*/g, "");
+    const proxy = await startNginx(t, { ...cluster, change });
+
+    await assert.rejects(firstEventOf(clientAt(proxy).object("chat", "plain")), {
+      code: "no_websocket",
+    });
+
+    const { status, said } = await shell("watch", "chat/plain", `--edge=${proxy}`);
+    assert.match(said, /proxy must pass on the headers Upgrade/);
+    assert.equal(status, 1);
+  });
+});
