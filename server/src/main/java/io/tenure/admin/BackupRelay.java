@@ -7,6 +7,7 @@ import io.tenure.cluster.Context;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
@@ -98,6 +99,9 @@ public final class BackupRelay implements Receiver {
       answer.complete(refusal("that question has nothing to do with backups"));
     } else if (map.getVersion() > 0 && !map.getCluster().equals(request.getCluster())) {
       answer.complete(refusal("this node belongs to another cluster"));
+    } else if (Formats.of(request.getNewestFormat()) < map.getRequiredFormat()) {
+      // It would label the backup with its own format, and an older release would then restore it.
+      answer.complete(refusal("this command is older than the cluster. Use the cluster's release"));
     } else if (map.getVersion() > 0
         && question.hasImportPage()
         && !Generations.awaitsRestore(map)) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Turns what the coordinator knows into a {@link Status}. */
 final class Survey {
@@ -50,7 +51,7 @@ final class Survey {
         isLive,
         !problems.hasFailures(),
         problems.isComplete(),
-        problems.all(),
+        Stream.concat(problems.all().stream(), UnfinishedUpgrade.in(map).stream()).toList(),
         nodes,
         groups,
         Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()));

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ExportPage;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.ObjectPiece;
@@ -53,11 +54,14 @@ final class BackupWriter {
     List<Group> partitions = layout.groups(Group.Kind.PARTITION);
     List<Group> groups = Stream.concat(partitions.stream(), shards.stream()).toList();
     List<Manifest.Source> sources;
+    int format;
     try (var snapshot = new ClusterSnapshot(cluster)) {
       snapshot.takeOfShards(shards);
       snapshot.takeOf(partitions);
+      Layout afterSnapshots = cluster.currentLayout();
+      format = Formats.of(afterSnapshots.map().getFormat());
       // The snapshots may already show messages as delivered to a shard that has none.
-      if (openShardsIn(cluster.currentLayout()).size() != shards.size()) {
+      if (openShardsIn(afterSnapshots).size() != shards.size()) {
         throw BackupException.overtaken("a shard has only just opened");
       }
       for (String node : snapshot.awaitReplicas(groups)) {
@@ -71,6 +75,7 @@ final class BackupWriter {
     }
     var manifest =
         new Manifest(
+            format,
             id,
             takenAt.toString(),
             layout.map().getCluster(),

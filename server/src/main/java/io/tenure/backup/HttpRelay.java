@@ -3,6 +3,7 @@ package io.tenure.backup;
 import com.google.protobuf.ByteString;
 import io.tenure.admin.BackupRelay;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Formats;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
 import io.tenure.wire.RelayRequest;
@@ -61,6 +62,7 @@ final class HttpRelay {
     RelayRequest.Builder request =
         RelayRequest.newBuilder()
             .setCluster(cluster)
+            .setNewestFormat(Formats.NEWEST)
             .setGroup(group)
             .setNode(node)
             .setTotalBytes(bytes.size())

@@ -2,6 +2,7 @@ package io.tenure.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.wire.Formats;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -11,19 +12,20 @@ import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The list of a backup's files, with their checksums. It is written last, so a backup without one
  * is incomplete. Its first line names the format and holds the checksum of the JSON that follows.
  *
+ * @param format the one of the {@link Formats} that the cluster had. It is in the first line
  * @param id the folder that holds the files, so that those of two attempts never mix
  * @param takenAt every write that was acknowledged before this time is in the backup
  */
 public record Manifest(
-    String id, String takenAt, String cluster, long generation, List<Source> sources) {
+    int format, String id, String takenAt, String cluster, long generation, List<Source> sources) {
   static final String FILE = "MANIFEST";
 
-  private static final int FORMAT = 1;
   private static final Pattern FIRST_LINE =
       Pattern.compile("tenure-backup ([0-9]{1,4}) sha256:([0-9a-f]{64})\n");
   private static final int LONGEST_FIRST_LINE_BYTES = 100;
@@ -90,14 +92,16 @@ public record Manifest(
   }
 
   public byte[] encode() {
-    String json = JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(this);
-    return seal((json + "\n").getBytes(UTF_8));
+    ObjectNode members = JsonMapper.shared().valueToTree(this);
+    members.remove("format");
+    String json = members.toPrettyString();
+    return seal(format, (json + "\n").getBytes(UTF_8));
   }
 
   /** Puts the first line in front of the JSON. */
-  public static byte[] seal(byte[] json) {
+  public static byte[] seal(int format, byte[] json) {
     byte[] line =
-        "tenure-backup %d sha256:%s\n".formatted(FORMAT, Chunks.sha256(json)).getBytes(UTF_8);
+        "tenure-backup %d sha256:%s\n".formatted(format, Chunks.sha256(json)).getBytes(UTF_8);
     byte[] file = Arrays.copyOf(line, line.length + json.length);
     System.arraycopy(json, 0, file, line.length, json.length);
     return file;
@@ -110,23 +114,20 @@ public record Manifest(
     if (!line.lookingAt()) {
       throw BackupException.damaged(FILE, "does not begin as a manifest does");
     }
-    if (Integer.parseInt(line.group(1)) != FORMAT) {
-      throw new BackupException(
-          "the backup has format %s, and this build reads format %d"
-              .formatted(line.group(1), FORMAT));
+    int format = Integer.parseInt(line.group(1));
+    if (format > Formats.NEWEST) {
+      throw new BackupException(Formats.tooNew("the backup", format));
     }
     byte[] json = Arrays.copyOfRange(file, line.end(), file.length);
     if (!Chunks.sha256(json).equals(line.group(2))) {
       throw BackupException.damaged(FILE, "does not match its checksum");
     }
     try {
-      Manifest manifest =
-          JsonMapper.shared()
-              .readerFor(Manifest.class)
-              .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-              .readValue(json);
-      if (manifest != null) {
-        return manifest;
+      if (JsonMapper.shared().readTree(json) instanceof ObjectNode members) {
+        return JsonMapper.shared()
+            .readerFor(Manifest.class)
+            .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .readValue(members.put("format", format));
       }
     } catch (JacksonException e) {
       // It is reported below.

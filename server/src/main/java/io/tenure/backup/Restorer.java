@@ -32,6 +32,11 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     cluster.awaitStart(progress);
     Layout layout = cluster.currentLayout();
     requireAwaitingCluster(layout.map());
+    if (!layout.hasFormat(manifest.format())) {
+      throw new BackupException(
+          "the backup has format %d, which this cluster has not reached. Upgrade all its nodes"
+              .formatted(manifest.format()));
+    }
     Restore begun = layout.map().getRestore();
     boolean hasBegun = !begun.getBackup().isEmpty();
     Restore wanted = hasBegun ? begun : RestorePlan.propose(manifest, awaitShards(), renaming);

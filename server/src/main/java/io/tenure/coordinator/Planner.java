@@ -5,6 +5,7 @@ import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.coordinator.membership.Distances;
+import io.tenure.coordinator.membership.FormatUpgrade;
 import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
@@ -40,6 +41,7 @@ public final class Planner {
   private final Arrivals arrivals = new Arrivals();
   private final ShardTraffic traffic = new ShardTraffic();
   private final StalledMoves stalls = new StalledMoves();
+  private final FormatUpgrade formatUpgrade = new FormatUpgrade();
 
   Planner(Policy policy) {
     this.policy = policy;
@@ -58,6 +60,7 @@ public final class Planner {
     return ClusterMap.newBuilder()
         .setCluster(cluster)
         .setFormat(Formats.NEWEST)
+        .setRequiredFormat(Formats.NEWEST)
         .addAllNodes(founders)
         .addGroups(group)
         .build();
@@ -68,6 +71,7 @@ public final class Planner {
     ClusterMap.Builder map = present.toBuilder();
     map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     noteNodes(map, census);
+    formatUpgrade.advance(map, census);
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
     stuck.note(census);

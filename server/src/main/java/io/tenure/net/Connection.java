@@ -57,6 +57,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   private long peerProcess;
   private long peerStartedMillis;
   private boolean isPeerEstablished;
+  private boolean isPeerTrusted;
+  private int peerNewestFormat;
+  private int peerRequiredFormat;
+  private int namedFormat;
   private boolean hasNamedCluster;
   private boolean isConfirmed;
   private long roundTripNanos;
@@ -179,8 +183,16 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   }
 
   void write(ByteBuf frames) {
-    if (!hasNamedCluster && !transport.isJoining()) {
-      // The peer let us in as a node without a cluster, and must judge us again.
+    if (isPeerTooOld()) {
+      frames.release();
+      // Not at once, since the link is in the middle of sending.
+      channel.eventLoop().execute(channel::close);
+      return;
+    }
+    // A peer that let us in as a node without a cluster must judge us again. And it must know of a
+    // higher format before it gets anything in that format.
+    if ((!hasNamedCluster && !transport.isJoining())
+        || namedFormat < transport.requiredFormat.get()) {
       sendHello(transport.hello());
     }
     silence.sent();
@@ -220,8 +232,28 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       // One of us had no cluster when the connection was opened.
       channel.close();
     } else {
-      heed(frame);
+      learnRequiredFormat();
+      if (isPeerTooOld()) {
+        channel.close();
+      } else {
+        heed(frame);
+      }
     }
+  }
+
+  /** An edge or a host is not believed, since a stolen key could then cut off half a cluster. */
+  private void learnRequiredFormat() {
+    if (peerRequiredFormat > transport.requiredFormat.get()
+        && isPeerTrusted
+        && !peerCluster.isEmpty()
+        && peerCluster.equals(transport.clusters.own())) {
+      transport.requiredFormat.raise(peerRequiredFormat);
+    }
+  }
+
+  /** The prefaces keep such a peer out, unless the format has risen since they were sent. */
+  private boolean isPeerTooOld() {
+    return peerNewestFormat < transport.requiredFormat.get();
   }
 
   /** On a slow link one large frame takes seconds, and its parts show that the peer is alive. */
@@ -261,11 +293,15 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
   }
 
   private void tellOfPredecessor(long process) {
-    List<Role> roles = transport.hello().getNode().getRolesList();
     // With certificates, the peer would log this as forbidden if an edge or a host said it.
-    if (roles.contains(Role.STORE) || roles.contains(Role.COORDINATOR)) {
+    if (isTrusted(transport.self)) {
       send(Frame.of(Dismissal.newBuilder().setProcess(process).build()));
     }
+  }
+
+  private static boolean isTrusted(NodeInfo node) {
+    List<Role> roles = node.getRolesList();
+    return roles.contains(Role.STORE) || roles.contains(Role.COORDINATOR);
   }
 
   private void heardRelayed(Relayed relayed) {
@@ -337,6 +373,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     peerProcess = hello.getProcess();
     peerStartedMillis = hello.getStartedMillis();
     isPeerEstablished = hello.getIsEstablished();
+    isPeerTrusted = isTrusted(hello.getNode());
+    peerNewestFormat = PrefaceExchange.newestFormatOfPeer(channel);
     if (isOwnTrial()) {
       transport.lossyRoutes.tried(peer, Sockets.packetCounts(channel));
     } else if (!isTrial && transport.isPeer(hello)) {
@@ -375,6 +413,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
 
   private void noteCluster(Hello hello) {
     peerCluster = hello.getCluster();
+    peerRequiredFormat = hello.getRequiredFormat();
     String dialled = channel.attr(Transport.DIALLED_ADDRESS).get();
     transport.clusters.note(hello, Objects.requireNonNullElse(dialled, ""));
   }
@@ -385,7 +424,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
 
   private void sendHello(Hello hello) {
     hasNamedCluster = !hello.getCluster().isEmpty();
-    send(Frame.of(hello));
+    namedFormat = hello.getRequiredFormat();
+    String preface = Objects.requireNonNullElse(channel.attr(PrefaceExchange.OWN_LINE).get(), "");
+    send(Frame.of(hello.toBuilder().setPreface(preface).build()));
   }
 
   private void send(Frame frame) {

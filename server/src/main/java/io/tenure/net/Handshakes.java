@@ -19,12 +19,14 @@ final class Handshakes {
   private final RefusalLog refusals;
   private final Set<PeerAuthorizer> open = new HashSet<>();
   private final PendingHandshakes pending = new PendingHandshakes(PendingHandshakes.MOST);
+  private final RequiredFormat requiredFormat;
   private volatile Preface preface;
 
   /** Null without TLS. */
   private volatile Supplier<NodeCredentials> credentials;
 
-  Handshakes(String node, Tally tally) {
+  Handshakes(String node, Tally tally, RequiredFormat requiredFormat) {
+    this.requiredFormat = requiredFormat;
     this.refusals = new RefusalLog(tally);
     this.preface = Preface.ofThisBuild(node, /* usesTls= */ false);
   }
@@ -35,15 +37,12 @@ final class Handshakes {
     loop.scheduleWithFixedDelay(this::reviewAll, 1, 1, SECONDS);
   }
 
-  Preface preface() {
-    return preface;
-  }
-
   /**
    * If this node dialled, the future is failed with the reason for a refusal. If not, it is null.
    */
   void install(Channel channel, CompletableFuture<?> dialling) {
-    ChannelPipeline pipeline = channel.pipeline().addLast(new PrefaceExchange(preface));
+    ChannelPipeline pipeline =
+        channel.pipeline().addLast(new PrefaceExchange(preface.requiring(requiredFormat.get())));
     if (credentials == null) {
       pipeline.addLast(new FrameDecoder());
     } else {

@@ -1,5 +1,6 @@
 package io.tenure.net;
 
+import io.tenure.wire.Formats;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,19 +12,29 @@ import java.util.regex.Pattern;
  * why, however much else differs between them. Its form must therefore never change.
  */
 record Preface(int oldestVersion, int newestVersion, boolean usesTls, String node) {
-  /**
-   * Raise the newest version when nodes begin to say something that the last release would
-   * misunderstand. Raise the oldest too, unless the new build avoids saying it to such a peer.
-   */
+  /** The version that goes with the first of the {@link Formats}. Each later one adds one. */
   static final int OLDEST_VERSION = 3;
 
-  static final int NEWEST_VERSION = 3;
+  static final int NEWEST_VERSION = versionOf(Formats.NEWEST);
 
   private static final Pattern FORM =
       Pattern.compile("TENURE/([0-9]{1,4})(?:-([0-9]{1,4}))?(\\+TLS)? ([A-Za-z0-9._-]{1,63})");
 
   static Preface ofThisBuild(String node, boolean usesTls) {
     return new Preface(OLDEST_VERSION, NEWEST_VERSION, usesTls, node);
+  }
+
+  private static int versionOf(int format) {
+    return OLDEST_VERSION + format - Formats.FIRST;
+  }
+
+  int newestFormat() {
+    return Formats.FIRST + newestVersion - OLDEST_VERSION;
+  }
+
+  /** This preface for a node that no longer speaks the versions from before a format. */
+  Preface requiring(int format) {
+    return new Preface(versionOf(format), newestVersion, usesTls, node);
   }
 
   /** The line comes without its end. */

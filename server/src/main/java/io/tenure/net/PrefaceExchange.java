@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.AttributeKey;
+import io.tenure.wire.Formats;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Sends this node's {@link Preface}, checks the peer's, and then leaves the pipeline. Neither end
@@ -17,12 +20,27 @@ final class PrefaceExchange extends ByteToMessageDecoder {
   /** The line that the peer sent. */
   static final AttributeKey<String> PEER_LINE = AttributeKey.valueOf("tenure.preface");
 
+  /** The line that this node sends. A later connection's differs if the format has risen. */
+  static final AttributeKey<String> OWN_LINE = AttributeKey.valueOf("tenure.preface.own");
+
   private static final int MAX_LINE_BYTES = 256;
 
   private final Preface own;
 
   PrefaceExchange(Preface own) {
     this.own = own;
+  }
+
+  static int newestFormatOfPeer(Channel channel) {
+    return Optional.ofNullable(channel.attr(PEER_LINE).get())
+        .flatMap(Preface::parse)
+        .map(Preface::newestFormat)
+        .orElse(Formats.FIRST);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    context.channel().attr(OWN_LINE).set(own.line());
   }
 
   @Override

@@ -70,6 +70,7 @@ public final class Transport {
 
   public final Tally tally = new Tally();
   public final ClusterFilter clusters = new ClusterFilter();
+  public final RequiredFormat requiredFormat = new RequiredFormat();
 
   final int ticksWhenUnused;
 
@@ -105,7 +106,7 @@ public final class Transport {
     this.ticksWhenUnused = ticksWhenUnused;
     this.self = self;
     this.loop = loop;
-    this.handshakes = new Handshakes(self.getId(), tally);
+    this.handshakes = new Handshakes(self.getId(), tally, requiredFormat);
     this.delayNanosByRegion = delayNanosByRegion;
     this.detours = new Detours(this, loop);
     this.lossyRoutes = new LossyRoutes(this, loop);
@@ -305,7 +306,7 @@ public final class Transport {
         .setProcess(process)
         .setStartedMillis(ownClaim.startedMillis)
         .setIsEstablished(ownClaim.isEstablished(System.nanoTime()))
-        .setPreface(handshakes.preface().line())
+        .setRequiredFormat(requiredFormat.get())
         .build();
   }
 

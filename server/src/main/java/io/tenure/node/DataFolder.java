@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,17 +14,27 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's folder. It says whose it is, and only one process at a time may have it. */
+/**
+ * A node's folder. It says whose it is and which of the {@link Formats} a build must support to
+ * open it. Only one process at a time may have it.
+ */
 final class DataFolder {
   private static final Logger log = LoggerFactory.getLogger(DataFolder.class);
-  private static final int FORMAT = 4;
+
+  /** The number by which a folder names the first format. Each later format adds one. */
+  private static final int FIRST_NUMBER = 4;
+
+  private static final Pattern IDENTITY = Pattern.compile("format ([0-9]{1,4}), (.*)");
   private static final Pattern ID = Pattern.compile(", node ([^,]+),");
 
   private final Path path;
+  private final String owner;
+  private final int formatAtStart;
   private final ClusterMark mark;
 
   @SuppressWarnings("FieldCanBeLocal") // The lock would go when its channel was collected.
@@ -31,8 +42,7 @@ final class DataFolder {
 
   DataFolder(Path path, NodeInfo self) {
     this.path = path;
-    String identity =
-        "format %d, node %s, region %s".formatted(FORMAT, self.getId(), self.getRegion());
+    this.owner = "node %s, region %s".formatted(self.getId(), self.getRegion());
     try {
       Files.createDirectories(path);
       lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
@@ -40,20 +50,58 @@ final class DataFolder {
         throw new IllegalArgumentException(
             "the data folder " + path + " is in use by another process");
       }
-      Path file = path.resolve("identity");
-      if (!Files.exists(file)) {
-        CheckedFiles.replace(file, (identity + "\n").getBytes(UTF_8));
+      if (!Files.exists(identityFile())) {
+        writeIdentity(Formats.FIRST);
       }
-      String found = new String(Files.readAllBytes(file), UTF_8).strip();
-      if (!found.equals(identity)) {
-        throw new IllegalArgumentException(
-            "the data folder %s belongs to another node (%s), not to this one (%s)"
-                .formatted(path, found, identity));
-      }
+      formatAtStart = checkIdentity();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);
     }
     mark = new ClusterMark(groups(), mapFile());
+  }
+
+  private int checkIdentity() throws IOException {
+    String found = new String(Files.readAllBytes(identityFile()), UTF_8).strip();
+    Matcher parts = IDENTITY.matcher(found);
+    if (!parts.matches() || !parts.group(2).equals(owner)) {
+      throw new IllegalArgumentException(
+          "the data folder %s belongs to another node (%s), not to this one (%s)"
+              .formatted(path, found, owner));
+    }
+    int format = Integer.parseInt(parts.group(1)) - FIRST_NUMBER + Formats.FIRST;
+    if (format > Formats.NEWEST) {
+      throw new IllegalArgumentException(Formats.tooNew("the data folder " + path, format));
+    }
+    if (format < Formats.FIRST) {
+      throw new IllegalArgumentException("the data folder " + path + " is older than any release");
+    }
+    return format;
+  }
+
+  private void writeIdentity(int format) throws IOException {
+    String identity = "format %d, %s\n".formatted(FIRST_NUMBER + format - Formats.FIRST, owner);
+    CheckedFiles.replace(identityFile(), identity.getBytes(UTF_8));
+  }
+
+  private Path identityFile() {
+    return path.resolve("identity");
+  }
+
+  int formatAtStart() {
+    return formatAtStart;
+  }
+
+  /**
+   * Keeps builds without this format from opening the folder. A full disk does not stop the node,
+   * which tries again at its next start. Its peers refuse an older build in any case.
+   */
+  void requireFormat(int format) {
+    try {
+      writeIdentity(format);
+      log.info("This cluster requires format {}, and refuses builds that lack it", format);
+    } catch (IOException e) {
+      log.warn("Cannot mark the data folder with format {}: {}", format, e.toString());
+    }
   }
 
   /** The id of the node that has used the folder, if one has. */

@@ -10,6 +10,7 @@ import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
@@ -49,6 +50,13 @@ final class Membership implements Member.Owner {
     this.seeds = seeds;
     this.savedMap = folder.savedMap();
     folder.mark().cluster().ifPresent(wiring.transport.clusters::expect);
+    wiring.transport.requiredFormat.resume(folder.formatAtStart(), folder::requireFormat);
+    objectionTo(savedMap)
+        .ifPresent(
+            why -> {
+              throw new IllegalArgumentException(why);
+            });
+    wiring.transport.requiredFormat.raise(savedMap.getRequiredFormat());
     locateNodesOf(savedMap);
   }
 
@@ -134,6 +142,11 @@ final class Membership implements Member.Owner {
 
   @Override
   public void adopt(ClusterMap map) {
+    Optional<String> objection = objectionTo(map);
+    if (objection.isPresent()) {
+      refuse(objection.get());
+      return;
+    }
     try {
       if (!folder.mark().claimFor(map.getCluster())) {
         refuse("its data folder is of another cluster. To reuse the machine, empty that folder");
@@ -143,9 +156,16 @@ final class Membership implements Member.Owner {
       refuse("it cannot set aside the replicas of an unknown cluster: " + e);
       return;
     }
+    wiring.transport.requiredFormat.raise(map.getRequiredFormat());
     folder.save(map);
     locateNodesOf(map);
     use(map);
+  }
+
+  private static Optional<String> objectionTo(ClusterMap map) {
+    return map.getRequiredFormat() > Formats.NEWEST
+        ? Optional.of(Formats.tooNew("the cluster", map.getRequiredFormat()))
+        : Optional.empty();
   }
 
   private void locateNodesOf(ClusterMap map) {

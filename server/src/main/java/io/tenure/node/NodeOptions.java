@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.edge.http.OriginPolicy;
 import io.tenure.net.Sockets;
+import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.net.InetSocketAddress;
@@ -112,6 +113,7 @@ final class NodeOptions {
         .setId(id)
         .setRegion(region)
         .setCores(cores)
+        .setNewestFormat(Formats.NEWEST)
         .setAddress(address())
         .addAllRoles(EnumSet.copyOf(roles))
         .build();

@@ -11,6 +11,7 @@ import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaStatus;
 import io.tenure.raft.Replicas;
 import io.tenure.raft.api.Machine;
+import io.tenure.raft.api.StampedMachine;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
@@ -104,8 +105,9 @@ final class ReplicaRoles {
                 ReplicaNumbers.of(group),
                 group.getLastReplicaNumber(),
                 timeouts);
-        transport.register(
-            Address.replica(options.id, id), replicas.ensure(placement, machinesFor(group, map)));
+        Machine.Factory machines =
+            StampedMachine.around(machinesFor(group, map), () -> layout.get().map().getFormat());
+        transport.register(Address.replica(options.id, id), replicas.ensure(placement, machines));
       }
     }
   }

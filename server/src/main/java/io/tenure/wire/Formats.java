@@ -1,5 +1,7 @@
 package io.tenure.wire;
 
+import java.util.List;
+
 /**
  * The versions of all that nodes store and say to each other.
  *
@@ -20,13 +22,19 @@ public final class Formats {
   /** Adds calls that are part of their turn, and dead letters. */
   public static final int SECOND = 2;
 
-  /** The highest that this build supports. */
-  public static final int NEWEST = SECOND;
+  /** The highest that this build supports. It is computed, so that no class inlines it. */
+  public static final int NEWEST = List.of(FIRST, SECOND).getLast();
 
   private Formats() {}
 
   /** The format that a protobuf field names. The field is 0 if it was left out. */
   public static int of(int field) {
     return Math.max(FIRST, field);
+  }
+
+  /** Tells an operator that something, such as "the backup", needs a later release. */
+  public static String tooNew(String what, int format) {
+    return "%s has format %d, and this build supports only formats up to %d. Use a later release"
+        .formatted(what, format, NEWEST);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.store.shard.LoneShard;
 import io.tenure.wire.ExportPage;
+import io.tenure.wire.Formats;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Load;
 import io.tenure.wire.ObjectPiece;
@@ -21,7 +22,7 @@ public final class BackupFuzzer {
 
   public static void fuzzerTestOneInput(byte[] input) {
     readManifest(input);
-    readManifest(Manifest.seal(input));
+    readManifest(Manifest.seal(Formats.NEWEST, input));
     readChunk(input);
     readChunk(Chunks.compress(input));
   }

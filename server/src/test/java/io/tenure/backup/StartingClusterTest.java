@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tenure.backup.storage.FolderStorage;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
@@ -136,7 +137,8 @@ class StartingClusterTest {
   }
 
   private void restoreWith(Duration patience) throws Exception {
-    var manifest = new Manifest("backup", "2026-01-01T00:00:00Z", "old", 1, List.of());
+    var manifest =
+        new Manifest(Formats.FIRST, "backup", "2026-01-01T00:00:00Z", "old", 1, List.of());
     Files.write(folder.resolve(Manifest.FILE), manifest.encode());
     ClusterClient cluster = clientWith(patience);
     new Restorer(new BackupReader(new FolderStorage(folder)), cluster, progress::add)

@@ -4,46 +4,37 @@ import io.tenure.testkit.Program;
 import io.tenure.testkit.SourceEdits;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Stands in for a later release: this build, with a higher version of the protocol. */
+/** Stands in for a later release: this build, with one more format. */
 final class NextRelease {
-  private static final String PREFACE = "net/Preface.java";
   private static final String JAR = "server/target/tenure-server.jar";
+  private static final List<String> ONE_MORE_FORMAT =
+      List.of("wire/Formats.java", "int NEWEST = ", "int NEWEST = 1 + ");
+  private static final List<String> NO_EARLIER_VERSION =
+      List.of("net/Preface.java", "new Preface(versionOf(format),", "new Preface(newestVersion,");
 
   private NextRelease() {}
 
   /** It speaks this build's version as well as the next. Returns its class path. */
   static String compatible(Path scratch) throws IOException {
-    return raising(List.of("NEWEST_VERSION"), scratch);
+    return edited("compatible", ONE_MORE_FORMAT, scratch);
   }
 
   /** It speaks only the next version. Returns its class path. */
   static String incompatible(Path scratch) throws IOException {
-    return raising(List.of("NEWEST_VERSION", "OLDEST_VERSION"), scratch);
+    List<String> edits =
+        Stream.concat(ONE_MORE_FORMAT.stream(), NO_EARLIER_VERSION.stream()).toList();
+    return edited("incompatible", edits, scratch);
   }
 
-  private static String raising(List<String> constants, Path scratch) throws IOException {
+  private static String edited(String name, List<String> edits, Path scratch) throws IOException {
     Path repository = Program.repository();
-    String source = Files.readString(repository.resolve(SourceEdits.SOURCES).resolve(PREFACE));
-    int next = valueOf("NEWEST_VERSION", source) + 1;
-    List<String> edits = new ArrayList<>();
-    for (String constant : constants) {
-      String start = constant + " = ";
-      edits.addAll(List.of(PREFACE, start + valueOf(constant, source), start + next));
-    }
     String jar = repository.resolve(JAR).toString();
-    return new SourceEdits(String.join("-", constants), edits).compile(repository, jar, scratch)
+    return new SourceEdits(name, edits).compile(repository, jar, scratch)
         + File.pathSeparator
         + jar;
-  }
-
-  private static int valueOf(String constant, String source) {
-    var found = Pattern.compile(constant + " = (\\d+)").matcher(source).results().findFirst();
-    return Integer.parseInt(found.orElseThrow().group(1));
   }
 }

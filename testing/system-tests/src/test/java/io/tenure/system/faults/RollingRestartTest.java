@@ -65,6 +65,28 @@ class RollingRestartTest {
     cluster.restartTheDead();
 
     restartInTurn(node -> node.restartFrom(compatible));
+
+    assertThatThisBuildIsNowRefusedAt(first);
+  }
+
+  /** Its own data folder stops it. With an empty folder, its peers do. */
+  private void assertThatThisBuildIsNowRefusedAt(Node node) throws IOException {
+    Patience.await("the next format")
+        .until(
+            () -> {
+              String status = node.client().get("/v1/admin/status").body();
+              return status.contains("\"live\":true") && !status.contains("upgrade is unfinished");
+            });
+    node.kill();
+    node.restart();
+    node.awaitEnd();
+    assertThat(Files.readString(node.log())).containsPattern("data folder .* Use a later release");
+
+    node.wipe();
+    node.restart();
+    Patience.await("the reason in /readyz")
+        .ignoreExceptionsInstanceOf(UncheckedIOException.class)
+        .until(() -> node.client().get("/readyz").body().contains("protocol version"));
   }
 
   private void restartInTurn(Consumer<Node> restart) throws IOException {
