@@ -23,12 +23,16 @@ paths:
         in: header
         description: The names of the arguments in the query that are strings, with commas between.
         schema: {type: string, maxLength: 512}
+      - name: Tenure-Path
+        in: header
+        description: The path as the client sent it, from /v1 on. The request is refused if a proxy has changed its meaning.
+        schema: {type: string}
     post:
       summary: Call a method
       parameters:
         - name: Idempotency-Key
           in: header
-          description: Scoped to the object. A repeat gets the first result. Best a UUIDv7.
+          description: Scoped to the object. A repeat gets the first result. Best a UUIDv7. Quotes around it and the case of a UUID make no difference.
           schema: {type: string, pattern: "^[!-~]{1,128}$"}
         - name: Tenure-Home
           in: header
@@ -74,6 +78,16 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/generation:
+    get:
+      summary: Say which history the cluster's event numbers belong to
+      responses:
+        "200":
+          description: It is 0 unless the cluster was restored from a backup.
+          content:
+            application/json:
+              schema: {type: object, required: [generation], properties: {generation: {type: integer}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.json:
     get:
@@ -320,6 +334,12 @@ paths:
       summary: Say whether the process runs
       responses:
         "200": {description: The process runs.}
+  /healthz/socket:
+    get:
+      summary: Show whether WebSockets get through to this node
+      responses:
+        "101": {description: "Upgraded, and closed at once."}
+        "200": {description: The request was no upgrade.}
   /readyz:
     get:
       summary: Say whether every role can serve

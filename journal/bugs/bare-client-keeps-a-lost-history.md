@@ -2,7 +2,7 @@
 
 The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
 
-No fix is possible within the interface, as shown below.
+It was fixed later by changing the interface, as [clients are told the truth](../clients-are-told-the-truth.md) describes. What follows is the account from before that.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
 
+The hidden proxy was fixed later, as [clients are told the truth](../clients-are-told-the-truth.md) describes. What follows is the account from before that.
+
 ## How it showed
 
 By reading; `docs/clients.md` admitted it. A browser sends a request again when a kept-alive connection breaks, and the page sees only the second answer. If the first copy was applied and the second

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  */
 final class PathGuard {
   /** No proxy changes a path of these characters, unless it has an empty segment. */
-  private static final Pattern PLAIN = Pattern.compile("(?:/[\\w~-]++)++");
+  private static final Pattern PLAIN = Pattern.compile("(?:/(?:[\\w~-]|%7E)++)++");
 
   private PathGuard() {}
 

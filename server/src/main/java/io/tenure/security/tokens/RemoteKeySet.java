@@ -83,7 +83,8 @@ public final class RemoteKeySet implements KeySource {
     long decidingFetch = decidingFetches.get(Hashes.of(keyId), _ -> lastBegunFetch.get() + 1);
     isFetchWanted = true;
     boolean isKnown = keys.hasKeyWithId(keyId) || formerKeys.hasKeyWithId(keyId);
-    return !isKnown && lastGoodFetch < decidingFetch;
+    // Providers name their keys, so a token that names none is not worth waiting for.
+    return !isKnown && !keyId.isEmpty() && lastGoodFetch < decidingFetch;
   }
 
   private void fetchIfDue() {

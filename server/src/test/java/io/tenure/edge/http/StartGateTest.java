@@ -42,7 +42,7 @@ class StartGateTest {
 
     assertThat(after(30)).endsWith(EDGES_PING + EDGES_PING).doesNotContain("hello");
     assertThat(send(PONG)).contains("\"hello\"");
-    assertThat(after(30)).endsWith("}");
+    assertThat(after(30)).as("the heartbeat's ping, and none of the gate's").endsWith("}" + EDGES_PING);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.List;
 /** One y-websocket connection to a {@link OneNode}, as bytes on a wire. */
 final class YjsClient {
   private static final int CONTINUATION = 0;
+  private static final int PING = 9;
   private static final int CLOSE = 8;
   private static final int FINAL = 0x80;
 
@@ -74,6 +75,9 @@ final class YjsClient {
       ByteString payload = ByteString.copyFrom(in, length);
       if ((first & 0xf) == CLOSE) {
         heard.add("close " + (int) payload.asReadOnlyByteBuffer().getChar());
+        continue;
+      }
+      if ((first & 0xf) == PING) {
         continue;
       }
       assertThat((first & 0xf) == CONTINUATION).isEqualTo(!message.isEmpty());

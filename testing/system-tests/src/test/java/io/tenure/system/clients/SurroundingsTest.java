@@ -52,7 +52,7 @@ class SurroundingsTest {
         List.of(
             "env",
             "EDGES=" + cluster.edges().stream().map(edge -> "" + edge.url()).collect(joining(",")),
-            "CERTIFICATES=" + cluster.folder().resolve("security/a-node-1"),
+            "CERTIFICATES=" + cluster.folder().resolve("security/https"),
             "NODE_EXTRA_CA_CERTS=" + security.get("ca").stringValue(),
             "TENURE_CA=" + security.get("ca").stringValue(),
             "TENURE_TOKEN=" + security.get("token").stringValue(),

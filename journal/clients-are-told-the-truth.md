@@ -1,0 +1,47 @@
+# Clients are told the truth by default
+
+At 0af4bc01 a client could be misled in six ways by ordinary surroundings. Each had a guess at its root: that a proxy shows itself, that an hour is long enough, or that a path arrives as it was sent.
+
+## A proxy repeats a POST
+
+The clients looked for traces of a proxy, and believed `applied: "no"` if there were none. Now they never believe it, unless the refusal is stored under the key or follows from the request alone.
+`object_failed` joined that list, because a host records it and sends it only after it has checked the key. `not_found` left it, because a node that is no edge says so whatever an edge did with another copy.
+
+The cost is that overload, a refused token and a wrong clock now end as unknown outcomes. A client with a wrong clock used to repeat its call under a new key, which could have applied it twice.
+We considered opaque keys for the shell, whose every call is a client's first, but each would leave a mark for good.
+
+The list still assumes that two copies meet nodes with the same types and the same allowed origins. Without that, a mistyped type would have to be reported as "may have been applied".
+
+## A restored cluster
+
+An `after` without a generation now always gets a reset. The hard part is the program that reloads and subscribes afresh, which would be reset for ever. 0af4bc01 let any next subscriber inherit the generation,
+and so believed a second subscriber's lost number.
+
+- Inheriting after a read of the object fails in the same way, since the read may be the other subscriber's.
+- Comparing handlers by their source text takes two instances of one component for one subscriber.
+
+So only the very same subscriber inherits, and the generation is now part of the clients' interface. Quillroom's own page made a new handler each time, and would have spun. Such a program now reloads once a second, with right state.
+
+## A proxy normalises the path
+
+The client repeats a risky path in a header, and the edge compares the two. Following the header instead would make every name work behind such a proxy, but would let a client get round the proxy's rules for paths.
+Refusing names with slashes in the client would break programs that have no proxy. A query parameter is lost once the proxy has decoded a `?` in the name, so a browser's socket uses a subprotocol.
+The check comes before routing, because the name `../../admin` leaves the objects' paths altogether.
+
+## Spellings of a key
+
+The first plan was to normalise at the edge and send the literal form in a new field. But the keys of a turn's calls follow from its own, so half-done work from 0af4bc01 would have paid twice,
+and an edge whose map lags would have missed the normal form. Recording both forms would leave a mark for good for each quoted UUID, and the two records could not share a commit.
+
+So the call stays as it was sent, and the host works out the usual spelling. It looks up both, and records the usual one from the second format on. A key in its usual form is scanned once and costs no lookup,
+and nor does a new UUIDv7 in any spelling. What 0af4bc01 stored in an unusual spelling is found only by a retry in that spelling.
+
+## Caches
+
+Every response says `no-store`, which is 25 bytes in a head that is built once.
+
+## Clocks that are slewed apart
+
+chrony slews by up to a twelfth, so one clock can count 11 seconds while another counts 13. A host relied on nine tenths of a tenancy, and 11/13 is 0.846. Five sixths would just cover it.
+We chose four fifths, which also covers the tenth that Linux allows at most. Having the shard wait longer instead would have slowed every failover. The cost is that a host stops serving after
+1.2 s without a renewal instead of 1.35 s. Trial leases and the listing of objects use the same `ClockRates`. Deadlines, the backup's hold and the key clock were read too, and none compares two machines' intervals for safety.
