@@ -42,7 +42,9 @@ class StartGateTest {
 
     assertThat(after(30)).endsWith(EDGES_PING + EDGES_PING).doesNotContain("hello");
     assertThat(send(PONG)).contains("\"hello\"");
-    assertThat(after(30)).as("the heartbeat's ping, and none of the gate's").endsWith("}" + EDGES_PING);
+    assertThat(after(30))
+        .as("a minute's two heartbeats, and no more of the gate's pings")
+        .endsWith("}" + EDGES_PING + EDGES_PING);
   }
 
   @Test
