@@ -2,6 +2,7 @@ package io.tenure.edge.http;
 
 import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
+import io.tenure.admin.FoundingControls;
 import java.util.List;
 import java.util.Optional;
 
@@ -40,6 +41,11 @@ public interface NodeControls {
 
   /** Empty until the node has started, and for good if its certificate does not allow it. */
   default Optional<BackupRelay> backupRelay() {
+    return Optional.empty();
+  }
+
+  /** Empty until the node has started. */
+  default Optional<FoundingControls> founding() {
     return Optional.empty();
   }
 

@@ -116,6 +116,10 @@ final class Routes {
       ClusterRoutes.serve(request, path, cluster).thenAcceptAsync(client::respond, loop);
       return;
     }
+    if (FoundingRoutes.has(path)) {
+      FoundingRoutes.serve(request, path, query, node).thenAcceptAsync(client::respond, loop);
+      return;
+    }
     if (BackupRoutes.has(path)) {
       BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);
       return;
