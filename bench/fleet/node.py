@@ -3,12 +3,13 @@
 import json
 import os
 import shutil
+import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import recorder
-from place import ROOT
+from place import ROOT, TENURE
 
 SAME_DISTANCE_MILLIS = 5
 
@@ -73,6 +74,15 @@ def down(place, options):
                 job.kill()
         shutil.rmtree(place.work)
     return "down"
+
+
+def init(place, options):
+    """from one machine, and only for a new cluster: founds it"""
+    seed = place.inventory.having("coordinator")[0]
+    command = [TENURE, "init", f"--url={seed.url}", f"--patience={options.seconds}s"]
+    if subprocess.run(command, env=dict(os.environ, TENURE_NO_BUILD="1"), check=False).returncode:
+        raise SystemExit("no cluster was founded")
+    return "founded"
 
 
 def ready(place, options):

@@ -96,6 +96,7 @@ record Run(
 
   static void start(Cluster cluster, Path folder) throws IOException {
     cluster.nodes().forEach(Node::start);
+    cluster.init();
     long deadlineNanos = System.nanoTime() + Patience.LIMIT.multipliedBy(2).toNanos();
     for (Node node : cluster.nodes()) {
       while (node.whyNotReady().isPresent()) {

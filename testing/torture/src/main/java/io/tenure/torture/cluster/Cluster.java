@@ -109,6 +109,14 @@ public final class Cluster implements AutoCloseable {
     everyNode.forEach(secure::protect);
   }
 
+  /** Founds the cluster, once its nodes have been started for the first time. */
+  public void init() {
+    Node seed = with(Role.COORDINATOR).getFirst();
+    if (!seed.operate("init", "--patience=2m")) {
+      throw new IllegalStateException("init failed: see the log of " + seed);
+    }
+  }
+
   /** The nodes that are not lost for good. */
   public List<Node> nodes() {
     return where(_ -> true);
