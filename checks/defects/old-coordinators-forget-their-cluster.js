@@ -33,7 +33,8 @@ check(async () => {
   forget(c);
   for (const node of [a, b]) { node.wipe(); node.start({ flags: [...cluster.flags, '--await-restore'] }); }
   c.start();
-  await until(60, () => fs.existsSync(`${a.data}/groups/0`) && fs.existsSync(`${b.data}/groups/0`), 'the seeds to begin founding');
+  const refused = command('init', '--url', urlOf(a), '--patience', '60s');
+  if (await refused.ended === 0 || !/c belongs to the cluster/.test(refused.output)) defect(`c is a seed and has its old replicas, yet init says: ${refused.lastLine}`);
   await sleep(3000);
 
   say('a and b found a new cluster with c1 in the place of c, which goes on running');
@@ -41,6 +42,8 @@ check(async () => {
   const c1 = cluster.add('c1', a.roles);
   for (const node of [a, b]) { await node.kill(); node.wipe(); }
   for (const node of [a, b, c1]) node.start({ flags: [...cluster.flags, '--await-restore'] });
+  const init = command('init', '--url', urlOf(a), '--patience', '60s');
+  if (await init.ended !== 0) throw new Error(init.lastLine);
   await until(60, async () => /restore/.test((await request(a, 'GET', '/readyz', { timeout: 2000 })).text) && fs.existsSync(`${a.data}/map`), 'the new cluster');
   await sleep(10000);
   const hasJoined = fs.existsSync(`${c.data}/map`) && !fs.readFileSync(`${c.data}/groups/cluster`).equals(lostCluster);

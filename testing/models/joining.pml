@@ -5,6 +5,9 @@
  * Seeds 0 and 1 await a restore, and get the new cluster's map at any time. They answer in any
  * order, and an answer may be old. One of them answers before the node has lost patience: if
  * neither does, the node sees just what it would see beside the last running seed of a sound cluster.
+ *
+ * With KNOWS_ID the node was given the new cluster's id, and needs neither assumption: with
+ * ANY_SEEDS, old nodes may be at every address, and any seed may stay silent.
  */
 
 #define NO_OLD_MAP 1
@@ -41,8 +44,12 @@ bool hasLostPatience;
 #define hasWaited (count(SILENT) == 0 || hasLostPatience)
 #endif
 
+#ifdef KNOWS_ID
+#define mayTake(cluster) (count(cluster) > 0 && (cluster) == NEW)
+#else
 #define mayTake(cluster) (count(cluster) >= 2 || \
     count(cluster) == 1 && hasWaited && !isRestoreAwaited && !doSeedsDisagree)
+#endif
 
 active proctype Node() {
   do
@@ -51,6 +58,11 @@ active proctype Node() {
   :: said[1] = AWAITS_RESTORE
   :: said[1] = NEW
   :: said[2] = OLD
+#ifdef ANY_SEEDS
+  :: said[0] = OLD
+  :: said[1] = OLD
+  :: hasLostPatience = true
+#endif
   :: d_step { said[0] != SILENT || said[1] != SILENT -> hasLostPatience = true }
   :: d_step { mayTake(OLD) -> promise(NO_OLD_MAP, false) }
   od

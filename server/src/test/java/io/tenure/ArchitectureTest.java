@@ -23,7 +23,7 @@ class ArchitectureTest {
           Map.entry("stalls", "loop"),
           Map.entry("store.kv", ""),
           Map.entry("security", "wire"),
-          Map.entry("dev", "security wire"),
+          Map.entry("dev", "admin security wire"),
           Map.entry("net", "wire loop flow security"),
           Map.entry("raft.api", "wire loop store.kv"),
           Map.entry("telemetry", "wire"),

@@ -23,8 +23,27 @@ final class Contact {
 
   /** Its message is for the operator. */
   static final class Failure extends Exception {
+    /** No node has answered. */
+    static final int NO_ANSWER = 0;
+
+    /** The request was not sent. */
+    static final int NOT_SENT = -1;
+
+    /** The HTTP status, or one of the two above. */
+    final int status;
+
     Failure(String message) {
+      this(message, NOT_SENT);
+    }
+
+    Failure(String message, int status) {
       super(message);
+      this.status = status;
+    }
+
+    /** Whether the same request may succeed later, without an operator's help. */
+    boolean isPassing() {
+      return status == NO_ANSWER || status == 429 || status >= 500;
     }
   }
 
@@ -56,6 +75,23 @@ final class Contact {
   /** Returns the groups that had been waiting. */
   JsonNode vouch() throws Failure, InterruptedException {
     return JsonMapper.shared().readTree(send("POST", "vouch")).path("groups");
+  }
+
+  /** Returns the cluster's id if it exists, and nothing if its founding has been ordered. */
+  Optional<String> init(boolean isForRestore) throws Failure, InterruptedException {
+    return clusterIn(send("POST", isForRestore ? "init?for=restore" : "init"));
+  }
+
+  Optional<String> clusterId() throws Failure, InterruptedException {
+    return clusterIn(send("GET", "cluster"));
+  }
+
+  private Optional<String> clusterIn(String json) throws Failure {
+    try {
+      return JsonMapper.shared().readTree(json).optional("cluster").map(JsonNode::asString);
+    } catch (JacksonException _) {
+      throw new Failure("what answers at %s is no node; give --url".formatted(url));
+    }
   }
 
   String statusJson() throws Failure, InterruptedException {
@@ -101,14 +137,16 @@ final class Contact {
           client.send(request.build(), HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() != 200) {
         throw new Failure(
-            JsonMapper.shared().readTree(response.body()).required("detail").asString());
+            JsonMapper.shared().readTree(response.body()).required("detail").asString(),
+            response.statusCode());
       }
       return response.body();
     } catch (SSLHandshakeException e) {
       throw new Failure(
           "cannot trust the certificate at %s (%s); give --ca".formatted(url, e.getMessage()));
     } catch (IOException | IllegalArgumentException | JacksonException e) {
-      throw new Failure("no node answers at %s (%s); give --url".formatted(url, e));
+      throw new Failure(
+          "no node answers at %s (%s); give --url".formatted(url, e), Failure.NO_ANSWER);
     }
   }
 }

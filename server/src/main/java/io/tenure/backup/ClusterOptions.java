@@ -1,6 +1,7 @@
 package io.tenure.backup;
 
 import io.tenure.admin.AdminCredentials;
+import io.tenure.admin.Founder;
 import io.tenure.security.Reloading;
 import java.io.IOException;
 import java.net.URI;
@@ -12,6 +13,9 @@ import picocli.CommandLine.Option;
 
 /** How the two commands reach a cluster. */
 final class ClusterOptions {
+  /** A node without a map asks for one every 2 s at least, and then reports within a second. */
+  private static final Duration TIME_TO_JOIN = Duration.ofSeconds(4);
+
   @Option(
       names = "--url",
       paramLabel = "URL",
@@ -30,6 +34,38 @@ final class ClusterOptions {
       defaultValue = "45s",
       description = "Give up if a group cannot be reached for so long. Default: ${DEFAULT-VALUE}.")
   private Duration patience;
+
+  /**
+   * Founds the cluster first, if its nodes are still waiting for that. Their flag alone must found
+   * nothing, because it may have been left in the configuration of a cluster that serves.
+   */
+  ClusterClient connectToRestore() throws BackupException, InterruptedException {
+    ClusterClient client = connect();
+    Founder.Cluster cluster;
+    try {
+      cluster = Founder.at(urls, credentials, /* isForRestore= */ true).found(patience);
+    } catch (Founder.NotFounded e) {
+      throw new BackupException(e.getMessage());
+    }
+    if (cluster.isNew()) {
+      System.out.printf(
+          "Founded the cluster. Give every node --cluster-id=%s in place of --await-restore.%n",
+          cluster.id());
+      awaitRunningNodes(client);
+    }
+    return client;
+  }
+
+  /** Objects stay where they are put, so a store that joined a moment later would get none. */
+  private static void awaitRunningNodes(ClusterClient client)
+      throws BackupException, InterruptedException {
+    client.awaitStart(System.out::println);
+    int joined;
+    do {
+      joined = client.currentLayout().map().getNodesCount();
+      Thread.sleep(TIME_TO_JOIN);
+    } while (client.currentLayout().map().getNodesCount() > joined);
+  }
 
   ClusterClient connect() throws BackupException {
     try {

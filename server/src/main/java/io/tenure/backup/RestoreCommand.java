@@ -62,7 +62,7 @@ public final class RestoreCommand implements Callable<Integer> {
         backup.verify();
         System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
       } else {
-        new Restorer(backup, clusterOptions.connect(), System.out::println)
+        new Restorer(backup, clusterOptions.connectToRestore(), System.out::println)
             .restore(renaming, reloadSocketsFor);
       }
       return 0;

@@ -38,7 +38,7 @@ final class Callers {
     Collection<Hello> callers = owner.callers();
     List<NodeInfo> nodes = callers.stream().map(Hello::getNode).toList();
     owner.waitsBecause(
-        ("nodes of an existing cluster, such as %s at %s, have called, so none is founded. This"
+        ("nodes of an existing cluster, such as %s at %s, have called. This"
                 + " node takes their map if it is in it. For a new cluster, stop them and then"
                 + " restart the seeds")
             .formatted(nodes.getFirst().getId(), nodes.getFirst().getAddress()));

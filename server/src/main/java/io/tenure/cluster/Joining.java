@@ -2,32 +2,35 @@ package io.tenure.cluster;
 
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.FoundingOrder;
+import io.tenure.wire.Hello;
+import io.tenure.wire.InitOutcome;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import io.tenure.wire.SeedState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * How a node with no map comes by one. It takes a seed's, since the operator has named the seeds.
  *
- * <p>If no seed has a map, the cluster is new, or else its seeds have lost their disks. In that
- * case its other nodes keep calling them. So the seeds listen for a while. They found a cluster if
- * nobody has called any of them, and otherwise take the map of their {@link Callers}.
+ * <p>If no seed has a map, the cluster has yet to be founded, or else its seeds have lost their
+ * disks. The node cannot tell which, so it waits for one of three things: an operator's {@link
+ * Founding}, the map of its {@link Callers}, or a coordinator that still has its replica of the
+ * map.
  *
- * <p>A coordinator that awaits a restore has been told that the old cluster is lost. It ignores
- * callers. An old node may also be at a seed's address: see {@link SeedAnswers}.
+ * <p>A node that knows its cluster's id takes no other map. One that does not has to go by the
+ * {@link SeedAnswers}. A coordinator that awaits a restore has been told that the old cluster is
+ * lost, so it ignores what is left of that.
  */
 final class Joining {
-  private static final int REGIONS_NEEDED = 3;
   private static final long ANSWER_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** Twice as long as a running node waits before it tries the next coordinator. */
-  private static final long LISTEN_NANOS = 2 * Uplink.ANSWER_NANOS;
 
   /** A seed's word that it has no map. */
   private record NoMap(MapOffered answer, long heardNanos) {}
@@ -37,10 +40,13 @@ final class Joining {
   private final Callers callers;
   private final Map<String, NoMap> seedsWithoutMap = new TreeMap<>();
   private final SeedAnswers seedAnswers;
+  private final List<Founding> foundings = new ArrayList<>();
+  private final long process;
   private final long startedNanos;
   private long askNanos;
   private int turn;
-  private boolean founding;
+  private boolean hasStartedReplica;
+  private String reopenedCluster = "";
 
   Joining(Context context, Member.Owner owner) {
     this.context = context;
@@ -50,9 +56,24 @@ final class Joining {
     this.startedNanos = context.nanoTime();
     this.askNanos = startedNanos;
     this.turn = context.random().nextInt(1 << 16);
+    this.process = context.random().nextLong();
+  }
+
+  void init(boolean isForRestore, Consumer<InitOutcome> asker) {
+    var founding = new Founding(context, owner, isForRestore, asker);
+    if (!founding.conclude()) {
+      foundings.add(founding);
+      founding.askSilentSeeds();
+    }
+  }
+
+  void concludeFoundings() {
+    foundings.removeIf(Founding::conclude);
   }
 
   void tick() {
+    concludeFoundings();
+    foundings.forEach(Founding::askSilentSeeds);
     if (isCoordinator()) {
       owner.seedsMet().forEach(seed -> ask(seed, 0));
     } else if (context.nanoTime() - askNanos >= 0 && !owner.seedsMet().isEmpty()) {
@@ -72,29 +93,50 @@ final class Joining {
 
   /** What this node says to whoever asks it for a map. */
   MapOffered noMap() {
-    return MapOffered.newBuilder()
-        .setNode(context.self())
-        .setWasCalled(wasCalled())
-        .setAwaitsRestore(owner.awaitsRestore())
-        .setIsListening(isCoordinator() && context.nanoTime() - startedNanos < LISTEN_NANOS)
-        .build();
+    MapOffered.Builder answer = MapOffered.newBuilder().setNode(context.self());
+    // With certificates, an answer in which an edge or a host said more would be dropped.
+    if (Member.mayPassOnMap(context.self())) {
+      answer.setAwaitsRestore(owner.awaitsRestore()).setSeed(state());
+    }
+    return answer.build();
   }
 
-  /** Once this node is founding, the others may be too, and it must not hold them back. */
-  private boolean wasCalled() {
-    return isCoordinator() && !founding && !owner.awaitsRestore() && !owner.callers().isEmpty();
+  private SeedState.Builder state() {
+    SeedState.Builder state =
+        SeedState.newBuilder()
+            .setProcess(process)
+            .setCluster(reopenedCluster.isEmpty() ? owner.knownCluster() : reopenedCluster)
+            .setHasReplicaOfMap(owner.hasReplicaOfMap());
+    if (owner.seedsMet().size() == owner.seedCount()) {
+      owner.seedsMet().stream().map(NodeInfo::getId).sorted().forEach(state::addSeeds);
+    }
+    owner.callers().stream().findFirst().map(Hello::getNode).ifPresent(state::setCaller);
+    return state;
+  }
+
+  void obey(FoundingOrder order) {
+    if (order.getProcess() == process
+        && isCoordinator()
+        && !hasStartedReplica
+        && owner.knownCluster().isEmpty()) {
+      hasStartedReplica = true;
+      owner.found(order.getFoundersList());
+    }
   }
 
   void hasNoMap(MapOffered answer) {
     // The longer the wait has been, the more nodes are likely to be waiting with us.
     long nowNanos = context.nanoTime();
     askNanos = nowNanos + Math.min((nowNanos - startedNanos) / 20, ANSWER_NANOS);
-    NodeInfo seed = answer.getNode();
-    if (isSeed(seed.getId())) {
-      seedAnswers.hasNoMap(seed.getId(), answer.getAwaitsRestore());
+    String seed = answer.getNode().getId();
+    if (!isSeed(seed)) {
+      return;
     }
-    if (isCoordinator() && !founding && isSeed(seed.getId())) {
-      seedsWithoutMap.put(seed.getId(), new NoMap(answer, nowNanos));
+    foundings.forEach(founding -> founding.heard(seed, answer));
+    concludeFoundings();
+    seedAnswers.hasNoMap(seed, answer.getAwaitsRestore());
+    if (isCoordinator() && !owner.awaitsRestore()) {
+      seedsWithoutMap.put(seed, new NoMap(answer, nowNanos));
       seedsWithoutMap.values().removeIf(word -> nowNanos - word.heardNanos() > ANSWER_NANOS);
       if (seedsWithoutMap.size() == owner.seedCount()) {
         goOnWithoutSeeds(seedsWithoutMap.values().stream().map(NoMap::answer).toList());
@@ -103,46 +145,48 @@ final class Joining {
   }
 
   /** Whether a node that has no map may take this one. */
-  boolean mayTake(String sender, ClusterMap map) {
+  boolean mayTake(String sender, MapOffered offer) {
+    ClusterMap map = offer.getMap();
     if (map.getVersion() == 0) {
       return false;
     } else if (sender.equals(context.self().getId())) {
       return true;
+    } else if (!owner.knownCluster().isEmpty() && !owner.knownCluster().equals(map.getCluster())) {
+      return false;
     } else if (!isSeed(sender)) {
       return callers.mayTake(map);
     }
     seedsWithoutMap.remove(sender);
-    return seedAnswers.mayTake(sender, map);
+    foundings.forEach(founding -> founding.heard(sender, offer));
+    return !owner.knownCluster().isEmpty() || seedAnswers.mayTake(sender, map);
   }
 
   private void goOnWithoutSeeds(List<MapOffered> answers) {
-    boolean haveListened = answers.stream().noneMatch(MapOffered::getIsListening);
-    if (wasCalled()) {
-      if (haveListened) {
-        callers.askForMap();
-      }
-    } else if (answers.stream().anyMatch(MapOffered::getWasCalled)) {
-      owner.waitsBecause("nodes of a cluster have called another seed, so none is founded");
-    } else {
-      found(answers, haveListened);
+    boolean isFounding = hasStartedReplica && reopenedCluster.isEmpty();
+    if (!owner.callers().isEmpty() && !isFounding) {
+      callers.askForMap();
+    } else if (!hasStartedReplica
+        && answers.stream().noneMatch(it -> it.getSeed().hasCaller() || it.getAwaitsRestore())) {
+      reopenIfStored(answers);
     }
   }
 
-  private void found(List<MapOffered> answers, boolean haveListened) {
-    List<NodeInfo> founders =
-        answers.stream()
-            .map(MapOffered::getNode)
-            .filter(seed -> seed.getRolesList().contains(Role.COORDINATOR))
-            .toList();
-    var regions = new TreeSet<>(founders.stream().map(NodeInfo::getRegion).toList());
-    if (founders.size() != REGIONS_NEEDED || regions.size() != REGIONS_NEEDED) {
-      founding = true;
-      owner.refuse(
-          "a cluster needs three regions, with one coordinator in each among the seeds;"
-              + " these seeds have %d in the regions %s".formatted(founders.size(), regions));
-    } else if (haveListened && seedsWithoutMap.containsKey(context.self().getId())) {
-      founding = true;
-      owner.found(founders);
+  /**
+   * Coordinators that have all lost their saved maps, or crashed before they saved the first, get
+   * the map from its group. Its replicas need each other to start, so an emptied one takes part.
+   */
+  private void reopenIfStored(List<MapOffered> answers) {
+    List<SeedState> seeds = answers.stream().map(MapOffered::getSeed).toList();
+    List<String> clusters =
+        seeds.stream().map(SeedState::getCluster).filter(id -> !id.isEmpty()).distinct().toList();
+    List<NodeInfo> founders = Founding.foundersAmong(answers);
+    if (seeds.stream().anyMatch(SeedState::getHasReplicaOfMap)
+        && clusters.size() == 1
+        && Founding.areOneInEachRegion(founders)
+        && isSeed(context.self().getId())) {
+      hasStartedReplica = true;
+      reopenedCluster = clusters.getFirst();
+      owner.reopen(reopenedCluster, founders);
     }
   }
 

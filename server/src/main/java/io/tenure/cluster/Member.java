@@ -6,6 +6,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Hello;
+import io.tenure.wire.InitOutcome;
 import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
@@ -20,6 +21,7 @@ import io.tenure.wire.Vitals;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A node's membership of the cluster: it gets the map from a seed, then reports to the coordinator
@@ -34,6 +36,21 @@ public final class Member implements Receiver {
 
     int seedCount();
 
+    /** The addresses of the other seeds, each with what went wrong there. */
+    default List<String> seedsUnmet() {
+      return List.of();
+    }
+
+    /** The id of the cluster that the node's options or its disk name. Empty if neither does. */
+    default String knownCluster() {
+      return "";
+    }
+
+    /** Whether its disk has a founder's replica of that cluster's map. */
+    default boolean hasReplicaOfMap() {
+      return false;
+    }
+
     /** The nodes, other than seeds, that have named a cluster while this node had none. */
     default Collection<Hello> callers() {
       return List.of();
@@ -42,16 +59,19 @@ public final class Member implements Receiver {
     /** Lets the callers of this cluster be heard, and no others. */
     default void invite(String cluster) {}
 
-    /** Whether the node was started to take a backup. */
+    /** Whether the node was started to take a backup, and knows no cluster. */
     default boolean awaitsRestore() {
       return false;
     }
 
-    /** Why the node takes no map and founds no cluster, in words for an operator. */
+    /** Why the node takes no map, in words for an operator. */
     default void waitsBecause(String why) {}
 
-    /** No seed has a map, so this coordinator and its two fellows start a new cluster. */
+    /** At an operator's word, this coordinator and its two fellows start a new cluster. */
     void found(List<NodeInfo> founders);
+
+    /** Starts this node's replica of an existing cluster's map. It must propose no first map. */
+    default void reopen(String cluster, List<NodeInfo> founders) {}
 
     /** The layout of this node's context must be the new one when this returns. */
     void adopt(ClusterMap map);
@@ -99,6 +119,15 @@ public final class Member implements Receiver {
     this.reportedNanos = context.nanoTime() - REPORT_NANOS;
     this.fetchedNanos = reportedNanos;
     context.loop().every(TICK, this::tick);
+  }
+
+  /**
+   * Founds a cluster, unless something speaks against it: see {@link Founding}.
+   *
+   * @param isForRestore whether a backup is about to be restored, because the old cluster is lost
+   */
+  public void init(boolean isForRestore, Consumer<InitOutcome> asker) {
+    joining.init(isForRestore, asker);
   }
 
   @Override
@@ -202,7 +231,13 @@ public final class Member implements Receiver {
       }
       return;
     }
-    if (copy.version() == 0 && !joining.mayTake(from.node(), offer.getMap())) {
+    if (offer.hasOrder()) {
+      if (copy.version() == 0) {
+        joining.obey(offer.getOrder());
+      }
+      return;
+    }
+    if (copy.version() == 0 && !joining.mayTake(from.node(), offer)) {
       return;
     }
     if (from.equals(Address.member(from.node()))) {
@@ -210,6 +245,7 @@ public final class Member implements Receiver {
     }
     if (copy.take(offer)) {
       mapChangedNanos = context.nanoTime();
+      joining.concludeFoundings();
       uplink.mapChanged();
       dependents.mapChanged();
     }

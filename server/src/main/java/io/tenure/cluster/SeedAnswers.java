@@ -12,7 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What the seeds have told a node that has no map, and whose map it may therefore take.
+ * What the seeds have told a node that has neither a map nor its cluster's id, and whose map it may
+ * therefore take.
  *
  * <p>One seed may be a node of a lost cluster that has come back at its address. So a cluster that
  * serves is joined on the word of two seeds. One is enough only if nothing speaks against it, once
@@ -87,7 +88,7 @@ final class SeedAnswers {
     return clusters.size() > 1
         ? Optional.of(
             ("the seeds %s are of different clusters. Stop the one that is left over from an old"
-                    + " one, and then start another seed or restart this node")
+                    + " one, and then start another seed or restart this node. With --cluster-id it would not be in doubt")
                 .formatted(String.join(" and ", clusters.keySet())))
         : Optional.empty();
   }

@@ -172,7 +172,7 @@ public final class DevCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(processes, folder), "stop"));
     out.printf("Starting %d nodes in regions a, b and c...%n", commands.nodes().size());
     processes.start(commands);
-    processes.awaitReady();
+    processes.awaitReady(new DevFounding(commands));
     var announcement = new Announcement(folder, processes.all(), commands.roundTrips());
     served = true;
     if (app.isUsersOwn()) {

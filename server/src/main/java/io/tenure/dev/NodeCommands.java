@@ -45,11 +45,10 @@ record NodeCommands(
     Collections.addAll(
         command, "-jar", root.resolve("server/target/tenure-server.jar").toString(), "node");
     command.addAll(flags(node));
-    command.addAll(nodeOptions);
     return command;
   }
 
-  private List<String> flags(DevNode node) {
+  List<String> flags(DevNode node) {
     var flags = new ArrayList<String>();
     Collections.addAll(flags, "--id", node.id());
     Collections.addAll(flags, "--region", node.region());
@@ -81,6 +80,7 @@ record NodeCommands(
         Collections.addAll(flags, "--partitions", "3");
       }
     }
+    flags.addAll(nodeOptions);
     return flags;
   }
 

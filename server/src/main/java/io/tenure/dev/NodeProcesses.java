@@ -42,10 +42,11 @@ final class NodeProcesses {
   }
 
   /** Has no time limit, since a slow machine is no error; it says what it waits for instead. */
-  void awaitReady() throws CannotStart, IOException, InterruptedException {
+  void awaitReady(DevFounding founding) throws CannotStart, IOException, InterruptedException {
     long reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
     while (all().stream().anyMatch(each -> each.whyNotReady().isPresent())) {
       checkAlive();
+      founding.advance();
       if (System.nanoTime() - reportAtNanos > 0) {
         all().forEach(this::reportIfNotReady);
         reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();

@@ -48,6 +48,11 @@ final class ClusterMark {
     return Optional.of(cluster).filter(id -> !id.isEmpty());
   }
 
+  /** Whether the cluster is known, and the replica of its map that founded it is still here. */
+  boolean hasFoundersReplica() {
+    return !cluster.isEmpty() && Files.isDirectory(groups.resolve("0"));
+  }
+
   /** Call this if the node has no sound map, before it talks to anybody or starts a replica. */
   void consultReplicaOfTheMap() throws IOException {
     if (!cluster.isEmpty()) {

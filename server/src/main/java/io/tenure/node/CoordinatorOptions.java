@@ -50,9 +50,9 @@ final class CoordinatorOptions {
   @Option(
       names = "--await-restore",
       description =
-          "A new cluster serves nothing until ./tenure restore has filled it. All three"
+          "Wait for ./tenure restore to found a new cluster and fill it. All three"
               + " coordinators need this, and it keeps other nodes from joining the lost cluster."
-              + " It has no effect on a node that has joined.")
+              + " It has no effect on a node that has joined, or has --cluster-id.")
   boolean awaitsRestore;
 
   /** Of a cluster that is founded now. */

@@ -1,6 +1,8 @@
 package io.tenure.node;
 
+import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DrainCommand;
+import io.tenure.admin.InitCommand;
 import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
@@ -19,6 +21,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       DevCommand.class,
       NodeCommand.class,
+      InitCommand.class,
+      ClusterIdCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       RemoveCommand.class,

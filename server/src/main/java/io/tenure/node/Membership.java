@@ -3,6 +3,7 @@ package io.tenure.node;
 import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.Envoy;
+import io.tenure.admin.FoundingControls;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
 import io.tenure.coordinator.Planner;
@@ -11,6 +12,7 @@ import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Hello;
+import io.tenure.wire.InitOutcome;
 import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
@@ -38,17 +40,27 @@ final class Membership implements Member.Owner {
   private final VitalsMeter vitals;
   private Optional<ReplicaRoles> replicas = Optional.empty();
   private Optional<HostRole> host = Optional.empty();
+  private final boolean hasReplicaOfMap;
+  private Member member;
   private boolean awaitsRestore;
+  private volatile String knownCluster;
   private volatile String whyNoMap = "";
 
   /** Comes before listening, so that no node of another cluster is ever let in. */
-  Membership(Wiring wiring, DataFolder folder, Seeds seeds, VitalsMeter vitals) {
+  Membership(
+      Wiring wiring, DataFolder folder, String givenCluster, Seeds seeds, VitalsMeter vitals) {
     this.vitals = vitals;
     this.wiring = wiring;
     this.folder = folder;
     this.seeds = seeds;
     this.savedMap = folder.savedMap();
-    folder.mark().cluster().ifPresent(wiring.transport.clusters::expect);
+    this.knownCluster = folder.mark().cluster().orElse(givenCluster);
+    this.hasReplicaOfMap = folder.mark().hasFoundersReplica();
+    NodeOptions.require(
+        givenCluster.isEmpty() || givenCluster.equals(knownCluster),
+        "the data folder is of the cluster %s, but --cluster-id names %s"
+            .formatted(knownCluster, givenCluster));
+    wiring.transport.clusters.expect(knownCluster);
     locateNodesOf(savedMap);
   }
 
@@ -59,9 +71,38 @@ final class Membership implements Member.Owner {
     host = ownHost;
     replicas = ownReplicas;
     use(savedMap);
-    wiring.start(Address.member(wiring.self.getId()), loop, context -> new Member(context, this));
+    member =
+        wiring.start(
+            Address.member(wiring.self.getId()), loop, context -> new Member(context, this));
     seeds.start(wiring.self);
     return refusal;
+  }
+
+  /**
+   * Call this after {@link #join}.
+   *
+   * @param mayGiveOrders false if peers would drop them, for the roles in this node's certificate
+   */
+  FoundingControls foundingControls(boolean mayGiveOrders) {
+    return new FoundingControls() {
+      @Override
+      public Optional<String> clusterId() {
+        return Optional.of(knownCluster).filter(id -> !id.isEmpty());
+      }
+
+      @Override
+      public CompletableFuture<InitOutcome> init(boolean isForRestore) {
+        var outcome = new CompletableFuture<InitOutcome>();
+        if (mayGiveOrders || clusterId().isPresent()) {
+          loop.execute(() -> member.init(isForRestore, outcome::complete));
+        } else {
+          outcome.complete(
+              new InitOutcome.Refused(
+                  "this node's certificate lets it found no cluster. Give a coordinator's --url"));
+        }
+        return outcome;
+      }
+    };
   }
 
   ClusterControls startEnvoy() {
@@ -73,10 +114,27 @@ final class Membership implements Member.Owner {
   }
 
   Optional<String> obstacle() {
-    if (wiring.layout().map().getVersion() == 0 && !whyNoMap.isEmpty()) {
-      return Optional.of("there is no cluster map yet: " + whyNoMap);
+    Layout layout = wiring.layout();
+    if (layout.map().getVersion() > 0) {
+      return Readiness.obstacle(layout, wiring.self);
     }
-    return Readiness.obstacle(wiring.layout(), wiring.self, seeds.silent());
+    List<String> silent = seeds.silent();
+    return Optional.of(
+        "there is no cluster map yet: "
+            + (whyNoMap.isEmpty() ? whatIsAwaited() : whyNoMap)
+            + (silent.isEmpty() ? "" : "; seeds not heard from: " + silent));
+  }
+
+  private String whatIsAwaited() {
+    if (!knownCluster.isEmpty()) {
+      return "waiting for a node of the cluster %s. For a new cluster, start with an empty data"
+              .formatted(knownCluster)
+          + " folder and without --cluster-id, and run ./tenure init";
+    }
+    return awaitsRestore
+        ? "waiting for ./tenure restore, which needs no ./tenure init. If the cluster is not lost,"
+            + " start this node without --await-restore"
+        : "waiting for ./tenure init if the cluster is new, and otherwise for one of its nodes";
   }
 
   /**
@@ -102,6 +160,21 @@ final class Membership implements Member.Owner {
   }
 
   @Override
+  public List<String> seedsUnmet() {
+    return seeds.silent();
+  }
+
+  @Override
+  public String knownCluster() {
+    return knownCluster;
+  }
+
+  @Override
+  public boolean hasReplicaOfMap() {
+    return hasReplicaOfMap;
+  }
+
+  @Override
   public Collection<Hello> callers() {
     return wiring.transport.clusters.callers();
   }
@@ -113,7 +186,7 @@ final class Membership implements Member.Owner {
 
   @Override
   public boolean awaitsRestore() {
-    return awaitsRestore;
+    return awaitsRestore && knownCluster.isEmpty();
   }
 
   @Override
@@ -126,10 +199,19 @@ final class Membership implements Member.Owner {
 
   @Override
   public void found(List<NodeInfo> founders) {
-    whyNoMap = "";
+    whyNoMap = "the cluster is being founded. If this lasts, run ./tenure init again";
     log.info("Founding a new cluster");
     folder.mark().beginFounding();
     replicas.orElseThrow().found(Planner.firstMap(UUID.randomUUID().toString(), founders));
+  }
+
+  @Override
+  public void reopen(String cluster, List<NodeInfo> founders) {
+    waitsBecause(
+        "no seed has saved the map of the cluster %s, so the coordinators' replicas are asked for it"
+            .formatted(cluster));
+    folder.mark().beginFounding();
+    replicas.orElseThrow().reopen(founders);
   }
 
   @Override
@@ -143,6 +225,7 @@ final class Membership implements Member.Owner {
       refuse("it cannot set aside the replicas of an unknown cluster: " + e);
       return;
     }
+    knownCluster = map.getCluster();
     folder.save(map);
     locateNodesOf(map);
     use(map);
@@ -184,7 +267,7 @@ final class Membership implements Member.Owner {
         .build();
   }
 
-  /** Lingers a moment, so that the other founders get to hear enough to say the same. */
+  /** Lingers a moment, so that a request which caused the refusal still gets its answer. */
   @Override
   public void refuse(String why) {
     loop.after(Duration.ofSeconds(1).toNanos(), () -> refusal.complete(why));

@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
+import io.tenure.admin.FoundingControls;
 import io.tenure.admin.Reachability;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.HttpSecurity;
@@ -61,6 +62,7 @@ final class Node implements NodeControls {
   private volatile Optional<ReplicaRoles> replicas = Optional.empty();
   private volatile Optional<ClusterControls> cluster = Optional.empty();
   private volatile Optional<BackupRelay> backupRelay = Optional.empty();
+  private volatile Optional<FoundingControls> founding = Optional.empty();
   private volatile boolean isStopping;
 
   Node(NodeOptions options) {
@@ -96,6 +98,7 @@ final class Node implements NodeControls {
         new Membership(
             wiring,
             folder,
+            options.clusterId(),
             new Seeds(options.seeds, transport, links),
             new VitalsMeter(
                 meters,
@@ -122,8 +125,10 @@ final class Node implements NodeControls {
     }
     CompletableFuture<String> refusal =
         membership.join(replicas, host, options.coordinator.awaitsRestore);
-    // Peers would refuse the relay's questions from any other node with a certificate.
-    if (replicas.isPresent() || options.security.tlsFolder == null) {
+    // Peers would refuse a backup's questions, and an order to found, from any other certificate.
+    boolean isTrusted = replicas.isPresent() || options.security.tlsFolder == null;
+    founding = Optional.of(membership.foundingControls(isTrusted));
+    if (isTrusted) {
       backupRelay = Optional.of(membership.startBackupRelay());
     }
     cluster = Optional.of(membership.startEnvoy());
@@ -241,6 +246,11 @@ final class Node implements NodeControls {
   @Override
   public Optional<ClusterControls> cluster() {
     return cluster;
+  }
+
+  @Override
+  public Optional<FoundingControls> founding() {
+    return founding;
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Mixin;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Option;
 /** What an operator can set on any node, and on each of its roles. */
 final class NodeOptions {
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+  private static final String UUID = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
   private static final Set<String> WILDCARDS = Set.of("0.0.0.0", "::", "[::]");
   private static final Set<Role> ROLES =
       EnumSet.of(Role.EDGE, Role.HOST, Role.STORE, Role.COORDINATOR);
@@ -69,6 +71,17 @@ final class NodeOptions {
       description = "Nodes to join by. A new cluster's are its three coordinators, one per region.")
   List<String> seeds;
 
+  // Keeps a node whose disk is empty out of every other cluster, and lets it rejoin on the word of
+  // one seed. It has no default because the id is drawn when the cluster is founded. Give it to
+  // every node from then on. See journal/founding.md.
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description =
+          "Join no other cluster than this, and found none. ./tenure init and ./tenure cluster-id"
+              + " print the id. Leave it out, or empty, only until the cluster is founded.")
+  private String clusterId = "";
+
   // Keeps a firewall between two nodes from being bypassed through a third. Set it only for that.
   // It gains no speed: failovers took 2.2 to 4.0 s with it, and 2.0 to 3.4 s without. Off because
   // objects stay available in a partial partition, or beside a lossy region, only with detours. See
@@ -105,6 +118,11 @@ final class NodeOptions {
 
   boolean has(Role role) {
     return roles.contains(role);
+  }
+
+  /** Empty if none was given. */
+  String clusterId() {
+    return clusterId.strip().toLowerCase(Locale.ROOT);
   }
 
   NodeInfo self() {
@@ -147,6 +165,9 @@ final class NodeOptions {
         id == null || id.matches(NAME), "--id takes up to 63 letters, digits, '.', '_' and '-'");
     require(region.matches(NAME), "--region takes up to 63 letters, digits, '.', '_' and '-'");
     require(!roles.isEmpty() && ROLES.containsAll(roles), "--roles takes some of " + ROLES);
+    require(
+        clusterId().isEmpty() || clusterId().matches(UUID),
+        "--cluster-id takes the id that ./tenure cluster-id prints, and not " + clusterId);
     seeds.forEach(Sockets::parse);
     List.of(listen, http).forEach(Sockets::parse);
     require(

@@ -28,10 +28,7 @@ final class Readiness {
                 .formatted(seats));
   }
 
-  static Optional<String> obstacle(Layout layout, NodeInfo self, List<String> silentSeeds) {
-    if (layout.map().getVersion() == 0) {
-      return Optional.of("there is no cluster map yet; seeds not heard from: " + silentSeeds);
-    }
+  static Optional<String> obstacle(Layout layout, NodeInfo self) {
     if (layout.node(self.getId()).isEmpty()) {
       return Optional.of("the coordinator has not taken this node in yet");
     }

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
+import io.tenure.coordinator.Planner;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.net.Transport;
 import io.tenure.raft.Placement;
@@ -16,6 +17,7 @@ import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
 import io.tenure.wire.Timeouts;
@@ -79,6 +81,13 @@ final class ReplicaRoles {
     follow(firstMap.toBuilder().setGeneration(options.coordinator.generation()).build());
   }
 
+  /**
+   * Starts the replica of the map from an outline, which names no cluster and is never proposed.
+   */
+  void reopen(List<NodeInfo> founders) {
+    follow(Planner.firstMap("", founders));
+  }
+
   void follow(ClusterMap map) {
     long shards =
         map.getGroupsList().stream()
@@ -116,7 +125,10 @@ final class ReplicaRoles {
 
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
     return switch (group.getKind()) {
-      case MAP -> parts -> new Coordinator(parts, options.coordinator.policy(), map);
+      case MAP -> {
+        ClusterMap first = map.getCluster().isEmpty() ? ClusterMap.getDefaultInstance() : map;
+        yield parts -> new Coordinator(parts, options.coordinator.policy(), first);
+      }
       case PARTITION -> parts -> new Partition(parts, id -> layout.get().isShard(id));
       case SHARD ->
           parts ->

@@ -9,6 +9,11 @@ import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Hello;
+import io.tenure.wire.InitOutcome;
+import io.tenure.wire.InitOutcome.Ordered;
+import io.tenure.wire.InitOutcome.Refused;
+import io.tenure.wire.InitOutcome.Unanswered;
+import io.tenure.wire.MapOffered;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Report;
@@ -33,12 +38,18 @@ class JoiningTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final Map<String, Member> members = new HashMap<>();
+  private final List<Runnable> heldOrders = new ArrayList<>();
+  private String ordersHeldFor = "";
 
   private final class Node implements Member.Owner {
     final List<Hello> callers = new ArrayList<>();
+    final Member member;
     Layout layout;
     boolean awaitsRestore;
-    boolean hasFounded;
+    int foundings;
+    boolean hasReplicaOfMap;
+    String knownCluster = "";
+    String reopened = "";
     String whyItWaits = "";
 
     Node(NodeInfo info, ClusterMap map) {
@@ -46,22 +57,44 @@ class JoiningTest {
       Address address = Address.member(info.getId());
       Outbox outbox =
           (to, message) -> {
-            if (to.equals(Address.member(to.node())) && members.containsKey(to.node())) {
-              loop.execute(() -> members.get(to.node()).receive(address, message));
+            Runnable delivery = () -> members.get(to.node()).receive(address, message);
+            if (to.node().equals(ordersHeldFor)
+                && message instanceof MapOffered it
+                && it.hasOrder()) {
+              heldOrders.add(delivery);
+            } else if (to.equals(Address.member(to.node())) && members.containsKey(to.node())) {
+              loop.execute(delivery);
             }
           };
       var meters = new SimpleMeterRegistry();
-      var context =
-          new Context(info, address, loop, outbox, new SplittableRandom(1), () -> layout, meters);
-      members.put(info.getId(), new Member(context, this));
+      var random = new SplittableRandom(members.containsKey(info.getId()) ? 2 : 1);
+      var context = new Context(info, address, loop, outbox, random, () -> layout, meters);
+      member = new Member(context, this);
+      members.put(info.getId(), member);
     }
 
     void isCalledBy(NodeInfo node, String cluster) {
       callers.add(Hello.newBuilder().setNode(node).setCluster(cluster).build());
     }
 
+    InitOutcome init() {
+      return ask(/* isForRestore= */ false);
+    }
+
+    InitOutcome restore() {
+      return ask(/* isForRestore= */ true);
+    }
+
+    private InitOutcome ask(boolean isForRestore) {
+      List<InitOutcome> outcomes = new ArrayList<>();
+      member.init(isForRestore, outcomes::add);
+      loop.runFor(3_000);
+      assertThat(outcomes).hasSize(1);
+      return outcomes.getFirst();
+    }
+
     String outcome() {
-      return hasFounded ? "founded" : layout.map().getCluster();
+      return foundings > 0 ? "founded" : layout.map().getCluster();
     }
 
     @Override
@@ -91,7 +124,22 @@ class JoiningTest {
 
     @Override
     public void found(List<NodeInfo> founders) {
-      hasFounded = true;
+      foundings++;
+    }
+
+    @Override
+    public void reopen(String cluster, List<NodeInfo> founders) {
+      reopened = cluster;
+    }
+
+    @Override
+    public String knownCluster() {
+      return knownCluster;
+    }
+
+    @Override
+    public boolean hasReplicaOfMap() {
+      return hasReplicaOfMap;
     }
 
     @Override
@@ -111,13 +159,137 @@ class JoiningTest {
   }
 
   @Test
-  void nobodyCalls_theSeedsListenForAWhile_andFoundACluster() {
+  void emptySeeds_waitForInit_andThenFoundACluster() {
+    List<Node> seeds = emptySeeds();
+    loop.runFor(600_000);
+    assertThat(seeds).extracting(Node::outcome).containsOnly("");
+
+    assertThat(seeds.getLast().init()).isInstanceOf(Ordered.class);
+
+    assertThat(seeds).extracting(Node::outcome).containsOnly("founded");
+  }
+
+  @Test
+  void initAtEverySeedAtOnce_eachStartsOneReplica() {
     List<Node> seeds = emptySeeds();
 
-    loop.runFor(2_900);
+    seeds.forEach(seed -> seed.member.init(/* isForRestore= */ false, _ -> {}));
+    loop.runFor(3_000);
+
+    assertThat(seeds).extracting(seed -> seed.foundings).containsOnly(1);
+  }
+
+  @Test
+  void aSeedIsSilent_initNamesIt_andHasNoEffectWhenItReturns() {
+    List<Node> early = List.of(empty(0), empty(1));
+
+    assertThat(early.getFirst().init())
+        .isInstanceOf(Unanswered.class)
+        .asString()
+        .contains("silent: c");
+
+    Node last = empty(2);
+    loop.runFor(60_000);
+    assertThat(List.of(early.get(0), early.get(1), last))
+        .extracting(Node::outcome)
+        .containsOnly("");
+  }
+
+  @Test
+  void aSeedWasGivenAnId_initAndRestoreAreRefused() {
+    List<Node> seeds = emptySeeds();
+    seeds.getLast().knownCluster = "old";
+
+    for (InitOutcome outcome : List.of(seeds.getFirst().init(), seeds.getFirst().restore())) {
+      assertThat(outcome)
+          .isInstanceOf(Refused.class)
+          .asString()
+          .contains("c belongs to the cluster old");
+    }
     assertThat(seeds).extracting(Node::outcome).containsOnly("");
-    loop.runFor(300);
-    assertThat(seeds).extracting(Node::outcome).containsOnly("founded");
+  }
+
+  @Test
+  void aSeedHasAMap_restoreIsRefused_andThatSeedNamesItsCluster() {
+    List<Node> fresh = List.of(empty(0), empty(1));
+    fresh.forEach(seed -> seed.awaitsRestore = true);
+    var old = new Node(SEEDS.getLast(), OLD);
+
+    assertThat(fresh.getFirst().restore())
+        .isInstanceOf(Refused.class)
+        .asString()
+        .contains("c belongs to the cluster old");
+    assertThat(old.init()).isEqualTo(new InitOutcome.Exists("old"));
+    assertThat(fresh).extracting(Node::outcome).containsOnly("");
+  }
+
+  @Test
+  void anOrderArrivesAfterARestart_itIsIgnored_andAnotherInitCompletesTheFounding() {
+    List<Node> seeds = emptySeeds();
+    ordersHeldFor = "c";
+    seeds.getFirst().init();
+    Node restarted = empty(2);
+    ordersHeldFor = "";
+
+    assertThat(heldOrders).hasSize(1);
+    heldOrders.getFirst().run();
+    assertThat(restarted.outcome()).isEmpty();
+
+    seeds.getFirst().init();
+    assertThat(List.of(seeds.get(0), seeds.get(1), restarted))
+        .extracting(seed -> seed.foundings)
+        .containsOnly(1);
+  }
+
+  @Test
+  void theFlagForARestoreWasForgotten_andTheClusterCalls_neitherARestartNorInitFounds() {
+    List<Node> seeds = emptySeeds();
+    seeds.forEach(seed -> seed.awaitsRestore = true);
+
+    call(seeds.getLast(), OLD);
+
+    assertThat(seeds.getFirst().init()).isInstanceOf(Refused.class);
+    assertThat(seeds).extracting(Node::outcome).containsOnly("");
+  }
+
+  @Test
+  void oneCoordinatorAwaitsNoRestore_nothingIsFounded() {
+    List<Node> seeds = emptySeeds();
+    seeds.subList(0, 2).forEach(seed -> seed.awaitsRestore = true);
+
+    for (InitOutcome outcome : List.of(seeds.getFirst().init(), seeds.getFirst().restore())) {
+      assertThat(outcome).asString().contains("c was started without --await-restore");
+    }
+    assertThat(seeds).extracting(Node::outcome).containsOnly("");
+  }
+
+  @Test
+  void noSeedHasSavedTheMap_theyReopenItsGroupOnlyIfOneHasAReplica() {
+    List<Node> seeds = emptySeeds();
+    seeds.getFirst().knownCluster = "old";
+    loop.runFor(60_000);
+    assertThat(seeds).extracting(seed -> seed.reopened).containsOnly("");
+
+    seeds.getFirst().hasReplicaOfMap = true;
+    loop.runFor(500);
+
+    assertThat(seeds).extracting(seed -> seed.reopened).containsOnly("old");
+    assertThat(seeds).extracting(Node::outcome).containsOnly("");
+  }
+
+  @Test
+  void aStoreKnowsItsClustersId_itIgnoresTwoOldSeeds_andJoinsTheThird() {
+    new Node(SEEDS.get(0), OLD);
+    new Node(SEEDS.get(1), OLD);
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+    store.knownCluster = "new";
+    loop.runFor(60_000);
+    assertThat(store.outcome()).isEmpty();
+
+    new Node(SEEDS.get(2), mapOf("new", "a", "b", "c"));
+    loop.runFor(10_000);
+
+    assertThat(store.outcome()).isEqualTo("new");
   }
 
   @Test
@@ -169,6 +341,7 @@ class JoiningTest {
 
     call(seeds.getLast(), OLD);
 
+    assertThat(seeds.getFirst().restore()).isInstanceOf(Ordered.class);
     assertThat(seeds).extracting(Node::outcome).containsOnly("founded");
   }
 
@@ -275,29 +448,26 @@ class JoiningTest {
     assertThat(store.outcome()).isEqualTo("old");
   }
 
-  /** Expected to fail: see journal/bugs/emptied-coordinators-found-a-second-cluster.md. */
   @Test
-  void storeOfTheirClusterCallsLate_noSecondOneIsFounded_expectedToFail() {
+  void storeOfTheirClusterCallsLate_noSecondOneIsFounded() {
     List<Node> seeds = emptySeeds();
     loop.runFor(4_000);
 
     call(seeds.getLast(), OLD);
 
-    assertThatThrownBy(() -> assertThat(seeds).extracting(Node::outcome).containsOnly("old"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(seeds).extracting(Node::outcome).containsOnly("old");
   }
 
-  /** Expected to fail: see journal/bugs/emptied-coordinators-found-a-second-cluster.md. */
   @Test
-  void anEdgeNamesAClusterThatItMadeUp_theSeedsFoundTheirs_expectedToFail() {
+  void aNodeOfSomeClusterHasCalled_initIsRefused_andNamesIt() {
     List<Node> seeds = emptySeeds();
     seeds.getLast().isCalledBy(info("a9", Role.EDGE), "made up");
 
     loop.runFor(60_000);
 
     assertThat(seeds.getLast().whyItWaits).contains("such as a9");
-    assertThatThrownBy(() -> assertThat(seeds).extracting(Node::outcome).containsOnly("founded"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(seeds.getFirst().init()).isInstanceOf(Refused.class).asString().contains("a9");
+    assertThat(seeds).extracting(Node::outcome).containsOnly("");
   }
 
   /** Expected to fail: see journal/bugs/old-node-takes-over-the-new-cluster.md. */

@@ -41,6 +41,6 @@ class ReadinessTest {
       map.addGroupsBuilder().setKind(Group.Kind.SHARD).setHome(home).setFounded(true).addHosts("h");
     }
     map.addGroupsBuilder().setKind(Group.Kind.SHARD).setHome(unfounded);
-    return Readiness.obstacle(new Layout(map.build()), edge, List.of());
+    return Readiness.obstacle(new Layout(map.build()), edge);
   }
 }

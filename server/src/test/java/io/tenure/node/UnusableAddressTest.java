@@ -23,7 +23,7 @@ class UnusableAddressTest {
     var loop = new DefaultEventLoop();
     var wiring = new Wiring(self, new Transport(self, loop, _ -> 0), null, null, null);
 
-    assertThatCode(() -> new Membership(wiring, folder, null, null)).doesNotThrowAnyException();
+    assertThatCode(() -> new Membership(wiring, folder, "", null, null)).doesNotThrowAnyException();
     loop.shutdownGracefully();
   }
 }

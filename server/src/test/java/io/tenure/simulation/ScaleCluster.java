@@ -104,7 +104,17 @@ final class ScaleCluster {
           world.nanosBetween(0, process.has(Role.COORDINATOR) ? 500 : joinMillis),
           process.node::start);
     }
+    initUntilFounded();
     world.runFor(joinMillis + SETTLE_MILLIS);
+  }
+
+  private void initUntilFounded() {
+    ScaleProcess seed =
+        processes.stream().filter(it -> it.has(Role.COORDINATOR)).findFirst().orElseThrow();
+    if (seed.layout.map().getVersion() == 0) {
+      seed.init();
+      world.after(Duration.ofMillis(100).toNanos(), this::initUntilFounded);
+    }
   }
 
   /** All start within a second, and the coordinators have been told how many stores to expect. */
@@ -112,6 +122,7 @@ final class ScaleCluster {
     int stores = (int) processes.stream().filter(it -> it.has(Role.STORE)).count();
     policy = new Policy(stores, policy.partitions(), 1, policy.repairAfter());
     processes.forEach(process -> world.after(world.nanosBetween(0, 1000), process.node::start));
+    initUntilFounded();
   }
 
   /** Runs until the map has stopped changing. */

@@ -54,6 +54,13 @@ final class ScaleProcess implements Member.Owner {
     return (Lane) node.mailboxes.get(Address.edgeLane(node.id(), 0).mailbox());
   }
 
+  /** Does what an operator's init does, if this node is running. */
+  void init() {
+    if (node.mailboxes.get(Address.member(node.id()).mailbox()) instanceof Member member) {
+      node.loop().execute(() -> member.init(/* isForRestore= */ false, _ -> {}));
+    }
+  }
+
   private void boot() {
     start(Address.member(node.id()), context -> new Member(context, this));
     if (has(Role.EDGE)) {

@@ -93,6 +93,16 @@ public final class Node {
     process = Program.start(log(), command).handle();
   }
 
+  /** As {@link #restart}, but with further flags for the node. */
+  public Program restartWith(String... flags) {
+    requireDead();
+    var command = new ArrayList<>(command());
+    command.addAll(List.of(flags));
+    Program program = Program.start(log(), command);
+    process = program.handle();
+    return program;
+  }
+
   /** As {@link #restart}, but with another build of the server. */
   public void restartFrom(String classPath) {
     requireDead();

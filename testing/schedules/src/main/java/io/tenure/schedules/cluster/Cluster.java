@@ -2,6 +2,7 @@ package io.tenure.schedules.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tenure.schedules.jvm.Scheduler;
 import io.tenure.schedules.net.Network;
 import io.tenure.schedules.net.Route;
 import io.tenure.schedules.trace.RarePath;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
 public final class Cluster {
   private static final int FIRST_PORT = 7000;
   private static final int HALTED_AFTER_A_BUG = 70;
+  private static final int MOST_INIT_REQUESTS = 600;
+  private static final Duration INIT_PAUSE = Duration.ofMillis(100);
 
   private final Topology topology;
   private final Trace trace;
@@ -78,6 +81,18 @@ public final class Cluster {
   public void startFounders() {
     List<Node> founders = topology.founders().stream().map(each -> node(each.id())).toList();
     founders.forEach(founder -> start(founder, founders));
+    init(founders.stream().filter(Node::isCoordinator).findFirst().orElseThrow());
+  }
+
+  /** Asks as ./tenure init does. If no cluster comes of it, the check of convergence says so. */
+  private void init(Node seed) {
+    for (int tries = 0; tries < MOST_INIT_REQUESTS; tries++) {
+      AdminClient.Response response = adminOf(seed).request("POST", "/v1/admin/init");
+      if (response.isOk() && response.body().contains("\"cluster\"")) {
+        return;
+      }
+      Scheduler.sleep(INIT_PAUSE);
+    }
   }
 
   /** Its seeds are the coordinators that the operator has started and not removed. */
