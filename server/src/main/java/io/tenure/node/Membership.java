@@ -11,6 +11,7 @@ import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Hello;
 import io.tenure.wire.InitOutcome;
 import io.tenure.wire.NodeAddresses;
@@ -61,6 +62,13 @@ final class Membership implements Member.Owner {
         "the data folder is of the cluster %s, but --cluster-id names %s"
             .formatted(knownCluster, givenCluster));
     wiring.transport.clusters.expect(knownCluster);
+    wiring.transport.requiredFormat.resume(folder.formatAtStart(), folder::requireFormat);
+    objectionTo(savedMap)
+        .ifPresent(
+            why -> {
+              throw new IllegalArgumentException(why);
+            });
+    wiring.transport.requiredFormat.raise(savedMap.getRequiredFormat());
     locateNodesOf(savedMap);
   }
 
@@ -216,6 +224,11 @@ final class Membership implements Member.Owner {
 
   @Override
   public void adopt(ClusterMap map) {
+    Optional<String> objection = objectionTo(map);
+    if (objection.isPresent()) {
+      refuse(objection.get());
+      return;
+    }
     try {
       if (!folder.mark().claimFor(map.getCluster())) {
         refuse("its data folder is of another cluster. To reuse the machine, empty that folder");
@@ -226,9 +239,16 @@ final class Membership implements Member.Owner {
       return;
     }
     knownCluster = map.getCluster();
+    wiring.transport.requiredFormat.raise(map.getRequiredFormat());
     folder.save(map);
     locateNodesOf(map);
     use(map);
+  }
+
+  private static Optional<String> objectionTo(ClusterMap map) {
+    return map.getRequiredFormat() > Formats.NEWEST
+        ? Optional.of(Formats.tooNew("the cluster", map.getRequiredFormat()))
+        : Optional.empty();
   }
 
   private void locateNodesOf(ClusterMap map) {
