@@ -3,8 +3,10 @@ package io.tenure.edge.http;
 import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.FoundingControls;
+import io.tenure.admin.VouchRefusal;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** What any node tells, and lets be done, over HTTP. Any thread may call it. */
 public interface NodeControls {
@@ -37,7 +39,7 @@ public interface NodeControls {
   String metrics();
 
   /** Takes the operator's word for this node's disk, and returns the groups that were waiting. */
-  List<Integer> vouch();
+  List<Integer> vouch(Set<String> givenUp) throws VouchRefusal;
 
   /** Empty until the node has started, and for good if its certificate does not allow it. */
   default Optional<BackupRelay> backupRelay() {

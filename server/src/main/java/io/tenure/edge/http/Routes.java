@@ -126,7 +126,7 @@ final class Routes {
     }
     if (path.equals("/v1/admin/vouch")) {
       allow(request, POST);
-      client.respond(Responses.json(Map.of("groups", node.vouch())));
+      client.respond(VouchRoute.serve(query, node));
       return;
     }
     switch (path) {

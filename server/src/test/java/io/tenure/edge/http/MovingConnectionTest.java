@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -130,7 +131,7 @@ class MovingConnectionTest {
           }
 
           @Override
-          public List<Integer> vouch() {
+          public List<Integer> vouch(Set<String> givenUp) {
             return List.of();
           }
         };

@@ -42,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -194,7 +195,7 @@ final class OneNode implements NodeControls {
   }
 
   @Override
-  public List<Integer> vouch() {
+  public List<Integer> vouch(Set<String> givenUp) {
     return List.of();
   }
 }

@@ -125,8 +125,9 @@ public final class Node {
   }
 
   /** Runs {@code vouch} for it, as an operator would, and returns whether that succeeded. */
-  public boolean vouch() {
-    return succeeds(List.of("vouch", "--node", url().toString()));
+  public boolean vouch(List<String> givenUp) {
+    return succeeds(
+        List.of("vouch", "--node", url().toString(), "--give-up=" + String.join(",", givenUp)));
   }
 
   /** Runs an operator's command by way of this node, and returns whether that succeeded. */

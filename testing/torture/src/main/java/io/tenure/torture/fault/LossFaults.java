@@ -148,7 +148,9 @@ record LossFaults(Stage stage, Cluster cluster) {
       if (why.isPresent()) {
         stage.recorder().note("vouch for " + node);
         stage.recorder().observe(REPAIR, why.get().contains("vouch"), node + " names the way out");
-        stage.recorder().observe(REPAIR, node.vouch(), "vouch succeeds for " + node);
+        stage
+            .recorder()
+            .observe(REPAIR, node.vouch(cluster.lostIds()), "vouch succeeds for " + node);
       }
     }
   }
