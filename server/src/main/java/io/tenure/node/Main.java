@@ -38,6 +38,7 @@ public final class Main {
   public static void main(String[] args) {
     // Reading the flags takes several times as long as the JVM's own start.
     if (args.length > 0 && args[0].equals("node")) {
+      HangUp.ignore();
       EarlyStop.enable();
     }
     int exitCode;

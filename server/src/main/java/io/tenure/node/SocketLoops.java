@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.Epoll;
 import io.tenure.net.Sockets;
 import io.tenure.wire.Role;
 import java.util.HashSet;
@@ -10,6 +11,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The threads that serve a node's sockets. A small edge has one for its clients and its links
@@ -17,6 +20,8 @@ import java.util.function.LongSupplier;
  * own, or a flood of requests would hold up Raft and the tenancies.
  */
 final class SocketLoops {
+  private static final Logger log = LoggerFactory.getLogger(SocketLoops.class);
+
   final int httpThreads;
   final EventLoopGroup http;
   final EventLoop links;
@@ -24,6 +29,11 @@ final class SocketLoops {
   private final Map<Executor, LongSupplier> patience = new ConcurrentHashMap<>();
 
   SocketLoops(NodeOptions options) {
+    if (!Epoll.isAvailable()) {
+      log.warn(
+          "Running without epoll, so vanished clients and lossy routes are noticed late or never: {}",
+          Epoll.unavailabilityCause().toString());
+    }
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
     http = Sockets.newNappingLoops("http", httpThreads, this::patienceNanosOf);
     boolean isSmallEdge = httpThreads == 1 && options.roles.stream().allMatch(Role.EDGE::equals);
