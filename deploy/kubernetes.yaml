@@ -1,5 +1,8 @@
-# Three nodes with every role, one in each of three zones. docs/containers.md has the steps, and
-# makes the secrets tenure-tls and tenure-tokens. This needs Kubernetes 1.28 or later.
+# In each of three zones, one node with every role and one edge for the clients. docs/containers.md
+# has the steps, which make the secrets and the config map. This needs Kubernetes 1.28 or later.
+#
+# Nothing here founds the cluster, and nothing should: a job that ran "tenure init" would replace a
+# cluster whose volumes had gone missing with an empty one.
 
 # Gives each pod a stable name. The nodes must find each other before any of them is ready.
 apiVersion: v1
@@ -14,13 +17,25 @@ spec:
     - {name: links, port: 7500}
     - {name: https, port: 7400}
 ---
-# For clients.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tenure-edges
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/name: tenure-edge}
+  ports:
+    - {name: links, port: 7500}
+    - {name: https, port: 7400}
+---
+# For clients. It selects the edges, because one stuck shard makes all of the other pods unready.
 apiVersion: v1
 kind: Service
 metadata:
   name: tenure
 spec:
-  selector: {app.kubernetes.io/name: tenure}
+  selector: {app.kubernetes.io/name: tenure-edge}
   ports:
     - {name: https, port: 7400}
 ---
@@ -33,7 +48,6 @@ spec:
   selector:
     matchLabels: {app.kubernetes.io/name: tenure}
 ---
-# One set, and not one for each zone, so that an update restarts one node at a time.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -43,6 +57,8 @@ spec:
   replicas: 3
   # No node is ready until all three have met, so they cannot be started in order.
   podManagementPolicy: Parallel
+  # A rolling update would stop a pod while another is down. Run deploy/kubernetes-roll-out instead.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {app.kubernetes.io/name: tenure}
   template:
@@ -75,6 +91,7 @@ spec:
             - --region=r$(INDEX)
             - --advertise=$(POD).tenure-nodes:7500
             - --seeds=tenure-0.tenure-nodes:7500,tenure-1.tenure-nodes:7500,tenure-2.tenure-nodes:7500
+            - --cluster-id=$(CLUSTER_ID)
             - --listen=0.0.0.0:7500
             - --http=0.0.0.0:7400
             - --data=/var/lib/tenure/node
@@ -95,6 +112,9 @@ spec:
             - name: INDEX
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+            - name: CLUSTER_ID
+              valueFrom:
+                configMapKeyRef: {name: tenure-cluster, key: id}
             # RocksDB and the sockets need the other half of the memory.
             - name: JDK_JAVA_OPTIONS
               value: -XX:MaxRAMPercentage=50
@@ -153,3 +173,123 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 50Gi}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tenure-edge
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: tenure-edge}
+---
+# The comments on the first set hold for this one too.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tenure-edge
+spec:
+  serviceName: tenure-edges
+  replicas: 3
+  podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
+  selector:
+    matchLabels: {app.kubernetes.io/name: tenure-edge}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: tenure-edge}
+    spec:
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: tenure-edge}
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 20
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 7400
+        runAsGroup: 7400
+        fsGroup: 7400
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: node
+          image: tenure-app:1
+          args:
+            - node
+            - --id=$(POD)
+            - --region=r$(INDEX)
+            - --advertise=$(POD).tenure-edges:7500
+            - --seeds=tenure-0.tenure-nodes:7500,tenure-1.tenure-nodes:7500,tenure-2.tenure-nodes:7500
+            - --cluster-id=$(CLUSTER_ID)
+            - --listen=0.0.0.0:7500
+            - --http=0.0.0.0:7400
+            - --data=/var/lib/tenure/node
+            - --roles=edge
+            - --tls-dir=/etc/tenure/tls/$(POD)
+            - --https-dir=/etc/tenure/tls/$(POD)
+            - --admin-token-file=/etc/tenure/tokens/admin.token
+            - --jwt-secret-file=/etc/tenure/tokens/jwt.secret
+            - --log-format=json
+            - --cores=1
+            - --stop-notice=5s
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: INDEX
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+            - name: CLUSTER_ID
+              valueFrom:
+                configMapKeyRef: {name: tenure-cluster, key: id}
+            - name: JDK_JAVA_OPTIONS
+              value: -XX:MaxRAMPercentage=50
+          ports:
+            - {name: https, containerPort: 7400}
+            - {name: links, containerPort: 7500}
+          resources:
+            requests: {cpu: "1", memory: 2Gi}
+            limits: {memory: 2Gi}
+          readinessProbe:
+            httpGet: {path: /readyz/edge, port: https, scheme: HTTPS}
+            periodSeconds: 2
+            timeoutSeconds: 3
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/tenure}
+            - {name: tls, mountPath: /etc/tenure/tls, readOnly: true}
+            - {name: tokens, mountPath: /etc/tenure/tokens, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        # An edge keeps only a copy of the map.
+        - name: data
+          emptyDir: {}
+        - name: tmp
+          emptyDir: {}
+        - name: tokens
+          secret: {secretName: tenure-tokens, defaultMode: 288} # 0440
+        - name: tls
+          secret:
+            secretName: tenure-edge-tls
+            defaultMode: 288 # 0440
+            optional: true
+            items:
+              - {key: ca.crt, path: tenure-edge-0/ca.crt}
+              - {key: ca.crl, path: tenure-edge-0/ca.crl}
+              - {key: tenure-edge-0.crt, path: tenure-edge-0/tls.crt}
+              - {key: tenure-edge-0.key, path: tenure-edge-0/tls.key}
+              - {key: ca.crt, path: tenure-edge-1/ca.crt}
+              - {key: ca.crl, path: tenure-edge-1/ca.crl}
+              - {key: tenure-edge-1.crt, path: tenure-edge-1/tls.crt}
+              - {key: tenure-edge-1.key, path: tenure-edge-1/tls.key}
+              - {key: ca.crt, path: tenure-edge-2/ca.crt}
+              - {key: ca.crl, path: tenure-edge-2/ca.crl}
+              - {key: tenure-edge-2.crt, path: tenure-edge-2/tls.crt}
+              - {key: tenure-edge-2.key, path: tenure-edge-2/tls.key}
