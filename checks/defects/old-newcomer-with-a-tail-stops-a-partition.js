@@ -33,7 +33,7 @@ check(async () => {
     for (const store of [...followers, learner]) {
       const status = (await request(store, 'GET', '/readyz')).text;
       say(`${store.id}: ${status.split('\n').find(line => line.startsWith(`group ${id}`))}`);
-      if (status.includes('tenure vouch')) await must(request(store, 'POST', '/v1/admin/vouch'));
+      if (status.includes('tenure vouch')) await must(store.vouch());
     }
     answer = await write(a, 'counter/new/add', { by: 1 }, { seconds: 15 });
     if (answer.status === 200) return 'the partition takes new names';

@@ -36,7 +36,7 @@ check(async () => {
 
   const saidBy = async node => (await request(node, 'GET', '/readyz')).text.split('\n').find(line => line.startsWith(`group ${shard}`));
   for (const node of [a, b, c]) say(`${node.id}: ${await saidBy(node)}`);
-  for (const node of [a, b]) await request(node, 'POST', '/v1/admin/vouch');
+  for (const node of [a, b]) await node.vouch();
   const vouched = await read(c, 'counter/x/get', { seconds: 25 });
   say(`c: ${await saidBy(c)}`);
   defect(`${total} was acknowledged, and after 60 s a read gets ${show(answer)}. After the vouch that a and b ask for, it gets ${show(vouched)}`);

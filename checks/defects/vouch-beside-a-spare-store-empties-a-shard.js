@@ -38,7 +38,7 @@ check(async () => {
     for (const store of stores) {
       const status = await statusOf(store);
       say(`${store.id}: ${status}`);
-      if (status.includes('tenure vouch')) await must(request(store, 'POST', '/v1/admin/vouch'));
+      if (status.includes('tenure vouch')) await must(store.vouch());
     }
     const answer = await read(a, 'counter/x/get', { seconds: 15 });
     if (answer.body === total) return 'nothing was lost';

@@ -28,7 +28,7 @@ check(async () => {
   const stores = [a1.start(), c1.start()];
   await until(60, () => fs.existsSync(`${folder}.damaged`), 'a1 to set its replica aside');
   for (const store of stores) await until(60, async () => (await request(store, 'GET', '/readyz')).text.match(`group ${shard}.*from b1,`), `${store.id} to wait for b1 alone`);
-  for (const store of stores) await must(request(store, 'POST', '/v1/admin/vouch'));
+  for (const store of stores) await must(store.vouch());
   say('both are vouched for');
   await sleep(35000);
   cluster.bytesPerSecond = 0;

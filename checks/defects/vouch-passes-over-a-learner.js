@@ -27,7 +27,7 @@ check(async () => {
   await sleep(5000);
 
   say(`only ${learner.id} has the newest names, and the voters are vouched for`);
-  for (const store of [one, other, laggard]) await must(request(store, 'POST', '/v1/admin/vouch'));
+  for (const store of [one, other, laggard]) await must(store.vouch());
   const namesLearner = async () => (await statusOf(one)).includes(`${learner.id} has entries up to index`);
   await until(30, async () => await namesLearner() || (await statusOf(learner)).includes('has lost writes'), 'the word to have an effect');
   if (!await namesLearner()) defect(`the partition has gone on without the entries of ${learner.id}`);

@@ -30,7 +30,7 @@ check(async () => {
   await until(70, async () => (await Promise.all([a1, b1].map(statusOf))).every(it => it.includes('tenure vouch') && !/hear from (a1|b1|c2|c1 and)|Opening/.test(it)), 'the stores to hear each other');
   for (let round = 0; round < 5; round++) {
     for (const store of [a1, b1, c2]) {
-      if ((await statusOf(store)).includes('tenure vouch')) await must(request(store, 'POST', '/v1/admin/vouch'));
+      if ((await statusOf(store)).includes('tenure vouch')) await must(store.vouch());
     }
     const answer = await read(a, 'counter/x/get', { seconds: 15 });
     if (answer.body >= copied) return `the shard went on from the newcomer's copy, with ${answer.body} writes`;

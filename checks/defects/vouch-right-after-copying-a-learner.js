@@ -15,7 +15,7 @@ check(async () => {
   const learner = cluster[learners[0]], voters = replicas.map(name => cluster[name]), [one, other, laggard] = voters;
   const folderOn = store => `${store.data}/groups/${fs.readdirSync(`${store.data}/groups`).find(name => new RegExp(`^${id}(-\\d+)?$`).test(name))}`;
   const statusOf = async store => (await request(store, 'GET', '/readyz')).text ?? '';
-  const vouch = store => must(request(store, 'POST', '/v1/admin/vouch'));
+  const vouch = store => must(store.vouch());
 
   await laggard.kill();
   await together(NAMES, i => must(write(nodes[i % 3], `counter/n${i}/add`, { by: 1 })));

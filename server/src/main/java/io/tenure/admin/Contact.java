@@ -3,11 +3,14 @@ package io.tenure.admin;
 import io.tenure.security.Reloading;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLHandshakeException;
 import picocli.CommandLine.Mixin;
@@ -73,8 +76,9 @@ final class Contact {
   }
 
   /** Returns the groups that had been waiting. */
-  JsonNode vouch() throws Failure, InterruptedException {
-    return JsonMapper.shared().readTree(send("POST", "vouch")).path("groups");
+  JsonNode vouch(List<String> givenUp) throws Failure, InterruptedException {
+    String names = URLEncoder.encode(String.join(",", givenUp), StandardCharsets.UTF_8);
+    return JsonMapper.shared().readTree(send("POST", "vouch?give-up=" + names)).path("groups");
   }
 
   /** Returns the cluster's id if it exists, and nothing if its founding has been ordered. */

@@ -1,6 +1,8 @@
 package io.tenure.admin;
 
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +27,15 @@ public final class VouchCommand implements Callable<Integer> {
       description = "The waiting store's HTTP address, like http://127.0.0.1:7401.")
   private URI node;
 
+  @Option(
+      names = "--give-up",
+      split = ",",
+      paramLabel = "NODE",
+      description =
+          "A silent store that is gone for good. The command refuses, and lists them, until each"
+              + " that it would go on without is named here.")
+  private List<String> givenUp = new ArrayList<>();
+
   @Mixin private AdminCredentials credentials;
 
   @Option(
@@ -36,7 +47,7 @@ public final class VouchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try {
-      JsonNode groups = Contact.at(node, credentials).vouch();
+      JsonNode groups = Contact.at(node, credentials).vouch(givenUp);
       System.out.println(
           groups.isEmpty()
               ? "No replica on that node was waiting, so nothing has changed."

@@ -9,6 +9,7 @@ import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.FoundingControls;
 import io.tenure.admin.Reachability;
+import io.tenure.admin.VouchRefusal;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.HttpSecurity;
 import io.tenure.edge.http.HttpServer;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -259,7 +261,7 @@ final class Node implements NodeControls {
   }
 
   @Override
-  public List<Integer> vouch() {
-    return replicas.map(ReplicaRoles::vouch).orElse(List.of());
+  public List<Integer> vouch(Set<String> givenUp) throws VouchRefusal {
+    return replicas.isPresent() ? replicas.get().vouch(givenUp) : List.of();
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.admin.VouchRefusal;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
@@ -210,8 +211,9 @@ final class ReplicaRoles {
     return replicas.areReadyToStop();
   }
 
-  List<Integer> vouch() {
-    return replicas.vouch();
+  List<Integer> vouch(Set<String> givenUp) throws VouchRefusal {
+    VouchRefusal.unlessAllAreNamed(replicas.nodesAtStake(), givenUp);
+    return replicas.vouch(givenUp);
   }
 
   private boolean leads(ReplicaStatus replica) {

@@ -13,9 +13,11 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,15 +113,23 @@ final class Replica {
     loop.execute(() -> whileRunning(() -> engine.calls.linkLost(peer)));
   }
 
+  CompletableFuture<List<String>> nodesAtStake() {
+    return ask(() -> member.nodesAtStake(), List.of());
+  }
+
   /** Completes with whether the gate was holding the replica back. */
-  CompletableFuture<Boolean> vouch() {
-    CompletableFuture<Boolean> wasHeldBack = new CompletableFuture<>();
+  CompletableFuture<Boolean> vouch(Set<String> givenUp) {
+    return ask(() -> member.vouch(givenUp), false);
+  }
+
+  private <T> CompletableFuture<T> ask(Supplier<T> question, T unlessRunning) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
     loop.execute(
         () -> {
-          whileRunning(() -> wasHeldBack.complete(member.vouch()));
-          wasHeldBack.complete(false);
+          whileRunning(() -> answer.complete(question.get()));
+          answer.complete(unlessRunning);
         });
-    return wasHeldBack;
+    return answer;
   }
 
   CompletableFuture<Void> stop() {

@@ -154,17 +154,32 @@ public final class Replicas implements Receiver, AutoCloseable {
     return replicas.values().stream().map(Replica::status).toList();
   }
 
+  /** By group, the silent nodes that {@link #vouch} would give up. Blocks for a moment. */
+  public Map<Integer, List<String>> nodesAtStake() {
+    return askAll(Replica::nodesAtStake, List.of());
+  }
+
   /**
-   * The operator's word that this disk is current: the replicas that are waiting now go on with the
-   * peers that answer. Blocks for a moment, and returns their groups.
+   * The operator's word that this disk is current, and that these nodes are gone: the replicas that
+   * are waiting now go on without them. Blocks for a moment, and returns their groups.
    */
-  public List<Integer> vouch() {
-    Map<Integer, CompletableFuture<Boolean>> asked = new TreeMap<>();
+  public List<Integer> vouch(Set<String> givenUp) {
+    Map<Integer, Boolean> answers = askAll(replica -> replica.vouch(givenUp), false);
+    return answers.keySet().stream().filter(answers::get).toList();
+  }
+
+  private <T> Map<Integer, T> askAll(Function<Replica, CompletableFuture<T>> question, T ifLate) {
+    Map<Integer, CompletableFuture<T>> asked = new TreeMap<>();
     replicas.forEach(
         (group, replica) ->
             asked.put(
-                group, replica.vouch().completeOnTimeout(false, VOUCH_SECONDS, TimeUnit.SECONDS)));
-    return asked.keySet().stream().filter(group -> asked.get(group).join()).toList();
+                group,
+                question
+                    .apply(replica)
+                    .completeOnTimeout(ifLate, VOUCH_SECONDS, TimeUnit.SECONDS)));
+    Map<Integer, T> answers = new TreeMap<>();
+    asked.forEach((group, answer) -> answers.put(group, answer.join()));
+    return answers;
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -174,12 +175,20 @@ final class RunningReplica {
     return electionIsNear ? FAST_TICK_NANOS : SLOW_TICK_NANOS;
   }
 
-  /** Returns whether the replica was held back. */
-  boolean vouch() {
+  /** The silent nodes that {@link #vouch} would give up. */
+  List<String> nodesAtStake() {
     updateGate();
-    boolean wasHeldBack = gate.vouch();
+    return Stream.concat(gate.nodesAtStake().stream(), loneSurvivor.nodeAtStake().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether the replica was held back. */
+  boolean vouch(Set<String> givenUp) {
+    updateGate();
+    boolean wasHeldBack = gate.vouch(givenUp);
     admitIfReady();
-    boolean wasAlone = loneSurvivor.vouch(wasHeldBack);
+    boolean wasAlone = loneSurvivor.vouch(wasHeldBack, givenUp);
     return wasHeldBack || wasAlone;
   }
 

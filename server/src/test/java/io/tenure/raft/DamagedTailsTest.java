@@ -20,7 +20,7 @@ class DamagedTailsTest extends GroupTestBase {
     group.start("a", "b", "c");
     HOLDERS.forEach(node -> group.awaitWaitingFor(node, "were committed"));
 
-    HOLDERS.forEach(node -> group.node(node).vouch());
+    HOLDERS.forEach(node -> group.vouch(node));
 
     group.awaitAllSavedOn("a", "b", "c");
     group.write(group.awaitLeader("a"), 1);

@@ -355,8 +355,8 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitWaitingFor("a", "Waiting to hear from b,");
     await().until(() -> !offers.isEmpty());
 
-    group.node("a").vouch();
-    group.node("c").vouch();
+    group.vouch("a");
+    group.vouch("c");
 
     await().until(() -> offers.size() > 2 || group.leads("c"));
     group.awaitLeader("a", "c");
@@ -378,8 +378,8 @@ class DerivedDataTest extends GroupTestBase {
     group.start("a", "c");
     List.of("a", "c").forEach(node -> group.awaitWaitingFor(node, "Waiting to hear from b,"));
 
-    group.node("a").vouch();
-    group.node("c").vouch();
+    group.vouch("a");
+    group.vouch("c");
     await().pollDelay(Duration.ofSeconds(25)).until(() -> true);
     group.network.tamper(message -> message);
 
@@ -413,8 +413,8 @@ class DerivedDataTest extends GroupTestBase {
     group.start("a", "c");
     List.of("a", "c").forEach(node -> group.awaitWaitingFor(node, "Waiting to hear from b,"));
 
-    group.node("a").vouch();
-    group.node("c").vouch();
+    group.vouch("a");
+    group.vouch("c");
 
     group.awaitLeader("a", "c");
     assertThat(group.notebook("c").lines.size()).isLessThanOrEqualTo(sharedLines);
@@ -492,7 +492,7 @@ class DerivedDataTest extends GroupTestBase {
     group.start("a");
     group.awaitWaitingFor("a", "Waiting to hear from b,");
 
-    assertThat(group.node("a").vouch()).containsExactly(group.id);
+    assertThat(group.vouch("a")).containsExactly(group.id);
 
     group.awaitLeader("a", "c");
     group.awaitAllSavedOn("c", "a");
@@ -509,14 +509,14 @@ class DerivedDataTest extends GroupTestBase {
     group.wipe("b");
     group.start("a", "c");
     group.awaitWaitingFor("a", "Waiting to hear from b,");
-    group.node("a").vouch();
+    group.vouch("a");
     group.awaitWaitingFor("a", "only c can supply");
 
     group.start("b");
 
     for (String node : List.of("b", "c")) {
       group.awaitWaitingFor(node, "were committed");
-      group.node(node).vouch();
+      group.vouch(node);
     }
     group.awaitAllSavedOn("c", "a", "b");
   }
@@ -535,14 +535,14 @@ class DerivedDataTest extends GroupTestBase {
     group.remap("a", staying, "d");
     group.start("a", "c", "d");
     group.awaitWaitingFor("a", "Waiting to hear from b,");
-    group.node("a").vouch();
+    group.vouch("a");
     group.awaitWaitingFor("a", "only c can supply");
 
     group.start("b");
 
     for (String node : List.of("b", "c")) {
       group.awaitWaitingFor(node, "were committed");
-      group.node(node).vouch();
+      group.vouch(node);
     }
     group.awaitAllSavedOn("a", "b");
   }

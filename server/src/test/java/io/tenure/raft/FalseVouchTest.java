@@ -88,7 +88,7 @@ class FalseVouchTest extends GroupTestBase {
     group.start("b");
     group.awaitWaitingFor("b", "from a,");
 
-    group.node("b").vouch();
+    group.vouch("b");
 
     group.awaitWaitingFor("b", STOPPED);
   }
@@ -148,7 +148,7 @@ class FalseVouchTest extends GroupTestBase {
     group.network.isolate("a");
     group.awaitWaitingFor("b", "only a can supply");
     group.network.tamper(message -> message);
-    group.node("b").vouch();
+    group.vouch("b");
     group.saved.subList(1, group.saved.size()).clear();
     group.write(group.awaitLeader("b"), 1);
 
@@ -191,7 +191,7 @@ class FalseVouchTest extends GroupTestBase {
     group.wipe("c");
     group.start("a", "b", "c");
     group.awaitWaitingFor("b", "disks of b and c");
-    group.node("b").vouch();
+    group.vouch("b");
     group.saved.clear();
     group.saved.addAll(lines);
     group.awaitAllSavedOn("a", "b", "c");
@@ -215,7 +215,7 @@ class FalseVouchTest extends GroupTestBase {
     group.network.rejoin("c");
     group.start("b");
     group.awaitWaitingFor("b", "from a,");
-    group.node("b").vouch();
+    group.vouch("b");
     group.saved.subList(group.saved.size() - 3, group.saved.size()).clear();
     group.write(group.awaitLeader("b"), 6);
   }

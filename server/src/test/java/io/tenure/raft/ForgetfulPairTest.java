@@ -106,7 +106,7 @@ class ForgetfulPairTest {
 
     group.awaitWaitingFor("a", "Waiting for the disks of a,");
     group.assertNobodyLeads("a", "b", "c");
-    assertThat(group.node("a").vouch()).containsExactly(group.id);
+    assertThat(group.vouch("a")).containsExactly(group.id);
     group.saved.add(TAIL);
     group.awaitAllSavedOn("a", "b", "c");
   }

@@ -62,7 +62,7 @@ class ForgetfulQuorumTest extends GroupTestBase {
     group.start("a", "b", "c");
     group.awaitWaitingFor("a", "disks of a and b");
 
-    assertThat(group.node("a").vouch()).containsExactly(group.id);
+    assertThat(group.vouch("a")).containsExactly(group.id);
 
     group.awaitAllSavedOn("a", "b");
   }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -211,6 +212,13 @@ final class Group implements AutoCloseable {
 
   Replicas node(String node) {
     return nodes.get(node);
+  }
+
+  /** As an operator who names just the stores that the node asks for. */
+  List<Integer> vouch(String node) {
+    Set<String> atStake = new HashSet<>();
+    node(node).nodesAtStake().values().forEach(atStake::addAll);
+    return node(node).vouch(atStake);
   }
 
   Notebook notebook(String node) {

@@ -32,7 +32,7 @@ class LearnersCopyTest extends GroupTestBase {
     group.wipe("b");
     startBAndLetItHearD();
 
-    group.node("b").vouch();
+    group.vouch("b");
 
     group.awaitWaitingFor("b", "d has entries up to index");
     group.network.rejoin("c");
@@ -54,7 +54,7 @@ class LearnersCopyTest extends GroupTestBase {
     group.stop("d");
     group.awaitWaitingFor("b", "./tenure vouch again");
 
-    group.node("b").vouch();
+    group.vouch("b");
 
     group.saved.subList(1, group.saved.size()).clear();
     group.awaitAllSavedOn("b", "c");

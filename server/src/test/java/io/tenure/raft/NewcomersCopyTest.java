@@ -54,7 +54,7 @@ class NewcomersCopyTest extends GroupTestBase {
     group.start("b");
     group.awaitWaitingFor("b", "Waiting to hear from a,");
 
-    group.node("b").vouch();
+    group.vouch("b");
 
     assertThatTheMoveEndsWithEveryWrite();
   }
@@ -65,7 +65,7 @@ class NewcomersCopyTest extends GroupTestBase {
             () ->
                 assertThat(group.status(node).waitingFor())
                     .doesNotContain("Opening its files", "Waiting to hear"));
-    group.node(node).vouch();
+    group.vouch(node);
   }
 
   private void assertThatTheMoveEndsWithEveryWrite() {

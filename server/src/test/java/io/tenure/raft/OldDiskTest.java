@@ -62,8 +62,8 @@ class OldDiskTest extends GroupTestBase {
     group.awaitWaitingFor("b", "from a,");
     assertThat(group.status("b").waitingFor()).contains("./tenure vouch");
 
-    assertThat(group.node("c").vouch()).isEmpty();
-    assertThat(group.node("b").vouch()).containsExactly(group.id);
+    assertThat(group.vouch("c")).isEmpty();
+    assertThat(group.vouch("b")).containsExactly(group.id);
 
     group.write(group.awaitLeader("b", "c"), 1);
     group.stop("b");

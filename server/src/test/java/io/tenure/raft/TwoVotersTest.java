@@ -72,7 +72,7 @@ class TwoVotersTest {
     group.start("a", "b");
     group.awaitWaitingFor("a", "Waiting to hear from c,");
 
-    assertThat(group.node("a").vouch()).containsExactly(group.id);
+    assertThat(group.vouch("a")).containsExactly(group.id);
 
     group.write(group.awaitLeader("a"), 1);
     group.awaitAllSavedOn("a", "b");
@@ -214,7 +214,7 @@ class TwoVotersTest {
     group.stop("b");
     group.awaitWaitingFor("a", "The only other voter, b, is silent");
 
-    assertThat(group.node("a").vouch()).containsExactly(group.id);
+    assertThat(group.vouch("a")).containsExactly(group.id);
     assertNobodyLeads("a");
     group.start("c");
 
@@ -230,7 +230,7 @@ class TwoVotersTest {
     group.awaitWaitingFor("b", "Waiting to hear from a,");
     assertNobodyLeads("b", "c");
 
-    assertThat(group.node("b").vouch()).containsExactly(group.id);
+    assertThat(group.vouch("b")).containsExactly(group.id);
 
     group.write(group.awaitLeader("b"), 1);
     group.awaitAllSavedOn("b", "c");

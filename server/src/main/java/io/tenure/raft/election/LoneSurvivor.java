@@ -4,6 +4,8 @@ import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.RestartGate.Standing;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * An operator's way out for one of {@link TwoVoters} whose partner is gone for good.
@@ -20,10 +22,10 @@ public final class LoneSurvivor {
   static final int PATIENCE_PROBES = 25;
 
   private final ReplicaId self;
+  private final Set<String> nodesGivenUp = new TreeSet<>();
   private Optional<ReplicaId> partner = Optional.empty();
   private List<ReplicaId> three = List.of();
   private int unansweredProbes;
-  private boolean vouched;
 
   public LoneSurvivor(ReplicaId self) {
     this.self = self;
@@ -39,7 +41,7 @@ public final class LoneSurvivor {
     partner = pair.stream().filter(voter -> !voter.equals(self)).findFirst();
     three = TwoVoters.threeFor(own, wanted);
     unansweredProbes++;
-    return isAlone() && vouched
+    return isAlone() && isPartnerGivenUp()
         ? three.stream().filter(voter -> !voter.equals(self)).toList()
         : List.of(partner.orElseThrow());
   }
@@ -47,7 +49,7 @@ public final class LoneSurvivor {
   /** The partner is there after all, or there is a leader. An operator's word lapses. */
   public void reset() {
     unansweredProbes = 0;
-    vouched = false;
+    nodesGivenUp.clear();
   }
 
   /** Notes an answer to a probe. Returns the voters among which to stand, if it is time to. */
@@ -55,18 +57,30 @@ public final class LoneSurvivor {
     if (partner.equals(Optional.of(peer))) {
       reset();
     }
-    boolean isDue = vouched && isAlone() && isAdmitted && three.containsAll(List.of(self, peer));
+    boolean isDue =
+        isPartnerGivenUp() && isAlone() && isAdmitted && three.containsAll(List.of(self, peer));
     return isDue ? Optional.of(three) : Optional.empty();
   }
 
+  /** The partner's node, if an operator's word would now give it up. */
+  public Optional<String> nodeAtStake() {
+    return partner.filter(_ -> isAlone() && !isPartnerGivenUp()).map(ReplicaId::node);
+  }
+
   /**
-   * Takes an operator's word that the partner is gone. Returns whether the replica needed that.
+   * Takes an operator's word that these nodes are gone. Returns whether the replica needed that.
    *
    * @param wasHeldBack whether the same word has just been given to the replica's gate
    */
-  public boolean vouch(boolean wasHeldBack) {
-    vouched |= wasHeldBack || isAlone();
-    return isAlone();
+  public boolean vouch(boolean wasHeldBack, Set<String> givenUp) {
+    if (wasHeldBack || isAlone()) {
+      nodesGivenUp.addAll(givenUp);
+    }
+    return isAlone() && isPartnerGivenUp();
+  }
+
+  private boolean isPartnerGivenUp() {
+    return partner.map(ReplicaId::node).filter(nodesGivenUp::contains).isPresent();
   }
 
   public Optional<String> waitingFor() {
@@ -74,7 +88,7 @@ public final class LoneSurvivor {
   }
 
   private String describe(String silent) {
-    return vouched
+    return isPartnerGivenUp()
         ? "Going on without %s, as soon as a replica in another region votes for this one."
             .formatted(silent)
         : "The only other voter, %s, is silent. Bring it back. If it is gone for good and this disk"

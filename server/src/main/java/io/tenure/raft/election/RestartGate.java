@@ -114,6 +114,9 @@ public final class RestartGate {
   /** A restart voids a peer's answers, but the operator's last word was not about that peer. */
   private final Set<ReplicaId> presentSinceVouch = new TreeSet<>();
 
+  /** The nodes that the operator has named in this round. */
+  private final Set<String> nodesGivenUp = new TreeSet<>();
+
   private ProbeRound round;
   private UncountedCopies copies = new UncountedCopies();
   private Placement placement;
@@ -208,12 +211,51 @@ public final class RestartGate {
     advance();
   }
 
+  /** The silent nodes whose copies an operator's word would now give up. */
+  public List<String> nodesAtStake() {
+    if (!isHeldBack()) {
+      return List.of();
+    }
+    Stream<ReplicaId> unheard =
+        known.stream().filter(peer -> !round.hasHeard(peer) && !excused.contains(peer));
+    return Stream.concat(unheard, awaitedAndFallenSilent())
+        .map(ReplicaId::node)
+        .filter(node -> !node.equals(self.node()))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** The peers that answered in this round, for which an earlier word is still waiting. */
+  private Stream<ReplicaId> awaitedAndFallenSilent() {
+    Stream<ReplicaId> awaited = Stream.empty();
+    if (obstacle() == Obstacle.UNCOUNTED_COPY) {
+      awaited = copies.highestToWaitFor(round).map(UncountedCopies.Copy::holder).stream();
+    } else if (obstacle() == Obstacle.LENDING && hasLendingStalled()) {
+      awaited = Stream.concat(round.lenders().stream(), round.borrowers().stream());
+    }
+    return awaited.filter(peer -> copies.hasFallenSilent(peer, probesThisRound));
+  }
+
+  private boolean isHeldBack() {
+    return !admitted || (isProbing() && isOverdue());
+  }
+
   /**
-   * Goes on with the peers that answer, and with what they have. Returns whether the replica was
-   * held back.
+   * Goes on with the peers that answer, and with what they have. It does nothing unless the
+   * operator has named all the {@link #nodesAtStake}, and it never passes over a node that was not
+   * named.
+   *
+   * @return whether the replica was held back, and has taken the word
    */
-  public boolean vouch() {
-    boolean heldBack = !admitted || (isProbing() && isOverdue());
+  public boolean vouch(Set<String> givenUp) {
+    if (!givenUp.containsAll(nodesAtStake())) {
+      return false;
+    }
+    boolean heldBack = isHeldBack();
+    if (heldBack) {
+      nodesGivenUp.addAll(givenUp);
+    }
     if (!vouched) {
       probesWithoutProgress = 0;
     }
@@ -409,7 +451,11 @@ public final class RestartGate {
       probesWithoutProgress = 0;
     }
     if (vouched && isOverdue()) {
-      known.stream().filter(peer -> !presentSinceVouch.contains(peer)).forEach(excused::add);
+      // A log may name a former replica on this very node, which nobody could be asked to give up.
+      known.stream()
+          .filter(peer -> !presentSinceVouch.contains(peer))
+          .filter(peer -> nodesGivenUp.contains(peer.node()) || peer.node().equals(self.node()))
+          .forEach(excused::add);
     }
     if (!members().allMatch(member -> member.equals(self) || round.hasHeard(member))) {
       logTermAtFirstHearing = -1;
@@ -452,6 +498,7 @@ public final class RestartGate {
     nonce++;
     probesThisRound = 0;
     vouched = false;
+    nodesGivenUp.clear();
     isLendingGivenUp = false;
   }
 

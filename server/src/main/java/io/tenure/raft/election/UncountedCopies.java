@@ -57,6 +57,10 @@ final class UncountedCopies {
         .max(Comparator.comparing(Copy::log));
   }
 
+  boolean hasFallenSilent(ReplicaId peer, int probe) {
+    return copies.containsKey(peer) && copies.get(peer).isSilentAt(probe);
+  }
+
   /** It is waited for again if it answers. */
   void giveUp(Copy copy) {
     copies.remove(copy.holder());

@@ -145,13 +145,43 @@ class RestartGateTest {
     hear("c", EMPTY);
     assertThat(gate.waitingFor().orElseThrow()).contains("every replica's disk is empty");
 
-    assertThat(gate.vouch()).isTrue();
+    assertThat(vouch()).isTrue();
     assertThat(gate.mayStand()).isTrue();
   }
 
   @Test
+  void aVoterAndALearnerAreSilent_aWordCountsOnlyIfItNamesBoth() {
+    gate = start("b", WITH_LEARNER, EMPTY);
+    hear("c", standing(2, 2, 10, "abc", ""));
+    probeUntilOverdue();
+    assertThat(gate.nodesAtStake()).containsExactly("a", "d");
+
+    for (Set<String> tooFew : List.of(Set.<String>of(), Set.of("a"), Set.of("c", "d"))) {
+      assertThat(gate.vouch(tooFew)).isFalse();
+      probeUntilOverdue();
+      assertThat(gate.isAdmitted()).isFalse();
+    }
+
+    assertThat(gate.vouch(Set.of("a", "d"))).isTrue();
+    assertThat(gate.isAdmitted()).isTrue();
+  }
+
+  @Test
+  void itLearnsOfASilentVoterAfterTheWord_thatOneMustBeNamedToo() {
+    assertThat(gate.vouch(Set.of("a", "c"))).isTrue();
+    hear("c", standing(3, 3, 20, "bcd", ""));
+    probeUntilOverdue();
+
+    assertThat(gate.isAdmitted()).isFalse();
+    assertThat(gate.nodesAtStake()).containsExactly("d");
+
+    gate.vouch(Set.of("d"));
+    assertThat(gate.isAdmitted()).isTrue();
+  }
+
+  @Test
   void operatorVouchesAtOnce_peersThatAreOnlySlowStillSetTheFloor() {
-    assertThat(gate.vouch()).isTrue();
+    assertThat(vouch()).isTrue();
     assertThat(gate.isAdmitted()).isFalse();
     hear("c", standing(3, 3, 20, "abc", ""));
 
@@ -168,7 +198,7 @@ class RestartGateTest {
     hear("a", standing(3, 3, 20, "abc", ""));
     hear("c", standing(2, 2, 10, "abc", ""));
 
-    assertThat(gate.vouch()).isFalse();
+    assertThat(vouch()).isFalse();
     probeUntilOverdue();
 
     assertThat(gate.mayStand()).isFalse();
@@ -182,7 +212,7 @@ class RestartGateTest {
     probeUntilOverdue();
     assertThat(gate.waitingFor().orElseThrow()).contains("only a can", "./tenure vouch");
 
-    assertThat(gate.vouch()).isTrue();
+    assertThat(vouch()).isTrue();
 
     assertThat(gate.mayStand()).isTrue();
     assertThat(gate.mayVote(3, new Position(2, 10))).isFalse();
@@ -392,7 +422,7 @@ class RestartGateTest {
     hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
     hear("a", EMPTY);
 
-    gate.vouch();
+    vouch();
 
     assertThat(gate.waitingFor().orElseThrow()).contains("only c can", "vouch there", "upgrade");
   }
@@ -402,7 +432,7 @@ class RestartGateTest {
     hear(
         "a",
         new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), Optional.of(new Position(2, 999))));
-    assertThat(gate.vouch()).isTrue();
+    assertThat(vouch()).isTrue();
 
     for (int index = 11; index <= 100; index++) {
       hear("c", standing(2, 2, index, "abc", ""));
@@ -422,7 +452,7 @@ class RestartGateTest {
     hear("a", lender(Set.of()));
     hear("c", standing(2, 2, 100, "abc", ""));
 
-    gate.vouch();
+    vouch();
     probeUntilLendingHasStalled();
 
     assertThat(gate.isAdmitted()).isFalse();
@@ -436,13 +466,13 @@ class RestartGateTest {
     hear("c", standing(2, 2, 100, "abc", ""));
     probeUntilLendingHasStalled();
 
-    gate.vouch();
-    gate.vouch();
+    vouch();
+    vouch();
     assertThat(gate.waitingFor().orElseThrow()).doesNotContain("vouch");
     probeUntilLendingHasStalled();
     assertThat(gate.waitingFor().orElseThrow()).contains("./tenure vouch again");
 
-    gate.vouch();
+    vouch();
     assertThat(gate.floor()).isEqualTo(new Position(2, 100));
   }
 
@@ -454,7 +484,7 @@ class RestartGateTest {
     gate.update(FOUNDED, new Testimony(own, Memory.UNPROVEN, 0, before));
     hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, before, lender(Set.of()).formerLog()));
     hear("c", new Testimony(standing(2, 2, 100, "abc", ""), Memory.UNPROVEN, 0, before));
-    gate.vouch();
+    vouch();
     probeUntilOverdue();
 
     Map<ReplicaId, Long> after = new HashMap<>(before);
@@ -470,7 +500,7 @@ class RestartGateTest {
     gate = start("b", FOUNDED, EMPTY);
     hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
 
-    gate.vouch();
+    vouch();
     probeUntilOverdue();
 
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
@@ -485,7 +515,7 @@ class RestartGateTest {
     hear("c", hasCommitted(standing(2, 2, 20, "ab", "")));
     hear("d", EMPTY);
 
-    gate.vouch();
+    vouch();
     probeUntilOverdue();
 
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
@@ -512,7 +542,7 @@ class RestartGateTest {
     hear("c", standing(2, 2, 10, "abc", ""));
     hear("d", hasCommitted(standing(2, 2, 20, "abc", "")));
 
-    gate.vouch();
+    vouch();
     probeUntilOverdue();
 
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
@@ -526,14 +556,14 @@ class RestartGateTest {
     hear("c", behind);
     hear("d", new Testimony(standing(2, 2, 20, "abc", ""), Memory.UNPROVEN, 0, Map.of()));
 
-    gate.vouch();
+    vouch();
     probeUntilOverdue();
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
     assertThat(gate.waitingFor().orElseThrow()).contains("only d can supply", "upgrade it");
 
     hear("c", behind);
     probeUntilOverdue();
-    gate.vouch();
+    vouch();
     assertThat(gate.mayStand()).isTrue();
   }
 
@@ -562,13 +592,13 @@ class RestartGateTest {
     probeUntilLendingHasStalled();
     hear("d", ofD);
     probeUntilOverdue();
-    gate.vouch();
+    vouch();
     assertThat(gate.waitingFor().orElseThrow()).contains("stop that node");
 
     probeUntilLendingHasStalled();
     assertThat(gate.waitingFor().orElseThrow()).contains("./tenure vouch again");
 
-    gate.vouch();
+    vouch();
     assertThat(gate.floor()).isEqualTo(new Position(2, 10));
   }
 
@@ -580,7 +610,7 @@ class RestartGateTest {
     hear("c", standing(2, 2, 10, "abc", ""));
     probeUntilLendingHasStalled();
 
-    gate.vouch();
+    vouch();
 
     assertThat(gate.waitingFor().orElseThrow()).contains("d has entries", "silent");
   }
@@ -615,7 +645,7 @@ class RestartGateTest {
     Standing ofD = standing(2, 2, 20, "abc", "");
     hear("d", new Testimony(ofD, Memory.COMPLETE, committedIndex, Map.of()));
 
-    gate.vouch();
+    vouch();
     probeUntilOverdue();
 
     assertThat(gate.isAdmitted()).isEqualTo(goesOn);
@@ -627,7 +657,7 @@ class RestartGateTest {
     hear("a", EMPTY);
     hear("c", standing(2, 2, 10, "abc", ""));
 
-    gate.vouch();
+    vouch();
     assertThat(gate.isAdmitted()).isFalse();
   }
 
@@ -668,7 +698,7 @@ class RestartGateTest {
   void aPeerThatWasGivenUpHasAnsweredSince_theFloorIsNotLoweredWithoutIt() {
     Optional<Position> formerLog = Optional.of(new Position(2, 20));
     hear("a", new Testimony(EMPTY, Memory.EMPTIED, 0, 0, Map.of(), formerLog));
-    gate.vouch();
+    vouch();
     probeUntilOverdue();
     hear("c", restarted(standing(2, 2, 20, "abc", "")));
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
@@ -731,6 +761,10 @@ class RestartGateTest {
 
   private void hear(String peer, Testimony testimony) {
     gate.heard(id(peer), gate.nonce(), testimony);
+  }
+
+  private boolean vouch() {
+    return gate.vouch(Set.copyOf(gate.nodesAtStake()));
   }
 
   private void confirmMap() {

@@ -64,6 +64,12 @@ public final class Cluster {
     return new AdminClient(network, node);
   }
 
+  /** The operator gives up whichever nodes are silent. */
+  public AdminClient.Response vouchFor(Node node) {
+    return adminOf(node)
+        .request("POST", "/v1/admin/vouch?give-up=" + String.join(",", nodes.keySet()));
+  }
+
   /** The listener hears of every process that ends, for whatever reason. */
   public void onProcessEnd(Consumer<Node> listener) {
     endListeners.add(listener);

@@ -51,8 +51,7 @@ record OperatorActions(Stage stage) {
         // A node that drains says nothing else.
         if (obstacles.contains("which started empty")
             || (obstacles.contains("draining") && votesInAnEmptiedGroup(node))) {
-          stage.trace.fault(
-              "%s is vouched for: %s", node, admin.request("POST", "/v1/admin/vouch"));
+          stage.trace.fault("%s is vouched for: %s", node, stage.cluster.vouchFor(node));
           stage.trace.count(RarePath.OPERATOR_VOUCHED);
         }
       }

@@ -48,7 +48,7 @@ record VouchedRestarts(Stage stage) {
     // A node that drains says nothing else.
     String obstacles = admin.request("GET", "/readyz").body();
     if (obstacles.contains("vouch") || obstacles.contains("draining")) {
-      stage.trace.fault("%s is vouched for: %s", node, admin.request("POST", "/v1/admin/vouch"));
+      stage.trace.fault("%s is vouched for: %s", node, stage.cluster.vouchFor(node));
       stage.trace.count(RarePath.OPERATOR_VOUCHED_FOR_A_RESTART);
     }
   }
