@@ -1,6 +1,6 @@
 # Seeds that had lost their disks founded a second cluster
 
-It was found by the review of d105f5d5 that made the list of known bugs.
+It was found by the review of d105f5d5 that made the list of known bugs. The fix below has since been replaced: [only an operator founds a cluster](../founding.md).
 
 ## How it showed
 
