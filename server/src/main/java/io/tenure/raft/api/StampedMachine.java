@@ -26,6 +26,8 @@ public final class StampedMachine implements Machine {
   private int loggedFormat = Formats.FIRST;
 
   /**
+   * Wraps each machine that the factory makes.
+   *
    * @param mappedFormat the format in this node's copy of the cluster map
    */
   public static Factory around(Factory machines, IntSupplier mappedFormat) {
