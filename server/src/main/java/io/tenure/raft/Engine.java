@@ -132,6 +132,7 @@ public final class Engine implements AutoCloseable {
     calls.expire(nowNanos);
     calls.replaceStalledReplicators(nowNanos);
     transfers.tick();
+    context.shared().rocks().noteProgressOfReads();
     retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
     applier.checkpointIfDue();
   }
@@ -172,7 +173,7 @@ public final class Engine implements AutoCloseable {
   boolean isStuck() {
     return log.isStuck()
         || context.runner().isStuck()
-        || context.shared().rocks().hasReadTakenOver(Duration.ofNanos(Stopwatch.STUCK_NANOS));
+        || context.shared().rocks().hasReadStalledFor(Duration.ofNanos(Stopwatch.STUCK_NANOS));
   }
 
   @Override

@@ -22,7 +22,10 @@ public interface Exporter {
   /** Empty if the snapshot has been closed. */
   Optional<ExportPage> read(Snapshot snapshot, ByteString from);
 
-  /** Visits a page's worth of rows, and notes where the next page begins. */
+  /**
+   * Visits a page's worth of rows, and notes where the next page begins. Among many deleted rows
+   * the page may be empty.
+   */
   static Optional<ExportPage> fill(
       ExportPage.Builder page,
       Snapshot snapshot,
@@ -30,8 +33,9 @@ public interface Exporter {
       BiConsumer<byte[], byte[]> visitor) {
     long[] bytes = {0};
     boolean wasOpen =
-        snapshot.scan(
+        snapshot.scanSlice(
             from.toByteArray(),
+            Snapshot.end(),
             (key, value) -> {
               if (bytes[0] >= PAGE_BYTES) {
                 page.setNext(ByteString.copyFrom(key));
@@ -40,7 +44,8 @@ public interface Exporter {
               bytes[0] += key.length + value.length;
               visitor.accept(key, value);
               return true;
-            });
+            },
+            cut -> page.setNext(ByteString.copyFrom(cut)));
     return wasOpen ? Optional.of(page.build()) : Optional.empty();
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.store.export;
 
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
+import io.tenure.raft.api.Scans;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -36,6 +37,7 @@ public final class HeldSnapshots {
   private final Machine.Parts parts;
   private final Leadership leadership;
   private final Exporter exporter;
+  private final Scans scans;
 
   /** By log index. The one that was kept longest ago is first. */
   private final SequencedMap<Long, Held> held = new LinkedHashMap<>();
@@ -44,6 +46,7 @@ public final class HeldSnapshots {
     this.parts = parts;
     this.leadership = leadership;
     this.exporter = exporter;
+    this.scans = new Scans(parts);
   }
 
   /** What the leader puts into the log for this question. */
@@ -91,7 +94,11 @@ public final class HeldSnapshots {
     } else if (found == null) {
       leadership.answer(asker, question.getId(), gone());
     } else {
-      parts.table().readAside(() -> answer(asker, question, pageOf(found.snapshot(), read)));
+      scans.read(
+          asker,
+          question,
+          () -> pageOf(found.snapshot(), read),
+          page -> answer(asker, question, page));
     }
   }
 

@@ -2,61 +2,79 @@ package io.tenure.store.kv;
 
 import java.util.Arrays;
 import java.util.function.BiPredicate;
-import org.rocksdb.ReadOptions;
+import java.util.function.BooleanSupplier;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 
 /** Some rows of a series, as the database had them when this was made. */
 final class Cursor implements AutoCloseable {
-  private final int prefixBytes;
+  private final byte[] series;
+  private final byte[] from;
+  private final byte[] to;
   private final boolean downwards;
-  private final Slice lower;
-  private final Slice upper;
-  private final ReadOptions options = new ReadOptions();
-  private final RocksIterator rows;
+  private final Stepper stored;
 
   Cursor(RocksDB db, byte[] series, byte[] from, byte[] to, boolean downwards) {
-    this.prefixBytes = series.length;
+    this.series = series;
+    this.from = from;
+    this.to = to;
     this.downwards = downwards;
-    this.lower = new Slice(join(series, from));
-    this.upper = new Slice(join(series, to));
     // Going up, it passes over the files whose filters do not know the series.
     boolean filters = !downwards && series.length >= Table.TELLING_BYTES;
-    options.setPrefixSameAsStart(filters).setTotalOrderSeek(!filters);
-    this.rows = db.newIterator(options.setIterateLowerBound(lower).setIterateUpperBound(upper));
+    this.stored =
+        new Stepper(
+            join(series, from),
+            join(series, to),
+            downwards,
+            it -> db.newIterator(it.setPrefixSameAsStart(filters).setTotalOrderSeek(!filters)));
   }
 
-  /** As {@link Table#scan}, and returns whether the visitor wanted more. */
-  boolean visit(BiPredicate<byte[], byte[]> visitor) {
-    Runnable start = downwards ? rows::seekToLast : rows::seekToFirst;
-    Runnable step = downwards ? rows::prev : rows::next;
-    for (start.run(); rows.isValid(); step.run()) {
-      byte[] row = rows.key();
-      if (!visitor.test(Arrays.copyOfRange(row, prefixBytes, row.length), rows.value())) {
-        return false;
+  /** As {@link Table#scanSlice}, with these changes laid over the database's rows. */
+  byte[] visit(BufferedRows newer, BooleanSupplier mustStop, BiPredicate<byte[], byte[]> visitor) {
+    while (stored.step()) {
+      if (stored.key() != null && !visitRow(newer, visitor)) {
+        return null;
+      } else if (mustStop.getAsBoolean()) {
+        byte[] position = withoutSeries(stored.position());
+        if (isAtTheEnd(position)) {
+          break;
+        }
+        return newer.visitUpTo(position, visitor) ? position : null;
       }
     }
-    try {
-      rows.status();
-      return true;
-    } catch (RocksDBException e) {
-      throw DiskException.of(e);
-    }
+    newer.visitUpTo(downwards ? from : to, visitor);
+    return null;
   }
 
   @Override
   public void close() {
-    rows.close();
-    options.close();
-    upper.close();
-    lower.close();
+    stored.close();
   }
 
   static byte[] join(byte[] series, byte[] key) {
     byte[] row = Arrays.copyOf(series, series.length + key.length);
     System.arraycopy(key, 0, row, series.length, key.length);
     return row;
+  }
+
+  /** Returns whether the visitor wants more. */
+  private boolean visitRow(BufferedRows newer, BiPredicate<byte[], byte[]> visitor) {
+    byte[] key = withoutSeries(stored.key());
+    WriteBuffer.Range deleted = newer.deletedRangeAt(key);
+    if (deleted != null) {
+      stored.skipTo(join(series, downwards ? deleted.from() : deleted.to()));
+      return true;
+    }
+    return newer.visitThrough(key, visitor)
+        && (newer.hasJustPassed(key) || visitor.test(key, stored.value()));
+  }
+
+  private boolean isAtTheEnd(byte[] position) {
+    return downwards
+        ? Arrays.compareUnsigned(position, from) <= 0
+        : Arrays.compareUnsigned(position, to) >= 0;
+  }
+
+  private byte[] withoutSeries(byte[] row) {
+    return Arrays.copyOfRange(row, series.length, row.length);
   }
 }

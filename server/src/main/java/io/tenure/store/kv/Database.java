@@ -2,6 +2,7 @@ package io.tenure.store.kv;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.Checkpoint;
@@ -56,6 +57,10 @@ final class Database implements AutoCloseable {
     return new Cursor(db, series, from, to, downwards);
   }
 
+  ScanBudget newScanBudget() {
+    return new ScanBudget(db);
+  }
+
   /** No family is dropped while this is open, since one that is empty now may have rows in it. */
   FrozenRows freeze() {
     synchronized (expiring) {
@@ -69,7 +74,9 @@ final class Database implements AutoCloseable {
     var batch = new RocksBatch(buffer.sizeBytes());
     synchronized (expiring) {
       try {
-        buffer.replayInOrder(new Router(batch));
+        var deletions = new DeletionRuns(db, batch);
+        buffer.replayInOrder(new Router(batch, deletions));
+        deletions.endRun();
         try (WriteOptions unlogged = new WriteOptions();
             WriteBatch rows = batch.toNative()) {
           db.write(unlogged.setDisableWAL(true), rows);
@@ -138,8 +145,10 @@ final class Database implements AutoCloseable {
   /** Sends each change to the families that it concerns. */
   private final class Router implements WriteBuffer.Changes {
     private final RocksBatch batch;
+    private final DeletionRuns deletions;
 
-    Router(RocksBatch batch) {
+    Router(RocksBatch batch, DeletionRuns deletions) {
+      this.deletions = deletions;
       this.batch = batch;
     }
 
@@ -152,13 +161,14 @@ final class Database implements AutoCloseable {
     @Override
     public void delete(byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
       expiring.delete(batch, bytes, keyStart, keyEnd);
-      batch.delete(RocksBatch.DEFAULT_FAMILY, bytes, keyStart, keyEnd);
+      deletions.add(Arrays.copyOfRange(bytes, keyStart, keyEnd));
     }
 
     @Override
     public void put(byte[] bytes, int keyStart, int keyEnd, int valueEnd) throws RocksDBException {
       // An older value in an expiring family would hide this one.
       expiring.delete(batch, bytes, keyStart, keyEnd);
+      deletions.endRun();
       batch.put(RocksBatch.DEFAULT_FAMILY, bytes, keyStart, keyEnd, valueEnd);
     }
 

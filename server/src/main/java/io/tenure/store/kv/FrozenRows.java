@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /** The rows of all of a database's families, as they were at one moment, in one order. */
@@ -26,7 +26,9 @@ final class FrozenRows implements AutoCloseable {
   private static final class Source {
     final int age;
     final Function<ReadOptions, RocksIterator> opener;
-    RocksIterator rows;
+    Stepper rows;
+
+    /** That of its present row. If it is at none, it has no more rows below this. */
     byte[] key;
 
     Source(int age, byte[] firstKey, Function<ReadOptions, RocksIterator> opener) {
@@ -35,17 +37,20 @@ final class FrozenRows implements AutoCloseable {
       this.opener = opener;
     }
 
-    /** Moves to its first row, or to its next. Returns false if there is none. */
-    boolean advance(ReadOptions options) throws RocksDBException {
+    boolean isAtRow() {
+      return rows != null && rows.key() != null;
+    }
+
+    /** Returns false if it has nothing more. */
+    boolean step(byte[] to) {
       if (rows == null) {
-        rows = opener.apply(options);
-        rows.seek(key);
-      } else {
-        rows.next();
+        rows = new Stepper(key, to, /* downwards= */ false, opener);
       }
-      rows.status();
-      key = rows.isValid() ? rows.key() : null;
-      return key != null;
+      if (!rows.step()) {
+        return false;
+      }
+      key = isAtRow() ? rows.key() : rows.position();
+      return true;
     }
   }
 
@@ -62,25 +67,22 @@ final class FrozenRows implements AutoCloseable {
     this.onClose = onClose;
   }
 
-  /** Visits the rows from this key upwards, until the visitor returns false. */
-  void scan(byte[] from, BiPredicate<byte[], byte[]> visitor) {
+  /** As {@link Snapshot#scanSlice}. */
+  void scanSlice(
+      byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor, Consumer<byte[]> onCut) {
     List<Source> sources = new ArrayList<>();
     for (Family family : newestFirst) {
+      Function<ReadOptions, RocksIterator> opener = it -> family.newIterator(frozen(it));
       family
           .firstPossibleKeyFrom(from)
-          .ifPresent(key -> sources.add(new Source(sources.size(), key, family::newIterator)));
+          .ifPresent(key -> sources.add(new Source(sources.size(), key, opener)));
     }
-    sources.add(new Source(sources.size(), from, db::newIterator));
-    try (ReadOptions options = new ReadOptions()) {
-      // One pass over everything must not push the rows that objects are using out of the cache.
-      options.setSnapshot(moment).setTotalOrderSeek(true).setFillCache(false);
-      try {
-        merge(sources, options, visitor);
-      } finally {
-        sources.stream().filter(it -> it.rows != null).forEach(it -> it.rows.close());
-      }
-    } catch (RocksDBException e) {
-      throw DiskException.of(e);
+    sources.add(new Source(sources.size(), from, it -> db.newIterator(frozen(it))));
+    sources.removeIf(source -> Arrays.compareUnsigned(source.key, to) >= 0);
+    try {
+      merge(sources, from, to, visitor, onCut);
+    } finally {
+      sources.stream().filter(it -> it.rows != null).forEach(it -> it.rows.close());
     }
   }
 
@@ -90,21 +92,34 @@ final class FrozenRows implements AutoCloseable {
     onClose.run();
   }
 
-  private static void merge(
-      List<Source> sources, ReadOptions options, BiPredicate<byte[], byte[]> visitor)
-      throws RocksDBException {
+  /** One pass over everything must not push the rows that objects are using out of the cache. */
+  private ReadOptions frozen(ReadOptions options) {
+    return options.setSnapshot(moment).setTotalOrderSeek(true).setFillCache(false);
+  }
+
+  private void merge(
+      List<Source> sources,
+      byte[] from,
+      byte[] to,
+      BiPredicate<byte[], byte[]> visitor,
+      Consumer<byte[]> onCut) {
+    var budget = new ScanBudget(db);
     Queue<Source> waiting = new PriorityQueue<>(BY_KEY_THEN_NEWEST);
     waiting.addAll(sources);
     byte[] lastVisited = null;
     while (!waiting.isEmpty()) {
       Source next = waiting.remove();
-      if (next.rows != null && !Arrays.equals(next.key, lastVisited)) {
+      boolean isNew = !Arrays.equals(next.key, lastVisited);
+      if (isNew && budget.isSpent() && !Arrays.equals(next.key, from)) {
+        onCut.accept(next.key);
+        return;
+      } else if (isNew && next.isAtRow()) {
         lastVisited = next.key;
         if (!visitor.test(next.key, next.rows.value())) {
           return;
         }
       }
-      if (next.advance(options)) {
+      if (next.step(to)) {
         waiting.add(next);
       }
     }

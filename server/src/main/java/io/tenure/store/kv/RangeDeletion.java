@@ -26,15 +26,6 @@ final class RangeDeletion implements Consumer<WriteBuffer> {
 
   @Override
   public void accept(WriteBuffer buffer) {
-    ranges.sort(Range.ORDER);
-    List<Range> disjoint = new ArrayList<>();
-    for (Range range : ranges) {
-      if (disjoint.isEmpty() || !disjoint.getLast().contains(range.from())) {
-        disjoint.add(range);
-      } else if (Arrays.compareUnsigned(range.to(), disjoint.getLast().to()) > 0) {
-        disjoint.add(new Range(disjoint.removeLast().from(), range.to()));
-      }
-    }
-    buffer.deleteRangesIn(series, disjoint);
+    buffer.deleteRangesIn(series, Range.union(ranges));
   }
 }

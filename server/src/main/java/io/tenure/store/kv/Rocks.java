@@ -77,8 +77,13 @@ public final class Rocks implements AutoCloseable {
   }
 
   /** Nothing else waits for a read aside, so nothing else would show that the disk has stalled. */
-  public boolean hasReadTakenOver(Duration time) {
-    return readers.isAnyBusyFor(time);
+  public boolean hasReadStalledFor(Duration time) {
+    return readers.isAnyStalledFor(time);
+  }
+
+  /** To be called a few times a second, so that a stall is timed from its start. */
+  public void noteProgressOfReads() {
+    readers.noteProgress();
   }
 
   Executor readers() {

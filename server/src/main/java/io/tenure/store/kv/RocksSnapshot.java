@@ -37,7 +37,8 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
-  public boolean scan(byte[] from, BiPredicate<byte[], byte[]> visitor) {
+  public boolean scanSlice(
+      byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor, Consumer<byte[]> onCut) {
     WriteBehind.await(taken);
     FrozenRows view = beginScan();
     if (view == null) {
@@ -45,7 +46,7 @@ final class RocksSnapshot implements Snapshot {
     }
     try {
       boolean isReserved = Arrays.compareUnsigned(from, RocksTable.FIRST_UNRESERVED_KEY) < 0;
-      view.scan(isReserved ? RocksTable.FIRST_UNRESERVED_KEY : from, visitor);
+      view.scanSlice(isReserved ? RocksTable.FIRST_UNRESERVED_KEY : from, to, visitor, onCut);
       return true;
     } finally {
       endScan();

@@ -108,9 +108,19 @@ public final class RocksTable implements Table, AutoCloseable {
       BiPredicate<byte[], byte[]> visitor) {
     requireOpen();
     requireUnreserved(series);
-    if (Arrays.compareUnsigned(from, to) < 0) {
-      rows.scan(series, from, to, downwards, visitor);
-    }
+    rows.scan(series, from, to, downwards, () -> false, visitor);
+  }
+
+  @Override
+  public byte[] scanSlice(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor) {
+    requireOpen();
+    requireUnreserved(series);
+    return rows.scan(series, from, to, downwards, database.newScanBudget()::isSpent, visitor);
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.tenure.store.kv;
 
+import java.util.Arrays;
 import java.util.function.BiPredicate;
 
 /**
- * Keys and values, ordered by unsigned bytes. Keys that start with a zero byte are reserved.
+ * Keys and values, ordered by unsigned bytes. Keys that start with a zero byte are reserved, and
+ * none may start with 0xff.
  *
  * <p>A row either stands alone and is found by its key, or is one of a <em>series</em> and is found
  * by a scan. A series is a prefix that no row outside it has.
@@ -14,6 +16,11 @@ import java.util.function.BiPredicate;
 public interface Table {
   /** A scan is much cheaper if few other series start with the same so many bytes. */
   int TELLING_BYTES = 5;
+
+  /** The lowest key that is higher than this one. */
+  static byte[] keyAfter(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
 
   /** Returns null if there is no such key. */
   byte[] get(byte[] key);
@@ -33,8 +40,26 @@ public interface Table {
   /**
    * Visits a series from {@code from} up to but not including {@code to}, upwards or downwards,
    * until the visitor returns false. Those keys, and the visitor's, are without the prefix.
+   *
+   * <p>It takes time for each row that the range has ever had, until the deleted ones have left the
+   * disk. Where a user decides how many those are, use {@link #scanSlice}.
    */
   void scan(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor);
+
+  /**
+   * Like {@link #scan}, but stops early once it has passed over many deleted rows.
+   *
+   * @return null if the range has ended or the visitor has had enough. Otherwise the position to
+   *     resume from, which takes the place of {@code from}, or of {@code to} if going downwards. It
+   *     lies strictly between the two, and is a key that the series has had, or {@link #keyAfter}
+   *     one.
+   */
+  byte[] scanSlice(
       byte[] series,
       byte[] from,
       byte[] to,
@@ -52,8 +77,8 @@ public interface Table {
 
   /**
    * Runs reads that may wait for the disk, where they keep no commit waiting: perhaps on another
-   * thread, and later. They may use only {@link #get}, {@link #scan} and snapshots, and are dropped
-   * if the table is closed or has too many waiting.
+   * thread, and later. They may use only {@link #get}, scans and snapshots, and are dropped if the
+   * table is closed or has too many waiting.
    */
   void readAside(Runnable reads);
 

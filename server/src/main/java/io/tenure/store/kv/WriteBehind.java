@@ -2,16 +2,13 @@ package io.tenure.store.kv;
 
 import static io.tenure.store.kv.WriteBuffer.isDeletion;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -87,57 +84,31 @@ final class WriteBehind {
     return isDeletion(value) ? null : value != null ? value : database.get(key);
   }
 
-  void scan(
+  /** As {@link Table#scanSlice}. It asks after each step whether it must stop. */
+  byte[] scan(
       byte[] series,
       byte[] from,
       byte[] to,
       boolean downwards,
+      BooleanSupplier mustStop,
       BiPredicate<byte[], byte[]> visitor) {
-    NavigableMap<byte[], byte[]> found = new TreeMap<>(Arrays::compareUnsigned);
-    List<WriteBuffer.Range> deleted = new ArrayList<>(0);
+    if (Arrays.compareUnsigned(from, to) >= 0) {
+      return null;
+    }
     while (true) {
       long sealsBefore = seals;
       try (Cursor stored = database.open(series, from, to, downwards)) {
+        BufferedRows.Copy newer;
+        BufferedRows.Copy older;
         synchronized (this) {
           if (seals != sealsBefore) {
             continue; // The buffer that was just emptied may have had rows that the cursor lacks.
           }
-          filling.collect(series, from, to, found, deleted);
-          sealed.collect(series, from, to, found, deleted);
+          newer = filling.copy(series, from, to);
+          older = sealed.copy(series, from, to);
         }
-        merge(stored, deleted, downwards ? found.descendingMap() : found, visitor);
-        return;
+        return stored.visit(new BufferedRows(newer, older, downwards), mustStop, visitor);
       }
     }
-  }
-
-  private static void merge(
-      Cursor older,
-      List<WriteBuffer.Range> deleted,
-      NavigableMap<byte[], byte[]> newer,
-      BiPredicate<byte[], byte[]> visitor) {
-    BiPredicate<byte[], byte[]> merge =
-        (key, stored) -> {
-          if (WriteBuffer.anyContains(deleted, key)) {
-            return drain(newer.headMap(key, true), visitor);
-          } else if (newer.isEmpty()) {
-            return visitor.test(key, stored);
-          }
-          newer.putIfAbsent(key, stored);
-          return drain(newer.headMap(key, true), visitor);
-        };
-    if (older.visit(merge)) {
-      drain(newer, visitor);
-    }
-  }
-
-  private static boolean drain(
-      NavigableMap<byte[], byte[]> rows, BiPredicate<byte[], byte[]> visitor) {
-    for (Map.Entry<byte[], byte[]> row; (row = rows.pollFirstEntry()) != null; ) {
-      if (!isDeletion(row.getValue()) && !visitor.test(row.getKey(), row.getValue())) {
-        return false;
-      }
-    }
-    return true;
   }
 }

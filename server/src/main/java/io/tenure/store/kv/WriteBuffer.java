@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.stream.IntStream;
 import org.rocksdb.RocksDBException;
 
@@ -44,7 +43,7 @@ final class WriteBuffer {
   private static final int BYTES_PER_CHAIN = 64;
   private static final int FIRST_BYTES = 4 << 10;
 
-  /** Each read of a series is compared with all of its deleted ranges. */
+  /** Each read of a series sorts all of its deleted ranges. */
   private static final int MOST_RANGES_IN_SERIES = 1 << 10;
 
   @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
@@ -52,6 +51,21 @@ final class WriteBuffer {
     static final Comparator<Range> ORDER =
         Comparator.comparing(Range::from, Arrays::compareUnsigned)
             .thenComparing(Range::to, Arrays::compareUnsigned);
+
+    /** The same keys, in ranges that are in order and do not overlap. */
+    static List<Range> union(List<Range> ranges) {
+      List<Range> sorted = new ArrayList<>(ranges);
+      sorted.sort(ORDER);
+      List<Range> disjoint = new ArrayList<>();
+      for (Range range : sorted) {
+        if (disjoint.isEmpty() || !disjoint.getLast().contains(range.from())) {
+          disjoint.add(range);
+        } else if (Arrays.compareUnsigned(range.to(), disjoint.getLast().to()) > 0) {
+          disjoint.add(new Range(disjoint.removeLast().from(), range.to()));
+        }
+      }
+      return disjoint;
+    }
 
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(key, from) >= 0 && Arrays.compareUnsigned(key, to) < 0;
@@ -174,32 +188,18 @@ final class WriteBuffer {
     return null;
   }
 
-  /**
-   * Adds the series' rows in [from, to), deleted ones too, unless a newer buffer has replaced or
-   * deleted them. Then it adds the ranges that this one has deleted.
-   */
-  void collect(
-      byte[] series,
-      byte[] from,
-      byte[] to,
-      NavigableMap<byte[], byte[]> found,
-      List<Range> deleted) {
+  /** The series' rows in [from, to), deleted and replaced ones too, and its deleted ranges. */
+  BufferedRows.Copy copy(byte[] series, byte[] from, byte[] to) {
+    List<Map.Entry<byte[], byte[]>> found = new ArrayList<>();
     for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
       if (isWithin(row, series, from, to)) {
         byte[] key = Arrays.copyOfRange(rows.array(), row + KEY + series.length, keyEnd(row));
-        if (!found.containsKey(key) && !anyContains(deleted, key)) {
-          found.put(key, valueOf(row));
-        }
+        found.add(Map.entry(key, valueOf(row)));
       }
     }
-    if (!deletedInSeries.isEmpty()) {
-      deleted.addAll(
-          deletedInSeries.getOrDefault(UnsafeByteOperations.unsafeWrap(series), List.of()));
-    }
-  }
-
-  static boolean anyContains(List<Range> ranges, byte[] key) {
-    return !ranges.isEmpty() && ranges.stream().anyMatch(range -> range.contains(key));
+    List<Range> deleted =
+        deletedInSeries.getOrDefault(UnsafeByteOperations.unsafeWrap(series), List.of());
+    return new BufferedRows.Copy(found, List.copyOf(deleted));
   }
 
   private boolean isWithin(int row, byte[] series, byte[] from, byte[] to) {

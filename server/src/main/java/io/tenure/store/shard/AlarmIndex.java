@@ -25,7 +25,7 @@ import java.util.function.BiPredicate;
 final class AlarmIndex {
   private static final byte[] NO_VALUE = {0};
   private static final byte[] BEFORE_ALL = position(0, "");
-  private static final byte[] AFTER_ALL = position(Long.MAX_VALUE, "");
+  static final byte[] AFTER_ALL = position(Long.MAX_VALUE, "");
 
   private final Table table;
   private byte[] lowerBound = BEFORE_ALL;
@@ -115,8 +115,8 @@ final class AlarmIndex {
   }
 
   /**
-   * Returns where a search must start. The searcher then owes a call of {@link #lowerBoundTo}: with
-   * what {@link #search} returned, or with this position if the search was lost.
+   * Returns where a search must start. The searcher then owes calls of {@link #lowerBoundTo}: with
+   * the first row that it finds, and with the start of whatever it leaves unread.
    */
   byte[] takeLowerBound() {
     byte[] taken = lowerBound;
@@ -131,22 +131,19 @@ final class AlarmIndex {
   }
 
   /**
-   * Visits objects with their times until the visitor returns false, and returns the position of
-   * the first. Any thread may call this.
+   * Visits the objects in [from, to) with their times, and returns what {@link Table#scanSlice}
+   * does. Any thread may call this.
    */
-  byte[] search(byte[] from, BiPredicate<String, Long> visitor) {
-    byte[][] first = {null};
-    table.scan(
+  byte[] searchSlice(byte[] from, byte[] to, BiPredicate<String, Long> visitor) {
+    return table.scanSlice(
         Rows.alarms(),
         from,
-        AFTER_ALL,
+        to,
         /* downwards= */ false,
         (position, _) -> {
-          first[0] = first[0] != null ? first[0] : position;
           var object = new String(position, Long.BYTES, position.length - Long.BYTES, UTF_8);
           return visitor.test(object, millisOf(position));
         });
-    return first[0] != null ? first[0] : AFTER_ALL;
   }
 
   static byte[] firstPositionAfter(long millis) {
@@ -158,7 +155,7 @@ final class AlarmIndex {
     return ByteBuffer.allocate(Long.BYTES + name.length).putLong(millis).put(name).array();
   }
 
-  private static long millisOf(byte[] position) {
+  static long millisOf(byte[] position) {
     return ByteBuffer.wrap(position).getLong();
   }
 }

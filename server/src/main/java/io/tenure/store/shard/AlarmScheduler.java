@@ -11,12 +11,12 @@ import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.WakeUp;
 import io.tenure.wire.WakeUpResult;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * While its replica leads, asks hosts to wake the objects whose alarms are due, oldest first.
@@ -48,7 +48,6 @@ final class AlarmScheduler {
 
   private final Machine.Parts parts;
   private final Loop loop;
-  private final AlarmIndex index;
   private final Tenancies tenancies;
   private final WakeUpTargets targets;
   private final OutboxSweep sweep;
@@ -60,15 +59,14 @@ final class AlarmScheduler {
    */
   private final Set<String> deferred = ConcurrentHashMap.newKeySet();
 
-  /** Null unless a search of the index is under way. */
-  private Search search;
+  private final AlarmSearches searches;
 
   AlarmScheduler(Machine.Parts parts, Ledger ledger, HostChooser hosts) {
     this.parts = parts;
     this.loop = parts.loop();
-    this.index = ledger.alarms;
     this.tenancies = ledger.tenancies;
-    this.sweep = new OutboxSweep(loop, parts.table(), index, ledger.leases);
+    this.sweep = new OutboxSweep(loop, parts.table(), ledger.alarms, ledger.leases);
+    this.searches = new AlarmSearches(loop, parts.table(), ledger.alarms, new Window());
     this.targets = new WakeUpTargets(hosts);
   }
 
@@ -83,14 +81,10 @@ final class AlarmScheduler {
         wakeUps.remove();
       }
     }
-    if (search != null && nowNanos - search.startedNanos > TIMEOUT_NANOS) {
-      index.lowerBoundTo(search.from);
-      search = null;
+    if (!searches.isUnderWay() && open.size() <= WINDOW / 2) {
+      sweep.tick(this::wakeUnlessOpen);
     }
-    if (search == null && open.size() <= WINDOW / 2) {
-      sweep.tick(late -> wake(late.stream().filter(it -> !open.containsKey(it)).toList(), 0));
-    }
-    searchIfNeeded();
+    searches.advance();
   }
 
   /** Only the leader calls this. */
@@ -110,7 +104,7 @@ final class AlarmScheduler {
       open.remove(object);
       // Each search passes over the open ones, so it should find at least as many new ones.
       if (open.size() == WINDOW / 2) {
-        searchIfNeeded();
+        searches.advance();
       }
     } else if (tenancies.alive().stream().anyMatch(it -> it.getHost().equals(result.getHolder()))) {
       send(object, new Target(result.getHolder(), true), wakeUp.declines);
@@ -124,11 +118,8 @@ final class AlarmScheduler {
     }
   }
 
-  private void searchIfNeeded() {
-    if (search == null && open.size() < WINDOW && index.mayHaveDue(loop.wallMillis())) {
-      search = new Search();
-      parts.table().readAside(search);
-    }
+  private void wakeUnlessOpen(List<String> objects) {
+    wake(objects.stream().filter(it -> !open.containsKey(it)).toList(), 0);
   }
 
   private void wake(List<String> objects, int declines) {
@@ -152,36 +143,21 @@ final class AlarmScheduler {
     parts.outbox().send(Address.host(target.host()), wakeUp);
   }
 
-  /** Runs on a reader's thread, since it may wait for the disk. */
-  private final class Search implements Runnable {
-    final byte[] from = index.takeLowerBound();
-    final long startedNanos = loop.nanoTime();
-    private final long nowMillis = loop.wallMillis();
-    private final Set<String> skipped = Set.copyOf(open.keySet());
-
+  private final class Window implements AlarmSearches.Window {
     @Override
-    public void run() {
-      List<String> due = new ArrayList<>();
-      byte[] first =
-          index.search(
-              from,
-              (object, millis) -> {
-                if (millis <= nowMillis
-                    && !skipped.contains(object)
-                    && !deferred.contains(object)) {
-                  due.add(object);
-                }
-                return millis <= nowMillis && due.size() + skipped.size() < WINDOW;
-              });
-      loop.execute(() -> finish(first, due));
+    public int room() {
+      return WINDOW - open.size();
     }
 
-    private void finish(byte[] first, List<String> due) {
-      if (equals(search)) {
-        search = null;
-        index.lowerBoundTo(first);
-        wake(due, 0);
-      }
+    @Override
+    public Predicate<String> alreadyWoken() {
+      Set<String> woken = Set.copyOf(open.keySet());
+      return object -> woken.contains(object) || deferred.contains(object);
+    }
+
+    @Override
+    public void wake(List<String> objects) {
+      wakeUnlessOpen(objects);
     }
   }
 }

@@ -66,7 +66,12 @@ final class Contents {
     }
   }
 
-  /** Any thread may call this. Each key is read as of the lease, or of some later commit. */
+  /**
+   * Any thread may call this. Each key is read as of the lease, or of some later commit.
+   *
+   * <p>Among many deleted rows the page ends early, and may be empty. It still says for which keys
+   * it speaks, so a host of any version asks for the rest, if it needs that.
+   */
   Page load(String object, Lease lease, Load load) {
     // Going up, a page also says how far beyond its range there is nothing. Otherwise each append
     // to a log would leave an unknown gap before it, and the next read would have to load again.
@@ -101,7 +106,12 @@ final class Contents {
             return false;
           }
         };
-    state.scan(object, lease, load.getFrom(), end, load.getDownwards(), visitor);
+    byte[] cut = state.scanSlice(object, lease, load.getFrom(), end, load.getDownwards(), visitor);
+    if (cut != null && load.getDownwards()) {
+      page.setFrom(ByteString.copyFrom(cut));
+    } else if (cut != null) {
+      page.setTo(ByteString.copyFrom(cut));
+    }
     return page.build();
   }
 
@@ -118,6 +128,7 @@ final class Contents {
     Events.Builder page = Events.newBuilder().setFirst(first);
     long[] bytes = {0};
     if (first <= upTo) {
+      // The range has never had more rows than an object keeps events, so it needs no slices.
       table.scan(
           Rows.events(object),
           Rows.event(first),

@@ -10,7 +10,6 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.OpaqueKey;
 import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.BiConsumer;
 
 /**
@@ -148,9 +147,7 @@ final class KeyRecords {
   void eraseMarks(String object, Lease lease) {
     if (lease.getHasOpaqueKeys()) {
       byte[] first = Rows.keyMark(object, "");
-      byte[] end = Arrays.copyOf(first, first.length + 1);
-      end[first.length] = (byte) 0xff;
-      table.deleteRange(first, end);
+      table.deleteRange(first, Rows.endOf(first));
     }
   }
 

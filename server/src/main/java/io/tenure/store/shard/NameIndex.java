@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.tenure.raft.api.Scans;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
@@ -10,6 +11,7 @@ import io.tenure.wire.ListNames;
 import io.tenure.wire.Names;
 import io.tenure.wire.StateKeys;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * The names of a shard's objects, in order, for listing them. Leases cannot serve for that: they
@@ -51,22 +53,30 @@ record NameIndex(Table table) {
     }
   }
 
-  /** Any thread may call this. */
-  Names list(ListNames request) {
+  /**
+   * Reads a page, a slice at each call, on any thread. An edge takes a short page for the shard's
+   * last, so there is no page until it is full or the names have ended.
+   */
+  Scans.Sliced<Names> list(ListNames request) {
     byte[] prefix = request.getPrefixBytes().toByteArray();
     byte[] after = (request.getAfter() + '\0').getBytes(UTF_8);
-    byte[] from = Arrays.compareUnsigned(prefix, after) > 0 ? prefix : after;
     byte[] to = request.getPrefixBytes().concat(AFTER_TEXT).toByteArray();
     int limit = Math.min(request.getLimit(), MAX_PAGE_SIZE + 1);
     Names.Builder page = Names.newBuilder();
-    if (Arrays.compareUnsigned(from, to) < 0) {
-      table.scan(
-          Rows.names(),
-          from,
-          to,
-          /* downwards= */ false,
-          (name, _) -> page.addObjects(new String(name, UTF_8)).getObjectsCount() < limit);
-    }
-    return page.build();
+    return new Scans.Sliced<>() {
+      private byte[] from = Arrays.compareUnsigned(prefix, after) > 0 ? prefix : after;
+
+      @Override
+      public Optional<Names> readSlice() {
+        from =
+            table.scanSlice(
+                Rows.names(),
+                from,
+                to,
+                /* downwards= */ false,
+                (name, _) -> page.addObjects(new String(name, UTF_8)).getObjectsCount() < limit);
+        return from == null ? Optional.of(page.build()) : Optional.empty();
+      }
+    };
   }
 }

@@ -5,10 +5,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.raft.api.Records;
 import io.tenure.store.export.Exporter;
 import io.tenure.store.kv.Snapshot;
+import io.tenure.store.kv.Table;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
-import java.util.Arrays;
 import java.util.Optional;
 
 /** Reads all that a shard knows of its objects, in the form that {@link ObjectImporter} takes. */
@@ -17,14 +17,14 @@ final class ObjectExporter implements Exporter {
   public Optional<ExportPage> read(Snapshot snapshot, ByteString from) {
     ExportPage.Builder page = ExportPage.newBuilder();
     boolean wasOpen =
-        snapshot.scan(
+        snapshot.scanSlice(
             Rows.keyClock(),
-            (key, value) -> {
-              if (Arrays.equals(key, Rows.keyClock())) {
-                page.setKeyClock(ByteString.copyFrom(value));
-              }
+            Table.keyAfter(Rows.keyClock()),
+            (_, value) -> {
+              page.setKeyClock(ByteString.copyFrom(value));
               return false;
-            });
+            },
+            _ -> {});
     return wasOpen
         ? Exporter.fill(page, snapshot, from, (key, value) -> add(key, value, page))
         : Optional.empty();

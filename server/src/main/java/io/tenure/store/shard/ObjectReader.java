@@ -62,8 +62,9 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
   long firstKeyMillisFrom(long fromMillis) {
     long[] reachedMillis = {fromMillis};
     long[] leftBytes = {MOST_SEARCHED_BYTES};
-    snapshot.scan(
+    snapshot.scanSlice(
         Rows.firstKeyResultAt(fromMillis),
+        Rows.firstKeyResultAt(Long.MAX_VALUE),
         (key, value) -> {
           if (!(RowKey.of(key) instanceof RowKey.KeyResultRow row)) {
             return false;
@@ -73,7 +74,8 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
           String spelledOut = RowKey.spelledOutKeyIn(key);
           boolean isUnderOwnTime = spelledOut == null || Keys.timeOf(spelledOut) == row.millis();
           return leftBytes[0] > 0 && !(isUnderOwnTime && row.object().equals(object));
-        });
+        },
+        _ -> {});
     return reachedMillis[0];
   }
 
@@ -92,19 +94,18 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
     private long bytes;
 
     void scan(byte[] prefix, byte[] from, BiConsumer<byte[], byte[]> visitor) {
-      snapshot.scan(
+      snapshot.scanSlice(
           Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix,
+          Rows.endOf(prefix),
           (key, value) -> {
-            if (key.length < prefix.length
-                || !Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length)) {
-              return false;
-            } else if (bytes >= Exporter.PAGE_BYTES) {
+            if (bytes >= Exporter.PAGE_BYTES) {
               next = key;
               return false;
             }
             visitor.accept(key, value);
             return true;
-          });
+          },
+          cut -> next = cut);
     }
 
     void add(OpaqueKey key) {

@@ -1,6 +1,7 @@
 package io.tenure.store.shard;
 
 import io.tenure.loop.Loop;
+import io.tenure.store.kv.SingleRead;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.OutboxWakes;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 final class OutboxSweep {
   private static final int PAGE_ROWS = 128;
 
-  /** After a page that was lost, and between two sweeps. */
+  /** Between two sweeps. */
   private static final long PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Loop loop;
@@ -34,7 +35,7 @@ final class OutboxSweep {
   private long nextPageNanos;
 
   /** The page that is being read, or null. */
-  private Page page;
+  private SingleRead page;
 
   OutboxSweep(Loop loop, Table table, AlarmIndex index, Leases leases) {
     this.loop = loop;
@@ -47,7 +48,10 @@ final class OutboxSweep {
   /** Reads the next page, if one is due. The leader calls this while no search is under way. */
   void tick(Consumer<List<String>> wake) {
     long soundMillis = loop.wallMillis() + OutboxWakes.MOST_BELIEVED_MILLIS;
-    if (loop.nanoTime() - nextPageNanos < 0 || !index.hasBeenSearched()) {
+    if (page != null) {
+      page.request();
+      return;
+    } else if (loop.nanoTime() - nextPageNanos < 0 || !index.hasBeenSearched()) {
       return;
     } else if (position == null && index.mayHaveOutboxAfter(soundMillis)) {
       throughMillis = index.lowerOutboxBoundTo(soundMillis);
@@ -55,9 +59,8 @@ final class OutboxSweep {
           index.mayHaveDue(throughMillis) ? AlarmIndex.firstPositionAfter(soundMillis) : null;
     }
     if (position != null) {
-      nextPageNanos = loop.nanoTime() + PAUSE_NANOS;
-      page = new Page(soundMillis, wake);
-      table.readAside(page);
+      page = new SingleRead(table, new Page(soundMillis, wake));
+      page.request();
     }
   }
 
@@ -79,7 +82,10 @@ final class OutboxSweep {
 
     @Override
     public void run() {
-      var _ = index.search(from, this::visit);
+      byte[] cut = index.searchSlice(from, AlarmIndex.AFTER_ALL, this::visit);
+      if (cut != null && AlarmIndex.millisOf(cut) <= toMillis) {
+        next = cut;
+      }
       loop.execute(this::finish);
     }
 
@@ -99,14 +105,12 @@ final class OutboxSweep {
     }
 
     private void finish() {
-      if (equals(page)) {
-        page = null;
-        position = next;
-        nextPageNanos = loop.nanoTime() + (next == null ? PAUSE_NANOS : 0);
-        // A wake-up may be lost, so the next sweep looks again.
-        index.raiseOutboxBoundTo(latestMillis);
-        wake.accept(late);
-      }
+      page = null;
+      position = next;
+      nextPageNanos = loop.nanoTime() + (next == null ? PAUSE_NANOS : 0);
+      // A wake-up may be lost, so the next sweep looks again.
+      index.raiseOutboxBoundTo(latestMillis);
+      wake.accept(late);
     }
   }
 }

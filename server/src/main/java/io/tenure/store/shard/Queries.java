@@ -1,6 +1,9 @@
 package io.tenure.store.shard;
 
+import io.tenure.loop.Loop;
+import io.tenure.raft.api.Scans;
 import io.tenure.store.kv.Table;
+import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Events;
 import io.tenure.wire.Lease;
@@ -19,7 +22,13 @@ import java.util.function.Predicate;
  * Answers the questions that need no log entry. The replica may be a deposed leader, so an asker
  * either says how far the log must have been applied, or waits until the leader is confirmed.
  */
-record Queries(Table table, Ledger ledger, Moves moves, Predicate<TenancyRecord> isSteady) {
+record Queries(
+    Table table,
+    Ledger ledger,
+    Moves moves,
+    Scans scans,
+    Loop loop,
+    Predicate<TenancyRecord> isSteady) {
   /**
    * Whether the answer must wait for a log entry that proves who leads. A roster carries its own
    * index, and whoever asks for events names the last one that it knows of.
@@ -29,20 +38,20 @@ record Queries(Table table, Ledger ledger, Moves moves, Predicate<TenancyRecord>
   }
 
   /** Returns false if this replica is too far behind. The reply may come on any thread. */
-  boolean answer(Question question, Consumer<Answer.Builder> reply) {
+  boolean answer(Address asker, Question question, Consumer<Answer.Builder> reply) {
     if (table.appliedIndex() < question.getMinIndex()) {
       return false;
     }
     String object = question.getObject();
     Answer.Builder answer = Answer.newBuilder();
     switch (question.getKindCase()) {
-      case LOAD -> load(question, reply);
+      case LOAD -> load(asker, question, reply);
       case FIND_KEY -> reply.accept(answer.setKey(ledger.keys.find(object, question.getFindKey())));
       case READ_EVENTS -> {
-        return events(object, question.getReadEvents(), it -> reply.accept(answer.setEvents(it)));
+        return events(asker, question, it -> reply.accept(answer.setEvents(it)));
       }
       case ROSTER -> reply.accept(answer.setRoster(roster()));
-      case LIST_NAMES -> list(question.getListNames(), it -> reply.accept(answer.setNames(it)));
+      case LIST_NAMES -> list(asker, question, it -> reply.accept(answer.setNames(it)));
       case DESCRIBE ->
           reply.accept(
               answer.setDescription(
@@ -59,7 +68,7 @@ record Queries(Table table, Ledger ledger, Moves moves, Predicate<TenancyRecord>
    * it has the page, and nobody else writes while it may use one. An operator holds no lease,
    * though, so the object may leave and have its rows erased before they are read.
    */
-  private void load(Question question, Consumer<Answer.Builder> reply) {
+  private void load(Address asker, Question question, Consumer<Answer.Builder> reply) {
     String object = question.getObject();
     Load load = question.getLoad();
     Lease lease = ledger.lease(object);
@@ -69,34 +78,47 @@ record Queries(Table table, Ledger ledger, Moves moves, Predicate<TenancyRecord>
     } else if (StateRows.holdsStartOf(lease, load)) {
       send.accept(StateRows.inLease(lease));
     } else if (question.getMinIndex() > 0) {
-      table.readAside(() -> send.accept(ledger.contents.load(object, lease, load)));
+      scans.read(asker, question, () -> ledger.contents.load(object, lease, load), send);
     } else {
-      moves.readAside(
-          () -> ledger.contents.load(object, lease, load),
+      Consumer<Page> sendUnlessMoved =
           page -> {
             Lease now = ledger.lease(object);
             if (now.getMoves() == lease.getMoves() && now.getMovedTo() == 0) {
               send.accept(page);
             } else {
-              load(question, reply);
+              load(asker, question, reply);
             }
-          });
+          };
+      scans.read(
+          asker,
+          question,
+          () -> ledger.contents.load(object, lease, load),
+          onLoop(sendUnlessMoved));
     }
   }
 
-  private void list(ListNames request, Consumer<Names.Builder> reply) {
-    moves.readAside(
-        () -> ledger.names.list(request),
-        page -> reply.accept(moves.departures.addTo(page, request)));
+  private void list(Address asker, Question question, Consumer<Names.Builder> reply) {
+    ListNames request = question.getListNames();
+    scans.readInSlices(
+        asker,
+        question,
+        ledger.names.list(request),
+        onLoop(page -> reply.accept(moves.departures.addTo(page, request))));
   }
 
-  private boolean events(String object, ReadEvents read, Consumer<Events> reply) {
+  private boolean events(Address asker, Question question, Consumer<Events> reply) {
+    String object = question.getObject();
+    ReadEvents read = question.getReadEvents();
     Lease lease = ledger.lease(object);
     if (lease.getLastEvent() < read.getUpTo()) {
       return false;
     }
-    table.readAside(() -> reply.accept(ledger.contents.events(object, read, lease)));
+    scans.read(asker, question, () -> ledger.contents.events(object, read, lease), reply);
     return true;
+  }
+
+  private <T> Consumer<T> onLoop(Consumer<T> then) {
+    return result -> loop.execute(() -> then.accept(result));
   }
 
   Roster.Builder roster() {

@@ -49,6 +49,13 @@ final class Rows {
     return Arrays.copyOf(state, state.length - 1);
   }
 
+  /** Higher than all the keys that go on from this prefix with a letter or other text. */
+  static byte[] endOf(byte[] prefix) {
+    byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
+    end[prefix.length] = (byte) 0xff;
+    return end;
+  }
+
   static byte[] lease(String object) {
     return start('l', object, 0).array();
   }

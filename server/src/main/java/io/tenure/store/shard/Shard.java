@@ -8,6 +8,7 @@ import io.tenure.loop.Loop;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
+import io.tenure.raft.api.Scans;
 import io.tenure.raft.api.Watchers;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -95,7 +96,13 @@ public final class Shard implements Machine {
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.queries =
-        new Queries(parts.table(), ledger, moves, it -> expiry.isSteady(it, loop.nanoTime()));
+        new Queries(
+            parts.table(),
+            ledger,
+            moves,
+            new Scans(parts),
+            loop,
+            it -> expiry.isSteady(it, loop.nanoTime()));
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -237,7 +244,7 @@ public final class Shard implements Machine {
   }
 
   private void query(Address asker, Question question) {
-    if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
+    if (!queries.answer(asker, question, it -> answer(asker, question, it.build()))) {
       leadership.decline(asker, question);
     }
   }

@@ -80,8 +80,8 @@ record StateRows(Table table) {
         && (!lease.getHasLazyRows() || (!load.getDownwards() && isEager(load.getFrom())));
   }
 
-  /** Visits the keys in [from, to) until the visitor returns false. */
-  void scan(
+  /** Visits the keys in [from, to), and returns what {@link Table#scanSlice} does. */
+  byte[] scanSlice(
       String object,
       Lease lease,
       ByteString from,
@@ -93,34 +93,35 @@ record StateRows(Table table) {
             .filter(it -> !isBelow(it.getKey(), from) && isBelow(it.getKey(), to))
             .toList();
     // Those in the lease are below every row.
-    if (downwards) {
-      if (scanRows(object, lease, from, to, true, visitor)) {
-        visitAll(small.reversed(), visitor);
-      }
-    } else if (visitAll(small, visitor)) {
-      scanRows(object, lease, from, to, false, visitor);
+    if (!downwards) {
+      return visitAll(small, visitor) ? scanRows(object, lease, from, to, false, visitor) : null;
     }
+    boolean[] wantsMore = {true};
+    byte[] cut = scanRows(object, lease, from, to, true, it -> wantsMore[0] = visitor.test(it));
+    if (cut == null && wantsMore[0]) {
+      visitAll(small.reversed(), visitor);
+    }
+    return cut;
   }
 
-  private boolean scanRows(
+  private byte[] scanRows(
       String object,
       Lease lease,
       ByteString from,
       ByteString to,
       boolean downwards,
       Predicate<Entry> visitor) {
-    boolean[] wantsMore = {true};
     if (lease.getHasEagerRows() || (lease.getHasLazyRows() && isBelow(StateKeys.LAZY, to))) {
       // The table may be newer than the lease, and have rows for what is still in there.
       boolean isInLease = !lease.getHasEagerRows() && isEager(from);
-      table.scan(
+      return table.scanSlice(
           Rows.state(object),
           (isInLease ? StateKeys.LAZY : from).toByteArray(),
           to.toByteArray(),
           downwards,
-          (key, value) -> wantsMore[0] = visitor.test(entryOf(key, value)));
+          (key, value) -> visitor.test(entryOf(key, value)));
     }
-    return wantsMore[0];
+    return null;
   }
 
   private static boolean visitAll(List<Entry> entries, Predicate<Entry> visitor) {

@@ -5,24 +5,35 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
-/** A table for tests of the logic above it. */
+/**
+ * A table for tests of the logic above it. It keeps a tombstone for each row that was deleted by
+ * its key, as a null value, so that it can cut scans short as a real table does.
+ */
 public final class MemoryTable implements Table {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Runnable> staged = new ArrayList<>();
   private Executor readers = Runnable::run;
   private long appliedIndex;
+  private int mostSkipped = ScanBudget.MOST_SKIPPED_ROWS;
 
   /** Until this is called, reads aside run at once. */
   public void readAsideOn(Executor later) {
     readers = later;
   }
 
+  /** A slice of a scan then ends after so many tombstones. */
+  public void cutScansAfter(int tombstones) {
+    mostSkipped = tombstones;
+  }
+
   public int size() {
-    return rows.size();
+    return (int) rows.values().stream().filter(Objects::nonNull).count();
   }
 
   @Override
@@ -37,16 +48,45 @@ public final class MemoryTable implements Table {
       byte[] to,
       boolean downwards,
       BiPredicate<byte[], byte[]> visitor) {
+    visit(rows, series, from, to, downwards, Integer.MAX_VALUE, visitor);
+  }
+
+  @Override
+  public byte[] scanSlice(
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor) {
+    return visit(rows, series, from, to, downwards, mostSkipped, visitor);
+  }
+
+  private static byte[] visit(
+      NavigableMap<byte[], byte[]> rows,
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      int mostSkipped,
+      BiPredicate<byte[], byte[]> visitor) {
     if (Arrays.compareUnsigned(from, to) >= 0) {
-      return;
+      return null;
     }
     var range = rows.subMap(join(series, from), true, join(series, to), false);
+    int skipped = 0;
+    byte[] passed = null;
     for (var row : (downwards ? range.descendingMap() : range).entrySet()) {
-      byte[] key = Arrays.copyOfRange(row.getKey(), series.length, row.getKey().length);
-      if (!visitor.test(key, row.getValue())) {
-        return;
+      if (skipped == mostSkipped) {
+        return downwards ? passed : Table.keyAfter(passed);
+      }
+      passed = Arrays.copyOfRange(row.getKey(), series.length, row.getKey().length);
+      if (row.getValue() == null) {
+        skipped++;
+      } else if (!visitor.test(passed, row.getValue())) {
+        break;
       }
     }
+    return null;
   }
 
   @Override
@@ -61,7 +101,7 @@ public final class MemoryTable implements Table {
 
   @Override
   public void putIn(byte[] series, byte[] key, byte[] value) {
-    staged.add(() -> rows.compute(join(series, key), (_, _) -> value));
+    staged.add(() -> rows.put(join(series, key), value));
   }
 
   @Override
@@ -95,11 +135,12 @@ public final class MemoryTable implements Table {
       private boolean isClosed;
 
       @Override
-      public boolean scan(byte[] from, BiPredicate<byte[], byte[]> visitor) {
-        for (var row : copy.tailMap(from, true).entrySet()) {
-          if (isClosed || !visitor.test(row.getKey(), row.getValue())) {
-            break;
-          }
+      public boolean scanSlice(
+          byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor, Consumer<byte[]> onCut) {
+        byte[] cut =
+            isClosed ? null : visit(copy, new byte[0], from, to, false, mostSkipped, visitor);
+        if (cut != null) {
+          onCut.accept(cut);
         }
         return !isClosed;
       }

@@ -1,0 +1,122 @@
+package io.tenure.store.shard;
+
+import io.tenure.loop.Loop;
+import io.tenure.store.kv.SingleRead;
+import io.tenure.store.kv.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Searches the {@link AlarmIndex} for objects that are due, a slice at a time, on reader threads.
+ *
+ * <p>Every alarm that has rung or was put off leaves a deleted row in the index, and a replica that
+ * has just started must pass over all of them to be sure that no old alarm lies between. Alarms
+ * that fall due meanwhile should not wait for that. So a search that is cut short far in the past
+ * leaves that stretch to a second search, and jumps to the recent rows.
+ */
+final class AlarmSearches {
+  /** Longer than a failover, so the alarms that fell due during one are among the recent. */
+  private static final long RECENT_MILLIS = 10_000;
+
+  /** The wake-ups that may be open at one time. */
+  interface Window {
+    int room();
+
+    /** Says which objects need no wake-up, as of now. Any thread may use the result. */
+    Predicate<String> alreadyWoken();
+
+    void wake(List<String> objects);
+  }
+
+  private final Loop loop;
+  private final Table table;
+  private final AlarmIndex index;
+  private final Window window;
+  private final Search main = new Search();
+  private final Search ofThePast = new Search();
+
+  AlarmSearches(Loop loop, Table table, AlarmIndex index, Window window) {
+    this.loop = loop;
+    this.table = table;
+    this.index = index;
+    this.window = window;
+  }
+
+  /** Meanwhile the index's lower bound leaves out the rows that are being searched. */
+  boolean isUnderWay() {
+    return main.slice != null || ofThePast.slice != null;
+  }
+
+  /** Begins a search if one is needed, and asks again for any read that may have been dropped. */
+  void advance() {
+    if (ofThePast.slice != null) {
+      ofThePast.slice.request();
+    }
+    if (main.slice != null) {
+      main.slice.request();
+    } else if (window.room() > 0 && index.mayHaveDue(loop.wallMillis())) {
+      main.read(index.takeLowerBound(), AlarmIndex.AFTER_ALL);
+    }
+  }
+
+  private void resumeMain(byte[] position) {
+    byte[] recent = AlarmIndex.position(Math.max(0, loop.wallMillis() - RECENT_MILLIS), "");
+    boolean isFarBehind = Arrays.compareUnsigned(position, recent) < 0;
+    if (isFarBehind) {
+      ofThePast.read(position, recent);
+    }
+    main.read(isFarBehind ? recent : position, AlarmIndex.AFTER_ALL);
+  }
+
+  private final class Search {
+    /** Null while it is idle. */
+    SingleRead slice;
+
+    /** If it cannot read these rows now, or need not, a later search starts with them. */
+    void read(byte[] from, byte[] to) {
+      long nowMillis = loop.wallMillis();
+      int room = window.room();
+      if (slice != null || room <= 0 || AlarmIndex.millisOf(from) > nowMillis) {
+        index.lowerBoundTo(from);
+        return;
+      }
+      Predicate<String> isWoken = window.alreadyWoken();
+      slice = new SingleRead(table, () -> readSlice(from, to, nowMillis, room, isWoken));
+      slice.request();
+    }
+
+    /** Runs on a reader's thread, since it may wait for the disk. */
+    private void readSlice(
+        byte[] from, byte[] to, long nowMillis, int room, Predicate<String> isWoken) {
+      List<byte[]> firstRow = new ArrayList<>(1);
+      List<String> due = new ArrayList<>();
+      byte[] cut =
+          index.searchSlice(
+              from,
+              to,
+              (object, millis) -> {
+                if (firstRow.isEmpty()) {
+                  firstRow.add(AlarmIndex.position(millis, object));
+                }
+                if (millis <= nowMillis && !isWoken.test(object)) {
+                  due.add(object);
+                }
+                return millis <= nowMillis && due.size() < room;
+              });
+      loop.execute(
+          () -> {
+            slice = null;
+            firstRow.forEach(index::lowerBoundTo);
+            // The other search may have taken some of the room meanwhile.
+            window.wake(due.subList(0, Math.clamp(window.room(), 0, due.size())));
+            if (cut != null && equals(main)) {
+              resumeMain(cut);
+            } else if (cut != null) {
+              read(cut, to);
+            }
+          });
+    }
+  }
+}
