@@ -17,9 +17,6 @@ import java.util.function.ObjLongConsumer;
  * dropped; and leaders that go on believing in themselves after they have been replaced.
  */
 final class SimGroup {
-  /** Far fewer than a real table passes over in one slice, so that scans are often cut short. */
-  private static final int MOST_SKIPPED_ROWS = 32;
-
   private record Proposal(ByteString entry, long proposedNanos, long dueNanos) {}
 
   private static final class Replica {
@@ -84,7 +81,6 @@ final class SimGroup {
     if (world.chance(0.5)) {
       replica.table = new MemoryTable();
     }
-    replica.table.cutScansAfter(MOST_SKIPPED_ROWS);
     replica.table.readAsideOn(reads -> readLate(node, replica.table, reads));
     if (node.equals(leader)) {
       leader = null;

@@ -20,7 +20,9 @@ public final class MemoryTable implements Table {
   private final List<Runnable> staged = new ArrayList<>();
   private Executor readers = Runnable::run;
   private long appliedIndex;
-  private int mostSkipped = ScanBudget.MOST_SKIPPED_ROWS;
+
+  /** Far fewer than in a real table, so that simulations cut many scans short. */
+  private int mostSkipped = 32;
 
   /** Until this is called, reads aside run at once. */
   public void readAsideOn(Executor later) {
