@@ -66,6 +66,8 @@ public record KeyClockLag(long millis, long restedMillis) {
           redateIfMark(row, rowMillis);
         }
       }
+      case RowKey.HashedResultRow(String object, long periodMillis, ByteString hash) ->
+          row.setKey(ByteString.copyFrom(Rows.hashedResult(periodMillis + millis, object, hash)));
       default -> {}
     }
   }

@@ -1,7 +1,9 @@
 package io.tenure.store.shard;
 
+import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
+import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
@@ -10,6 +12,7 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.OpaqueKey;
 import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -18,7 +21,8 @@ import java.util.function.BiConsumer;
  *
  * <ul>
  *   <li>A UUIDv7 is filed under the time that it carries, and is later refused by that time alone.
- *   <li>An opaque key is filed under the key clock's time, and leaves a mark for good.
+ *   <li>An opaque key is filed under the key clock's time, and leaves a mark for good. From {@link
+ *       Formats#SECOND} on, those with a final outcome are kept by {@link HashedKeys}.
  *   <li>A UUIDv7 that is more than a window ahead of the key clock is filed like an opaque key, or
  *       its sender could have the result kept for ever. Its mark lies where the result would have
  *       been, and so goes when the key's own time is enough to refuse it.
@@ -34,15 +38,23 @@ final class KeyRecords {
   private static final long IN_ORDER_MILLIS = 60_000;
 
   private final Table table;
+  private final HashedKeys hashed;
   private KeyClock clock;
+  private boolean mayHash;
 
   KeyRecords(Table table) {
     this.table = table;
+    this.hashed = new HashedKeys(table);
     this.clock = Records.parse(KeyClock.parser(), table.get(Rows.keyClock()));
   }
 
   KeyClock clock() {
     return clock;
+  }
+
+  /** To be called before each entry is applied, with its format. */
+  void useFormat(int format) {
+    mayHash = format >= Formats.SECOND;
   }
 
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
@@ -61,7 +73,11 @@ final class KeyRecords {
         clock.getNowMillis() == 0
             ? record.getRecordedMillis()
             : KeyClockKeeper.latestNextMillis(clock);
-    if (keyMillis == Keys.NO_TIME) {
+    if (keyMillis == Keys.NO_TIME && mayHash && HashedKeys.isFinal(record)) {
+      lease.setHasOpaqueKeys(true);
+      addHashed(object, hashed.hashOf(key), record, presentMillis, table::putExpiring);
+      return;
+    } else if (keyMillis == Keys.NO_TIME) {
       lease.setHasOpaqueKeys(true);
       byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(presentMillis).array();
       table.put(Rows.keyMark(object, key), mark);
@@ -103,10 +119,25 @@ final class KeyRecords {
     }
   }
 
-  private void file(byte[] row, long millis, KeyRecord record, BiConsumer<byte[], byte[]> put) {
+  private void addHashed(
+      String object,
+      ByteString hash,
+      KeyRecord record,
+      long millis,
+      BiConsumer<byte[], byte[]> put) {
+    noteKeyAt(millis);
+    hashed.mark(object, hash);
+    hashed.file(object, hash, record, millis, clock, put);
+  }
+
+  private void noteKeyAt(long millis) {
     if (clock.getFirstKeyMillis() == 0 || millis + 1 < clock.getFirstKeyMillis()) {
       save(clock.toBuilder().setFirstKeyMillis(millis + 1));
     }
+  }
+
+  private void file(byte[] row, long millis, KeyRecord record, BiConsumer<byte[], byte[]> put) {
+    noteKeyAt(millis);
     if (millis >= clock.getHorizonMillis()) {
       put.accept(row, record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray());
     }
@@ -115,6 +146,11 @@ final class KeyRecords {
   FoundKey find(String object, String key) {
     long keyMillis = Keys.timeOf(key);
     if (keyMillis == Keys.NO_TIME) {
+      // A final outcome comes after any other that the key has had.
+      Optional<FoundKey> last = hashed.find(object, key, clock.getHorizonMillis());
+      if (last.isPresent()) {
+        return last.get();
+      }
       byte[] mark = table.get(Rows.keyMark(object, key));
       return mark == null
           ? FoundKey.getDefaultInstance()
@@ -134,13 +170,22 @@ final class KeyRecords {
   /** Files a key that has moved here, for what was left of its window in the other shard. */
   void adopt(String object, OpaqueKey key) {
     long filedMillis = Math.max(0, KeyClockKeeper.latestNextMillis(clock) - key.getAgeMillis());
+    KeyRecord record = Records.parse(KeyRecord.parser(), key.getResult());
+    if (key.getHash().size() == HashedKeys.HASH_BYTES) {
+      addHashed(object, key.getHash(), record, filedMillis, table::put);
+      return;
+    }
     byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(filedMillis).array();
     table.put(Rows.keyMark(object, key.getKey()), mark);
     if (key.hasResult()) {
-      KeyRecord record = Records.parse(KeyRecord.parser(), key.getResult());
       file(
           Rows.markedKeyResult(filedMillis, object, key.getKey()), filedMillis, record, table::put);
     }
+  }
+
+  /** Takes the marks of hashed keys from another shard or a backup. */
+  void adoptMarks(String object, ByteString hashes) {
+    hashed.mark(object, hashes);
   }
 
   /** For an object that lives in another shard. Its results here expire as usual. */
@@ -179,6 +224,7 @@ final class KeyRecords {
       table.deleteRange(
           Rows.firstKeyResultAt(clock.getHorizonMillis()),
           Rows.firstKeyResultAt(next.getHorizonMillis()));
+      hashed.forgetPeriodsBefore(next.getHorizonMillis());
     }
     save(next);
   }
@@ -207,6 +253,13 @@ final class KeyRecords {
     if (millis >= clock.getHorizonMillis()) {
       table.put(row, value);
     }
+  }
+
+  /** The same for a hashed key. This shard's periods may differ from the other's. */
+  void adoptResult(RowKey.HashedResultRow row, byte[] value) {
+    KeyRecord stored = Records.parse(KeyRecord.parser(), value);
+    long filedMillis = HashedKeys.filedMillis(row.periodMillis(), stored);
+    hashed.file(row.object(), row.hash(), stored, filedMillis, clock, table::put);
   }
 
   static boolean hasForgotten(KeyClock clock) {

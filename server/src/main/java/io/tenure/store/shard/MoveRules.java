@@ -196,6 +196,7 @@ final class MoveRules {
       return;
     }
     ledger.importer.addRows(piece.getRowsList());
+    ledger.keys.adoptMarks(object, piece.getKeyHashes());
     piece.getKeysList().forEach(key -> ledger.keys.adopt(object, key));
     for (ByteString bytes : piece.getCommitsList()) {
       Commit commit = Records.parse(Commit.parser(), bytes);

@@ -96,6 +96,9 @@ public final class MovedObjects {
     }
     boolean isHome = copy.shard() == shard;
     ObjectPiece.Builder kept = ObjectPiece.newBuilder().setObject(piece.getObject());
+    if (isHome) {
+      kept.setKeyHashes(piece.getKeyHashes());
+    }
     if (isHome && piece.hasLease()) {
       Lease.Builder lease = Records.parse(Lease.parser(), piece.getLease()).toBuilder();
       lease.clearMovedTo().clearLeavingTo().clearIsFrozen().clearIncomingPieces();

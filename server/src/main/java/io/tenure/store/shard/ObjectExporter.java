@@ -7,6 +7,8 @@ import io.tenure.store.export.Exporter;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.ExportPage;
+import io.tenure.wire.KeyClock;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import java.util.Optional;
@@ -36,6 +38,11 @@ final class ObjectExporter implements Exporter {
       case RowKey.ShardRow _ -> {}
       case RowKey.LeaseRow row ->
           addLease(row.object(), Records.parse(Lease.parser(), value), page);
+      case RowKey.HashedMarkRow(String object, ByteString hash) -> {
+        ObjectPiece.Builder piece = pieceOf(object, page);
+        piece.setKeyHashes(piece.getKeyHashes().concat(hash));
+      }
+      case RowKey.HashedResultRow row when hasExpired(row, value, page) -> {}
       case RowKey.Owned row ->
           pieceOf(row.object(), page)
               .addRows(
@@ -43,6 +50,13 @@ final class ObjectExporter implements Exporter {
                       .setKey(UnsafeByteOperations.unsafeWrap(key))
                       .setValue(UnsafeByteOperations.unsafeWrap(value)));
     }
+  }
+
+  /** Such a row stays in the table until its whole period has expired. */
+  private static boolean hasExpired(
+      RowKey.HashedResultRow row, byte[] value, ExportPage.Builder page) {
+    return HashedKeys.filedMillis(row.periodMillis(), Records.parse(KeyRecord.parser(), value))
+        < Records.parse(KeyClock.parser(), page.getKeyClock()).getHorizonMillis();
   }
 
   /**

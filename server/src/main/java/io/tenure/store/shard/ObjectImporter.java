@@ -60,6 +60,7 @@ public final class ObjectImporter {
     RowKey leaseKey = RowKey.of(Rows.lease(piece.getObject()));
     boolean isSound =
         lease.getTenancy() == 0
+            && piece.getKeyHashes().size() % HashedKeys.HASH_BYTES == 0
             && leaseKey instanceof RowKey.LeaseRow
             && Page.parseFrom(lease.getSmallState()).isInitialized();
     for (ObjectPiece.Row row : piece.getRowsList()) {
@@ -75,12 +76,13 @@ public final class ObjectImporter {
   private static boolean isReadable(RowKey.Owned row, byte[] key, ByteString value)
       throws InvalidProtocolBufferException {
     return switch (row) {
-      case RowKey.LeaseRow _ -> false;
+      case RowKey.LeaseRow _, RowKey.HashedMarkRow _ -> false;
       case RowKey.SeriesRow(String object, int seriesBytes) ->
           key.length == seriesBytes + Long.BYTES
               || !Arrays.equals(Arrays.copyOf(key, seriesBytes), Rows.events(object));
       case RowKey.KeyMarkRow _ -> value.size() == Long.BYTES;
-      case RowKey.KeyResultRow _ -> KeyRecord.parseFrom(value).isInitialized();
+      case RowKey.KeyResultRow _, RowKey.HashedResultRow _ ->
+          KeyRecord.parseFrom(value).isInitialized();
     };
   }
 
@@ -91,6 +93,7 @@ public final class ObjectImporter {
         addLease(piece.getObject(), Records.parse(Lease.parser(), piece.getLease()));
       }
       addRows(piece.getRowsList());
+      keys.adoptMarks(piece.getObject(), piece.getKeyHashes());
     }
   }
 
@@ -113,6 +116,7 @@ public final class ObjectImporter {
               Arrays.copyOfRange(key, seriesBytes, key.length),
               value);
       case RowKey.KeyResultRow(_, long millis, _) -> keys.adoptResult(millis, key, value);
+      case RowKey.HashedResultRow row -> keys.adoptResult(row, value);
       case RowKey.KeyMarkRow _ -> table.put(key, value);
       default -> throw new IllegalStateException("a row of a later version");
     }

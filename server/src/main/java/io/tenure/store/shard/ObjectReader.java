@@ -2,10 +2,14 @@ package io.tenure.store.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.raft.api.Records;
 import io.tenure.store.export.Exporter;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.store.kv.Table;
+import io.tenure.wire.KeyClock;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
 import io.tenure.wire.MovePiece;
@@ -46,12 +50,15 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
         marks,
         from,
         (row, mark) -> {
-          var key = new String(row, marks.length, row.length - marks.length, UTF_8);
-          page.add(opaqueKey(key, ByteBuffer.wrap(mark).getLong(), keyClockMillis));
+          if (RowKey.of(row) instanceof RowKey.HashedMarkRow hashed) {
+            page.addMark(hashed.hash(), row.length);
+          } else {
+            var key = new String(row, marks.length, row.length - marks.length, UTF_8);
+            page.add(opaqueKey(key, ByteBuffer.wrap(mark).getLong(), keyClockMillis));
+          }
         });
-    if (page.next == null) {
-      page.scan(Rows.allSeries(object), from, page::add);
-    }
+    page.scan(Rows.allSeries(object), from, page::add);
+    addHashedResults(page, from, keyClockMillis);
     return new RowPage(page.piece.build(), page.next);
   }
 
@@ -79,6 +86,30 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
     return reachedMillis[0];
   }
 
+  /** The table still has each period of the snapshot whose results have not all expired. */
+  private void addHashedResults(Gathering page, byte[] from, long nowMillis) {
+    KeyClock clock = Records.parse(KeyClock.parser(), table.get(Rows.keyClock()));
+    for (long periodMillis : HashedKeys.periodsIn(table)) {
+      page.scan(
+          Rows.hashedResults(periodMillis, object),
+          from,
+          (row, result) -> {
+            KeyRecord stored = Records.parse(KeyRecord.parser(), result);
+            long filedMillis = HashedKeys.filedMillis(periodMillis, stored);
+            if (filedMillis >= clock.getHorizonMillis()) {
+              page.add(
+                  OpaqueKey.newBuilder()
+                      .setHash(RowKey.hashIn(row))
+                      .setAgeMillis(Math.max(0, nowMillis - filedMillis))
+                      .setResult(UnsafeByteOperations.unsafeWrap(result))
+                      .build());
+            } else {
+              page.bytes += row.length + result.length;
+            }
+          });
+    }
+  }
+
   /** A key's mark says under which time its result is filed. */
   private OpaqueKey opaqueKey(String key, long filedMillis, long nowMillis) {
     OpaqueKey.Builder opaque =
@@ -91,9 +122,13 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
   private final class Gathering {
     final MovePiece.Builder piece = MovePiece.newBuilder();
     byte[] next;
-    private long bytes;
+    long bytes;
 
+    /** The prefixes must come in ascending order. It does nothing once the page has ended. */
     void scan(byte[] prefix, byte[] from, BiConsumer<byte[], byte[]> visitor) {
+      if (next != null) {
+        return;
+      }
       snapshot.scanSlice(
           Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix,
           Rows.endOf(prefix),
@@ -106,6 +141,12 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
             return true;
           },
           cut -> next = cut);
+    }
+
+    /** It counts as its whole row, which the target has to write. */
+    void addMark(ByteString hash, int rowBytes) {
+      bytes += rowBytes;
+      piece.setKeyHashes(piece.getKeyHashes().concat(hash));
     }
 
     void add(OpaqueKey key) {

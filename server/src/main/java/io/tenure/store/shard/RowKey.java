@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -23,6 +24,10 @@ sealed interface RowKey {
 
   record KeyMarkRow(String object) implements Owned {}
 
+  record HashedMarkRow(String object, ByteString hash) implements Owned {}
+
+  record HashedResultRow(String object, long periodMillis, ByteString hash) implements Owned {}
+
   record KeyResultRow(String object, long millis, boolean isOfTimedKey) implements Owned {}
 
   /** The shard's own records, and its indexes, which follow from the objects' leases. */
@@ -41,6 +46,7 @@ sealed interface RowKey {
     }
     RowKey found =
         switch (key.length == 0 ? 0 : key[0]) {
+          case 'c' -> Arrays.equals(key, Rows.keyPeriods()) ? new ShardRow() : null;
           case 'l' -> lease(key);
           case 'o' -> series(key);
           case 'k' -> keyMark(key);
@@ -69,6 +75,9 @@ sealed interface RowKey {
 
   private static RowKey keyMark(byte[] key) {
     String object = textAt(key, 1);
+    if (object != null && Arrays.equals(key, Rows.hashedMark(object, hashIn(key)))) {
+      return new HashedMarkRow(object, hashIn(key));
+    }
     return object != null && startsWith(key, Rows.keyMark(object, ""))
         ? new KeyMarkRow(object)
         : null;
@@ -79,6 +88,8 @@ sealed interface RowKey {
     int keyAt = 1 + Long.BYTES;
     if (key.length < keyAt + 1 + Short.BYTES) {
       return null;
+    } else if (key[keyAt] == '#') {
+      return hashedResult(key, textAt(key, keyAt + 1));
     }
     int objectAt =
         key[keyAt] == '"'
@@ -90,6 +101,19 @@ sealed interface RowKey {
             ByteBuffer.wrap(key).getLong(1),
             key[keyAt] != '"' || Keys.timeOf(textAt(key, keyAt + 1)) != Keys.NO_TIME)
         : null;
+  }
+
+  private static RowKey hashedResult(byte[] key, String object) {
+    long millis = ByteBuffer.wrap(key).getLong(1);
+    return object != null && Arrays.equals(key, Rows.hashedResult(millis, object, hashIn(key)))
+        ? new HashedResultRow(object, millis, hashIn(key))
+        : null;
+  }
+
+  /** The end of the key, which in the rows of {@link HashedKeys} is the hash. */
+  static ByteString hashIn(byte[] key) {
+    int length = Math.min(key.length, HashedKeys.HASH_BYTES);
+    return ByteString.copyFrom(key, key.length - length, length);
   }
 
   /** The idempotency key in the key of a {@link KeyResultRow}, or null if it is shortened. */

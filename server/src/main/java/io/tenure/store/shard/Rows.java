@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Keys;
@@ -14,6 +15,9 @@ final class Rows {
   /** What a result's row keeps of a UUIDv7 after its time. */
   static final int SHORTENED_KEY_BYTES = 10;
 
+  /** Comes before the hash of a key. No text has this byte, so no key can pass for a hash. */
+  private static final byte HASHED = (byte) 0xfe;
+
   private Rows() {}
 
   static byte[] tenancies() {
@@ -22,6 +26,11 @@ final class Rows {
 
   static byte[] keyClock() {
     return new byte[] {'c'};
+  }
+
+  /** The periods of {@link HashedKeys}. */
+  static byte[] keyPeriods() {
+    return new byte[] {'c', 'p'};
   }
 
   /** A series, by time and then by object. */
@@ -49,7 +58,7 @@ final class Rows {
     return Arrays.copyOf(state, state.length - 1);
   }
 
-  /** Higher than all the keys that go on from this prefix with a letter or other text. */
+  /** Higher than all the keys that go on from this prefix with text, or with the hash of a key. */
   static byte[] endOf(byte[] prefix) {
     byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
     end[prefix.length] = (byte) 0xff;
@@ -78,7 +87,26 @@ final class Rows {
     return ByteBuffer.wrap(key).getLong();
   }
 
-  /** The mark that an opaque key leaves for good. */
+  /** The mark that an opaque key leaves for good: see {@link HashedKeys}. */
+  static byte[] hashedMark(String object, ByteString hash) {
+    return hashed('k', object, hash);
+  }
+
+  /** The object comes before the hash, so that a move finds its results in each period at once. */
+  static byte[] hashedResult(long periodMillis, String object, ByteString hash) {
+    return result(periodMillis, hashed('#', object, hash), "");
+  }
+
+  /** What all of an object's hashed results in one period start with. */
+  static byte[] hashedResults(long periodMillis, String object) {
+    return result(periodMillis, start('#', object, 0).array(), "");
+  }
+
+  private static byte[] hashed(char kind, String object, ByteString hash) {
+    return start(kind, object, 1 + hash.size()).put(HASHED).put(hash.toByteArray()).array();
+  }
+
+  /** The mark of an opaque key that is not hashed. It holds the time of the key's result. */
   static byte[] keyMark(String object, String key) {
     byte[] keyBytes = key.getBytes(UTF_8);
     return start('k', object, keyBytes.length).put(keyBytes).array();

@@ -280,6 +280,7 @@ public final class Shard implements Machine {
     ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
+    ledger.keys.useFormat(entry.getFormat());
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
       switch (command.getKindCase()) {
