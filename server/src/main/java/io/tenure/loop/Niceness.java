@@ -1,4 +1,4 @@
-package io.tenure.runtime.scheduling;
+package io.tenure.loop;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -14,13 +14,13 @@ import org.slf4j.LoggerFactory;
  * Lowers one thread's share of the CPU, on Linux, where the JVM ignores {@link Thread#setPriority}.
  * Elsewhere it does nothing.
  */
-final class Niceness {
+public final class Niceness {
   private static final int UNKNOWN = 0;
   private static final int PRIO_PROCESS = 0;
 
   private Niceness() {}
 
-  static int idOfThisThread() {
+  public static int idOfThisThread() {
     try {
       Path link = Files.readSymbolicLink(Path.of("/proc/thread-self"));
       return Integer.parseInt(link.getFileName().toString());
@@ -29,7 +29,7 @@ final class Niceness {
     }
   }
 
-  static void set(int threadId, int niceness) {
+  public static void set(int threadId, int niceness) {
     try {
       if (threadId != UNKNOWN) {
         int _ = (int) Libc.SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceness);

@@ -82,6 +82,10 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
                         new Machine.Parts(context.group(), node, table, proposals, loop, outbox)));
   }
 
+  RocksTable table() {
+    return table;
+  }
+
   String leader() {
     return leader;
   }

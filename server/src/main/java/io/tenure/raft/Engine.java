@@ -23,6 +23,7 @@ import io.tenure.raft.snapshot.CheckpointSchedule;
 import io.tenure.raft.snapshot.CheckpointStorage;
 import io.tenure.raft.snapshot.CheckpointTransfers;
 import io.tenure.raft.snapshot.LogRetention;
+import io.tenure.raft.snapshot.SpareSpace;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ public final class Engine implements AutoCloseable {
   public final LogRetention retention;
   final CheckpointTransfers transfers;
   private final CheckpointSchedule schedule;
+  private final SpareSpace spareSpace;
   final Slack slack = new Slack();
   FormerLog formerLog;
   private VoteFile vote;
@@ -77,6 +79,8 @@ public final class Engine implements AutoCloseable {
     this.retention = new LogRetention(checkpointBytes);
     this.schedule = new CheckpointSchedule(checkpointBytes, retention);
     this.transfers = new CheckpointTransfers(this);
+    this.spareSpace =
+        new SpareSpace(context.folder(), context.loop()::nanoTime, this::tryToCheckpointEarly);
   }
 
   /** Close the engine even if this throws. */
@@ -134,7 +138,14 @@ public final class Engine implements AutoCloseable {
     transfers.tick();
     context.shared().rocks().noteProgressOfReads();
     retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
+    spareSpace.tick(applier.table());
     applier.checkpointIfDue();
+  }
+
+  /** Any thread may call this. The log goes in whole files, so its present one is ended too. */
+  boolean tryToCheckpointEarly() {
+    log.endFileSoon();
+    return schedule.tryToBringForward(() -> raft.lastApplied() > raft.checkpointIndex());
   }
 
   /** See {@link VoteFile#savingOnce}. */

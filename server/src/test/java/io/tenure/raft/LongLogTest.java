@@ -44,7 +44,7 @@ class LongLogTest {
    * A sync of two seconds makes home give up the lead for a while. What it has not applied when it
    * leads again was dropped, so no line is proposed in a way that could save it twice.
    */
-  private static void proposeUntilApplied(Notebook home, List<String> lines) {
+  static void proposeUntilApplied(Notebook home, List<String> lines) {
     while (home.lines.size() < lines.size()) {
       long term = home.ledTerm;
       lines.stream()

@@ -100,6 +100,11 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     checkpointEnd = new LogId(index, term);
   }
 
+  /** The next entry will begin a new file. Any thread may call this. */
+  public void endFileSoon() {
+    segments.endNewestSoon();
+  }
+
   public boolean isStuck() {
     return writing.isStuck() || syncs.isStuck();
   }

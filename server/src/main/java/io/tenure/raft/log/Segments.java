@@ -40,6 +40,7 @@ final class Segments implements Closeable {
   private final long segmentBytes;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
   private boolean closed;
+  private volatile boolean endsNewest;
 
   Segments(Path folder, long segmentBytes) {
     this.folder = folder;
@@ -135,10 +136,17 @@ final class Segments implements Closeable {
     if (index != nextIndex()) {
       throw new IOException("entry %d came in place of %d".formatted(index, nextIndex()));
     }
-    if (newest().sizeBytes() >= fullBytes() && syncs.awaitAll()) {
+    boolean isFull =
+        newest().sizeBytes() >= fullBytes() || (endsNewest && index > newest().firstIndex);
+    if (isFull && syncs.awaitAll()) {
+      endsNewest = false;
       begin(index);
     }
     newest().append(entries, syncs);
+  }
+
+  void endNewestSoon() {
+    endsNewest = true;
   }
 
   /**

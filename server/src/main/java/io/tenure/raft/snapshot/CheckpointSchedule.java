@@ -1,8 +1,10 @@
 package io.tenure.raft.snapshot;
 
+import java.util.function.BooleanSupplier;
+
 /**
- * Says when a checkpoint is due: after so many bytes of log, unless {@link LogRetention} holds it
- * back for a follower that is catching up. Any thread may use it.
+ * Says when a checkpoint is due: after so many bytes of log, or early to free space, unless {@link
+ * LogRetention} holds it back for a follower that is catching up. Any thread may use it.
  */
 public final class CheckpointSchedule {
   /** What an entry costs in the log beyond its data, roughly. */
@@ -12,6 +14,7 @@ public final class CheckpointSchedule {
   private final LogRetention retention;
   private long appliedBytes;
   private boolean underWay;
+  private boolean isWantedEarly;
 
   public CheckpointSchedule(long everyBytes, LogRetention retention) {
     this.everyBytes = everyBytes;
@@ -30,11 +33,23 @@ public final class CheckpointSchedule {
     appliedBytes += entryBytes + ENTRY_OVERHEAD_BYTES;
   }
 
+  /**
+   * Makes a checkpoint due, and returns whether it did. Without an entry since the last one JRaft
+   * would make none, and would drop the whole log instead.
+   */
+  public synchronized boolean tryToBringForward(BooleanSupplier hasNewEntries) {
+    isWantedEarly = !underWay && hasNewEntries.getAsBoolean();
+    return isWantedEarly;
+  }
+
   /** Whether to ask for a checkpoint now. If so, {@link #ended} must follow. */
   public synchronized boolean begin(long nowNanos) {
     boolean due =
-        !underWay && appliedBytes >= everyBytes && !retention.holdsBack(appliedBytes, nowNanos);
+        !underWay
+            && (isWantedEarly || appliedBytes >= everyBytes)
+            && !retention.holdsBack(appliedBytes, nowNanos);
     underWay |= due;
+    isWantedEarly &= !due;
     return due;
   }
 
@@ -52,5 +67,6 @@ public final class CheckpointSchedule {
   /** A checkpoint, made or installed, holds all that was applied so far. */
   public synchronized void covered() {
     appliedBytes = 0;
+    isWantedEarly = false;
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.runtime.scheduling;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tenure.loop.Niceness;
 import io.tenure.runtime.outgoing.EffectThreads;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package io.tenure.runtime.scheduling;
 
 import com.sun.management.ThreadMXBean;
+import io.tenure.loop.Niceness;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.LargeArrays;
 import io.tenure.runtime.sandbox.StopCheck;

@@ -1,15 +1,24 @@
 package io.tenure.store.kv;
 
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -20,12 +29,16 @@ import org.rocksdb.WriteOptions;
  * <p>Its column families are always flushed together, so its files hold whole writes.
  */
 final class Database implements AutoCloseable {
+  private static final long MERGED_FILE_BYTES = 64 << 20;
+
   private final RocksDB db;
 
   /** Its lock is held to change it, and for all of a write, which must find every family there. */
   private final ExpiringFamilies expiring;
 
   private final AtomicInteger frozenViews = new AtomicInteger();
+  private final AtomicLong deletingWrites = new AtomicLong();
+  private volatile boolean isClosing;
 
   /** {@code handles} are those of all families but the default one. */
   Database(RocksDB db, ColumnFamilyOptions forExpiring, List<ColumnFamilyHandle> handles)
@@ -75,11 +88,15 @@ final class Database implements AutoCloseable {
     synchronized (expiring) {
       try {
         var deletions = new DeletionRuns(db, batch);
-        buffer.replayInOrder(new Router(batch, deletions));
+        var router = new Router(batch, deletions);
+        buffer.replayInOrder(router);
         deletions.endRun();
         try (WriteOptions unlogged = new WriteOptions();
             WriteBatch rows = batch.toNative()) {
           db.write(unlogged.setDisableWAL(true), rows);
+        }
+        if (router.hasDeleted) {
+          deletingWrites.incrementAndGet();
         }
       } catch (RocksDBException e) {
         throw DiskException.of(e);
@@ -112,10 +129,95 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** A count that rises whenever rows of the default family have been deleted. */
+  long deletingWrites() {
+    return deletingWrites.get();
+  }
+
+  /** The size of the default family's files. */
+  long lastingBytes() {
+    return db.getColumnFamilyMetaData().size();
+  }
+
+  /** See {@link DeadShare}. */
+  double deadShare() {
+    try {
+      return DeadShare.of(db, () -> isClosing);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /** The size of the families that the next checkpoints will drop. Not during a checkpoint. */
+  long expiredBytes() {
+    long bytes = 0;
+    try {
+      for (Family family : expiring.newestFirst().reversed()) {
+        if (frozenViews.get() == 0 && family.fileBytes() > 0 && family.isEmpty()) {
+          bytes += family.fileBytes();
+        } else if (family.fileBytes() > 0) {
+          break; // Newer ones expire later, and looking costs a read from each of their files.
+        }
+      }
+      return bytes;
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /** Puts all that has been written into files. Not during a checkpoint. */
+  void flush() {
+    try {
+      synchronized (expiring) {
+        expiring.ensureFilling();
+      }
+      // Unlike RocksDB.flush, this takes all families together, as a checkpoint does.
+      db.getLiveFiles(/* flushMemtable= */ true);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /**
+   * Merges all files of the default family, on this thread. Returns false instead if RocksDB is
+   * merging some of them itself or has just done so, or if the database is closing.
+   */
+  boolean tryToMerge() {
+    List<String> files =
+        db.getColumnFamilyMetaData().levels().stream()
+            .flatMap(level -> level.files().stream())
+            .map(SstFileMetaData::fileName)
+            .toList();
+    try (var options = new CompactionOptions()) {
+      options.setCompression(Rocks.COMPRESSION).setOutputFileSizeLimit(MERGED_FILE_BYTES);
+      db.compactFiles(options, files, db.numberLevels() - 1, 0, null);
+      return true;
+    } catch (RocksDBException e) {
+      return switch (e.getStatus() == null ? Status.Code.Undefined : e.getStatus().getCode()) {
+        case Aborted, InvalidArgument, ShutdownInProgress -> false;
+        default -> throw DiskException.of(e);
+      };
+    }
+  }
+
+  /** The first step of closing. It cuts a merge or a survey short. */
+  void stopBackgroundWork() {
+    isClosing = true;
+    db.cancelAllBackgroundWork(/* wait= */ false);
+  }
+
   @Override
   public void close() {
     expiring.close();
     db.close();
+  }
+
+  private boolean takesSpace(byte[] from, byte[] to) {
+    try (var start = new Slice(from);
+        var end = new Slice(to)) {
+      List<Range> range = List.of(new Range(start, end));
+      return db.getApproximateSizes(range, INCLUDE_FILES, INCLUDE_MEMTABLES)[0] > 0;
+    }
   }
 
   private List<Family> findEmptied() throws RocksDBException {
@@ -146,6 +248,7 @@ final class Database implements AutoCloseable {
   private final class Router implements WriteBuffer.Changes {
     private final RocksBatch batch;
     private final DeletionRuns deletions;
+    boolean hasDeleted;
 
     Router(RocksBatch batch, DeletionRuns deletions) {
       this.deletions = deletions;
@@ -154,6 +257,8 @@ final class Database implements AutoCloseable {
 
     @Override
     public void deleteRange(byte[] from, byte[] to) {
+      // Even an idle shard keeps deleting the ranges of results that would have expired.
+      hasDeleted = hasDeleted || takesSpace(from, to);
       expiring.deleteRange(batch, from, to);
       batch.deleteRange(RocksBatch.DEFAULT_FAMILY, from, to);
     }
@@ -161,6 +266,7 @@ final class Database implements AutoCloseable {
     @Override
     public void delete(byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
       expiring.delete(batch, bytes, keyStart, keyEnd);
+      hasDeleted = true;
       deletions.add(Arrays.copyOfRange(bytes, keyStart, keyEnd));
     }
 

@@ -32,6 +32,8 @@ import org.rocksdb.WriteBufferManager;
 
 /** What all of a node's RocksDB databases share: the library, settings and one memory budget. */
 public final class Rocks implements AutoCloseable {
+  static final CompressionType COMPRESSION = CompressionType.LZ4_COMPRESSION;
+
   private static final long KIB = 1024;
   private static final long MIB = 1024 * KIB;
 
@@ -39,6 +41,12 @@ public final class Rocks implements AutoCloseable {
   private final ExecutorService writers =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("table-writer-", 0).daemon().factory());
+
+  /** One thread, so that a node merges one table at a time for the sake of its deleted rows. */
+  private final ExecutorService reclaiming =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("table-reclaimer").daemon().factory());
+
   private final int bufferBytes;
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
@@ -90,6 +98,10 @@ public final class Rocks implements AutoCloseable {
     return readers;
   }
 
+  Executor reclaiming() {
+    return reclaiming;
+  }
+
   Executor writers() {
     return writers;
   }
@@ -118,6 +130,7 @@ public final class Rocks implements AutoCloseable {
   public void close() {
     readers.shutdown();
     writers.shutdown();
+    reclaiming.shutdown();
     forExpiring.close();
     forLasting.close();
     forDatabases.close();
@@ -154,7 +167,9 @@ public final class Rocks implements AutoCloseable {
         .setCreateIfMissing(true)
         // There is no write-ahead log, so only this keeps the column families at the same commit.
         .setAtomicFlush(true)
-        .setMaxBackgroundJobs(2)
+        // A flush and two merges. RocksDB begins a second merge only when new files pile up, as
+        // they do while a large table is merged whole. Without it, that would stop all writes.
+        .setMaxBackgroundJobs(3)
         // Each database has one writer, which can then start from where its last row went.
         // Turn this on only if several threads come to write to one database. Not measured alone;
         // journal/applying.md explains the sorted writes, but does not name the option.
@@ -193,7 +208,7 @@ public final class Rocks implements AutoCloseable {
     return new ColumnFamilyOptions()
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(4)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setCompressionType(COMPRESSION)
         // Reads slow down with each deleted range that has not been flushed.
         .setMemtableMaxRangeDeletions(1_000)
         // The default costs megabytes for each idle family.
@@ -233,6 +248,8 @@ public final class Rocks implements AutoCloseable {
     }
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     RocksDB db = opener.open(forDatabases, folder.toString(), families, handles);
+    // Opening has enlarged this pool to what one database may use.
+    Env.getDefault().setBackgroundThreads(1, Priority.LOW);
     return new Database(db, forExpiring, handles.subList(1, handles.size()));
   }
 

@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -25,9 +28,21 @@ public final class RocksTable implements Table, AutoCloseable {
   private static final byte[] ALONE = {};
   private static final long FORMAT = 3;
 
+  /**
+   * What {@link #reclaim} reports.
+   *
+   * @param deletions a count that rises whenever rows have been deleted
+   * @param freedBytes by how much it has shrunk the table's files since the table was opened
+   * @param expiredBytes the size of the files of expired rows, which only checkpoints drop
+   */
+  public record Reclaimed(long deletions, long freedBytes, long expiredBytes) {}
+
   private final Database database;
   private final WriteBehind rows;
   private final Asides asides;
+  private final Reclaimer reclaimer;
+  private final Asides reclaiming;
+  private final AtomicBoolean isReclaiming = new AtomicBoolean();
   private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
   private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
@@ -41,6 +56,8 @@ public final class RocksTable implements Table, AutoCloseable {
     this.database = rocks.openTable(folder);
     this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBytes());
     this.asides = new Asides(rocks.readers());
+    this.reclaimer = new Reclaimer(this, database, folder);
+    this.reclaiming = new Asides(rocks.reclaiming());
   }
 
   /** Opens the table in this folder, or a new one if there is none. */
@@ -151,6 +168,7 @@ public final class RocksTable implements Table, AutoCloseable {
   public synchronized void commit(long index) {
     requireOpen();
     asides.throwIfAnyFailed();
+    reclaiming.throwIfAnyFailed();
     staged.add(buffer -> buffer.add(APPLIED_KEY, ALONE, bytes(index)));
     rows.add(staged);
     staged.clear();
@@ -182,10 +200,31 @@ public final class RocksTable implements Table, AutoCloseable {
    */
   public void checkpoint(Path folder) {
     synchronized (checkpointing) {
-      // Sealing would wait for this too, but with the lock held.
-      WriteBehind.await(written());
-      WriteBehind.await(seal());
+      requireOpen();
+      writeBuffers();
       database.checkpoint(folder);
+    }
+  }
+
+  /**
+   * Frees the space of deleted rows if that is worthwhile, on another thread, which then reports.
+   * To be called a few times a minute, by any thread. It does nothing while the last call is at
+   * work.
+   *
+   * @param merger runs the long part of the work, during which no lock is held
+   */
+  public void reclaim(LongSupplier nanoTime, Executor merger, Consumer<Reclaimed> then) {
+    if (!closed && isReclaiming.compareAndSet(false, true)) {
+      reclaiming.start(
+          () -> {
+            Reclaimed report;
+            try {
+              report = reclaimer.run(nanoTime.getAsLong(), merger);
+            } finally {
+              isReclaiming.set(false);
+            }
+            then.accept(report);
+          });
     }
   }
 
@@ -194,12 +233,43 @@ public final class RocksTable implements Table, AutoCloseable {
     asides.stop();
     synchronized (checkpointing) {
       synchronized (this) {
+        if (closed) {
+          return;
+        }
         closed = true;
         rows.written().exceptionally(_ -> null).join();
-        openSnapshots.forEach(Snapshot::close);
-        database.close();
+        database.stopBackgroundWork();
       }
     }
+    // Without the locks, since the reclaimer may be waiting for them.
+    reclaiming.stop();
+    openSnapshots.forEach(Snapshot::close);
+    database.close();
+  }
+
+  /** Returns once the database has every commit so far, or at once if the table is closed. */
+  void writeBuffers() {
+    // Sealing would wait for this too, but with the lock held.
+    WriteBehind.await(written());
+    WriteBehind.await(seal());
+  }
+
+  void flush() {
+    synchronized (checkpointing) {
+      if (!closed) {
+        database.flush();
+      }
+    }
+  }
+
+  long expiredBytes() {
+    synchronized (checkpointing) {
+      return database.expiredBytes();
+    }
+  }
+
+  Set<Snapshot> openSnapshots() {
+    return Set.copyOf(openSnapshots);
   }
 
   private synchronized CompletableFuture<Void> written() {
@@ -207,8 +277,9 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   private synchronized CompletableFuture<Void> seal() {
-    requireOpen();
-    rows.seal();
+    if (!closed && !rows.isEmpty()) {
+      rows.seal();
+    }
     return rows.written();
   }
 

@@ -43,6 +43,10 @@ final class WriteBehind {
     return filling.isFull();
   }
 
+  boolean isEmpty() {
+    return filling.isEmpty();
+  }
+
   /** Completes once the database has all that was sealed so far, or has failed to take it. */
   CompletableFuture<Void> written() {
     return written;
@@ -67,9 +71,9 @@ final class WriteBehind {
     return written;
   }
 
-  static void await(CompletableFuture<Void> write) {
+  static <T> T await(CompletableFuture<T> work) {
     try {
-      write.join();
+      return work.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof DiskException disk ? disk : e;
     }

@@ -111,6 +111,11 @@ final class WriteBuffer {
     return rows.position() >= fullBytes || hasManyRanges;
   }
 
+  /** Every commit adds a row, so there are no deleted ranges either. */
+  boolean isEmpty() {
+    return rows.position() == FIRST_ROW;
+  }
+
   /** A null value deletes the row. */
   void add(byte[] series, byte[] key, byte[] value) {
     append(value == null ? DELETION : ORDINARY, series, key, value == null ? DELETED : value);
