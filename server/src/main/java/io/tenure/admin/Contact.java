@@ -23,8 +23,16 @@ final class Contact {
 
   /** Its message is for the operator. */
   static final class Failure extends Exception {
+    /** The same request may succeed later. */
+    final boolean isRetryable;
+
     Failure(String message) {
+      this(message, false);
+    }
+
+    Failure(String message, boolean isRetryable) {
       super(message);
+      this.isRetryable = isRetryable;
     }
   }
 
@@ -87,7 +95,7 @@ final class Contact {
     }
   }
 
-  private String send(String verb, String path) throws Failure, InterruptedException {
+  String send(String verb, String path) throws Failure, InterruptedException {
     if (client == null) {
       readCredentials();
     }
@@ -100,8 +108,9 @@ final class Contact {
       HttpResponse<String> response =
           client.send(request.build(), HttpResponse.BodyHandlers.ofString());
       if (response.statusCode() != 200) {
+        JsonNode problem = JsonMapper.shared().readTree(response.body());
         throw new Failure(
-            JsonMapper.shared().readTree(response.body()).required("detail").asString());
+            problem.required("detail").asString(), problem.path("retryable").asBoolean(false));
       }
       return response.body();
     } catch (SSLHandshakeException e) {

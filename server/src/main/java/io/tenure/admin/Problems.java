@@ -53,6 +53,10 @@ final class Problems {
     DifferingJars.among(this.nodes).ifPresent(warnings::add);
   }
 
+  void addWarning(String warning) {
+    warnings.add(warning);
+  }
+
   List<String> all() {
     return Stream.concat(failures.stream(), warnings.stream()).toList();
   }

@@ -19,7 +19,8 @@ public record Status(
     List<String> problems,
     List<Node> nodes,
     List<Group> groups,
-    Traffic traffic) {
+    Traffic traffic,
+    DeadLetterTotals deadLetters) {
 
   /**
    * One process.

@@ -45,6 +45,8 @@ final class Survey {
     List<Status.Node> nodes = map.getNodesList().stream().map(this::describeNode).toList();
     List<Status.Group> groups = map.getGroupsList().stream().map(this::describeGroup).toList();
     var problems = new Problems(nodes, groups, isLive, Generations.awaitsRestore(map));
+    var deadLetters = DeadLetterTotals.of(sightings.values(), leaders);
+    deadLetters.warning().ifPresent(problems::addWarning);
     return new Status(
         map.getVersion(),
         isLive,
@@ -53,7 +55,8 @@ final class Survey {
         problems.all(),
         nodes,
         groups,
-        Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()));
+        Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()),
+        deadLetters);
   }
 
   private Status.Node describeNode(NodeInfo node) {

@@ -15,6 +15,11 @@ final class Words {
     return (ids.size() == 1 ? "group " : "groups ") + some(ids);
   }
 
+  /** Like "1 object" or "3 objects". */
+  static String counted(long count, String noun) {
+    return count + " " + noun + (count == 1 ? "" : "s");
+  }
+
   static String some(List<?> names) {
     String first = names.stream().limit(MOST_NAMED).map(String::valueOf).collect(joining(", "));
     return names.size() > MOST_NAMED

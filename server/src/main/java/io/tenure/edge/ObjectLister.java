@@ -5,6 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
@@ -53,25 +54,40 @@ public final class ObjectLister {
   }
 
   public CompletableFuture<Page> list(String type, String prefix, String after, int limit) {
+    String start = type + "/";
+    return list(
+        start, ListNames.newBuilder().setPrefix(start + prefix).setAfter(start + after), limit);
+  }
+
+  /** Lists the objects of all types that have dead letters, deleted ones too, as "type/name". */
+  public CompletableFuture<Page> listWithDeadLetters(String after, int limit) {
+    return list("", ListNames.newBuilder().setAfter(after).setHasDeadLetters(true), limit);
+  }
+
+  private CompletableFuture<Page> list(String typePrefix, ListNames.Builder wanted, int limit) {
     if (Generations.awaitsRestore(context.layout().map())) {
       return CompletableFuture.failedFuture(new IllegalStateException(Generations.AWAITS_RESTORE));
     }
     var done = new CompletableFuture<Page>();
     context.loop().after(TIMEOUT_NANOS, () -> done.completeExceptionally(new TimeoutException()));
     // One more than is wanted shows whether there is a next page.
-    ListNames request =
-        ListNames.newBuilder()
-            .setPrefix(type + "/" + prefix)
-            .setAfter(type + "/" + after)
-            .setLimit(limit + 1)
-            .build();
-    Runnable start = () -> new Listing(type + "/", request, done).proceed();
+    ListNames request = wanted.setLimit(limit + 1).build();
+    Runnable start = () -> start(typePrefix, request, done);
     groupClient.ask(
         Layout.MAP_GROUP,
         Question.newBuilder().setConfirmMap(Question.Plain.getDefaultInstance()),
         () -> !done.isDone(),
         answer -> awaitMap(answer.getMapVersion(), done, start));
     return done;
+  }
+
+  private void start(String typePrefix, ListNames request, CompletableFuture<Page> done) {
+    if (request.getHasDeadLetters() && !context.layout().hasFormat(Formats.SECOND)) {
+      // There are none yet, and an older shard would list all of its objects.
+      done.complete(new Page(List.of(), null));
+    } else {
+      new Listing(typePrefix, request, done).proceed();
+    }
   }
 
   private void awaitMap(long version, CompletableFuture<Page> done, Runnable then) {
@@ -131,7 +147,9 @@ public final class ObjectLister {
             Lease lease = answer.getDescription().getLease();
             if (lease.getMovedTo() != 0) {
               follow(object, lease.getMovedTo());
-            } else if (lease.getIsListed()) {
+            } else if (request.getHasDeadLetters()
+                ? lease.getDeadLetters() > 0
+                : lease.getIsListed()) {
               add(ByteString.copyFromUtf8(object));
             }
           });

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -181,6 +182,7 @@ final class Membership implements Member.Owner {
   public Vitals vitals() {
     return vitals.read().toBuilder()
         .addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
+        .putAllDeadLetters(replicas.map(ReplicaRoles::deadLetters).orElse(Map.of()))
         .build();
   }
 

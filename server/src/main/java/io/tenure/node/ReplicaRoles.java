@@ -15,6 +15,7 @@ import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Group;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
@@ -22,6 +23,7 @@ import io.tenure.wire.Timeouts;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -37,6 +39,7 @@ final class ReplicaRoles {
   private final Supplier<Layout> layout;
   private final Replicas replicas;
   private final ReplicaHealth health;
+  private final DeadLetterMeter deadLetters;
   private volatile long leaseBytesPerShard;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
@@ -57,6 +60,7 @@ final class ReplicaRoles {
             MapConfirmationClient::new);
     this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
+    this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);
     measure(wiring.meters);
     DiskSpace.measure(folder.getParent(), wiring.meters);
   }
@@ -105,7 +109,8 @@ final class ReplicaRoles {
                 group.getLastReplicaNumber(),
                 timeouts);
         transport.register(
-            Address.replica(options.id, id), replicas.ensure(placement, machinesFor(group, map)));
+            Address.replica(options.id, id),
+            replicas.ensure(placement, deadLetters.watching(machinesFor(group, map))));
       }
     }
   }
@@ -144,6 +149,10 @@ final class ReplicaRoles {
                     .setRoundedTerm(led.roundedTerm())
                     .build())
         .toList();
+  }
+
+  Map<Integer, DeadLetterCount> deadLetters() {
+    return deadLetters.byShard();
   }
 
   List<Integer> catchingUp() {

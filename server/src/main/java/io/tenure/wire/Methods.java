@@ -10,6 +10,9 @@ public final class Methods {
   /** Ends the object's quarantine and forgets its strikes, and runs none of its code. */
   public static final String END_QUARANTINE = "endQuarantine()";
 
+  /** Serves a {@link DeadLetterRequest}, and runs none of the object's code. */
+  public static final String DEAD_LETTERS = "deadLetters()";
+
   /** Asks the object to admit a socket. */
   public static final String CONNECT = "onConnect(Connection)";
 
@@ -23,6 +26,6 @@ public final class Methods {
 
   /** Whether it is one that an operator makes, and that every type therefore has. */
   public static boolean isOperators(String method) {
-    return method.equals(DELETE) || method.equals(END_QUARANTINE);
+    return method.equals(DELETE) || method.equals(END_QUARANTINE) || method.equals(DEAD_LETTERS);
   }
 }

@@ -40,6 +40,9 @@ public final class StateKeys {
   /** The first byte of the keys whose values are the {@link CallLog}s of other turns. */
   public static final byte CALL_LOG = (byte) 0xf6;
 
+  /** Its value is a {@link DeadLetterHead}. The key of each {@link DeadLetter} starts with it. */
+  public static final ByteString DEAD_LETTER_HEAD = ByteString.copyFrom(new byte[] {(byte) 0xfa});
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

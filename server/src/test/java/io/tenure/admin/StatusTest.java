@@ -3,6 +3,7 @@ package io.tenure.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
@@ -200,6 +201,22 @@ class StatusTest {
     assertThat(status().live()).isFalse();
     assertThat(status().ok()).isFalse();
     assertThat(status().problems()).singleElement().asString().contains("No coordinator answers");
+  }
+
+  @Test
+  void shardsHaveDeadLetters_eachIsCountedOnce_evenWithoutALeader() {
+    var few = DeadLetterCount.newBuilder().setLetters(3).setObjects(2).build();
+    var many = DeadLetterCount.newBuilder().setLetters(40).setObjects(1).setFullObjects(1).build();
+    sighting("a-7").getVitalsBuilder().putDeadLetters(7, few);
+    // These two followers have yet to apply a discard.
+    sighting("b-7").getVitalsBuilder().putDeadLetters(7, many);
+    sighting("b-8").getVitalsBuilder().putDeadLetters(8, many);
+    sighting("a-9").clearLeads().getVitalsBuilder().putDeadLetters(9, few);
+    sighting("b-9").getVitalsBuilder().putDeadLetters(9, many);
+
+    assertThat(status().deadLetters()).isEqualTo(new DeadLetterTotals(43, 3, 1));
+    assertThat(status().ok()).isTrue();
+    assertThat(text()).contains("3 objects have 43 dead letters", "1 object has no room for more");
   }
 
   private Status status() {

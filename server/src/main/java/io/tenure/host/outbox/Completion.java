@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The turn that tells an object how an effect ended, or that a message was not applied. The same
  * turn takes the item out of the outbox, so the hook takes effect exactly once. It is tried until
- * it succeeds.
+ * it succeeds. If the object has no such hook, the turn keeps a failed item as a dead letter.
  */
 final class Completion implements TurnPlan {
   private static final Logger log = LoggerFactory.getLogger(Completion.class);
@@ -140,7 +140,10 @@ final class Completion implements TurnPlan {
           isEffect() ? "onEffect" : "onUndelivered");
       return Reply.newBuilder().setStatus(Status.POSTPONED);
     }
-    logIfFailure();
+    if (!(answer instanceof CallAnswer.Returned)
+        && !outbox.deadLetters.keep(turn, itemWithPayload(), answer)) {
+      return Reply.newBuilder().setStatus(Status.POSTPONED);
+    }
     remove(turn);
     return Reply.newBuilder().setStatus(Status.OK);
   }
@@ -188,23 +191,7 @@ final class Completion implements TurnPlan {
     }
   }
 
-  private void logIfFailure() {
-    String detail =
-        switch (answer) {
-          case CallAnswer.Returned _ -> null;
-          case CallAnswer.Rejected(var rejection) -> rejection.detail();
-          case CallAnswer.Failed failed -> failed.detail();
-        };
-    if (detail != null) {
-      String what =
-          isEffect()
-              ? "its effect " + item.getEffectClass()
-              : "its message " + item.getMethod() + " to " + item.getReceiver();
-      log.warn(
-          "{}",
-          OutboxDispatcher.printable(
-              "%s has no hook to hear that %s failed: %s"
-                  .formatted(outbox.object(), what, detail)));
-    }
+  private OutboxItem itemWithPayload() {
+    return item.toBuilder().clearPayloadBytes().setJson(report.item().json()).build();
   }
 }

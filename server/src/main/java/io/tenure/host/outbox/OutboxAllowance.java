@@ -35,6 +35,7 @@ public record OutboxAllowance(double limit, double relievedFill, int stage, long
 
   private static final double FIRST_CEILING = 4;
   private static final double ROOM_FOR_EACH_STAGE = 0.5;
+  private static final double LIMIT_FOR_RESENDS = 0.5;
 
   /** For a hook, which finishes an item of the very outbox that it adds to. */
   static OutboxAllowance forHookOf(OutboxItem item) {
@@ -61,6 +62,16 @@ public record OutboxAllowance(double limit, double relievedFill, int stage, long
       return after <= limit;
     }
     return (isAtStandstill ? fillOf(items, bytes) : after) <= ceiling;
+  }
+
+  /**
+   * Whether an operator may resend so much. Half of the outbox is left to the object's own work.
+   * But once its dead letters are full, the outbox may be full of items that wait for room among
+   * them. One page of letters is then admitted in any case, or only a discard could help.
+   */
+  static boolean admitsResent(OutboxHead found, boolean areLettersFull, int items, long bytes) {
+    return areLettersFull
+        || fillOf(found.getItems() + items, found.getBytes() + bytes) <= LIMIT_FOR_RESENDS;
   }
 
   static double fillOf(OutboxHead head) {

@@ -11,6 +11,7 @@ import io.tenure.host.object.Activation;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.HookInput;
@@ -61,6 +62,7 @@ public final class OutboxDispatcher {
   final Context context;
   final Messaging messaging;
   final Payloads payloads = new Payloads(this);
+  final DeadLetterIntake deadLetters = new DeadLetterIntake(this);
 
   private final Activation activation;
   private final String typeName;
@@ -107,9 +109,23 @@ public final class OutboxDispatcher {
   public void append(Turn turn) {
     // A clock that is behind must not cut a message's wait for another jar short.
     long sentMillis = Math.max(shardMillis(), context.loop().wallMillis());
-    wakeMillis =
-        new OutboxRows(turn)
-            .append(turn.posted(), turn.stage(), type(), epoch(), sentMillis, nextWakeMillis());
+    ObjectType type = type();
+    for (Outgoing item : turn.posted()) {
+      append(turn, OutboxRows.rowFor(item, turn.stage(), type, sentMillis));
+    }
+  }
+
+  /**
+   * Adds a dead letter's item as a new one. It expects no hook, and does not wait for another jar,
+   * so if it fails again it holds nothing up. An effect keeps its key, since its service may have
+   * acted.
+   */
+  void appendAgain(Turn turn, OutboxItem failed) {
+    append(turn, failed.toBuilder().clearStage().clearWaitsForJarUntilMillis());
+  }
+
+  void append(Turn turn, OutboxItem.Builder row) {
+    wakeMillis = new OutboxRows(turn).append(row, epoch(), nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();
   }
@@ -211,7 +227,7 @@ public final class OutboxDispatcher {
 
   private void count(OutboxItem item, int change) {
     heldItems += change;
-    heldEffects += item.getReceiver().isEmpty() ? change : 0;
+    heldEffects += item.getReceiver().isEmpty() && !DeadLetterIntake.isParked(item) ? change : 0;
     int changeBytes = change * (item.getSerializedSize() + ITEM_OVERHEAD_BYTES);
     heldBytes += changeBytes;
     messaging.pendingItems += change;
@@ -331,6 +347,7 @@ public final class OutboxDispatcher {
       requestBookkeeping();
     }
     effects.tick();
+    deadLetters.tick();
     context.loop().after(TICK.toNanos(), this::tick);
   }
 
@@ -445,7 +462,9 @@ public final class OutboxDispatcher {
         durableThrough = Math.max(durableThrough, read.getLast().getId().getNumber());
       }
       for (OutboxItem item : read) {
-        if (item.getReceiver().isEmpty()) {
+        if (DeadLetterIntake.isParked(item)) {
+          deadLetters.addParked(item);
+        } else if (item.getReceiver().isEmpty()) {
           effects.add(item);
         } else if (channels.containsKey(item.getReceiver())) {
           channels.get(item.getReceiver()).resume();

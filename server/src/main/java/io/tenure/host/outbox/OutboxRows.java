@@ -26,6 +26,7 @@ import java.util.List;
  * f4 key       see KeptAnswers
  * f5           see UnfinishedTurns
  * f6           see CallLogs
+ * fa           see DeadLetterRows
  * </pre>
  *
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.
@@ -36,8 +37,8 @@ public record OutboxRows(TurnState state) {
   private static final byte RECEIVED = StateKeys.LAST_RECEIVED;
 
   /**
-   * How long after it was sent a message may wait for a jar that fits it, rather than be dropped.
-   * That leaves time to finish a rolling upgrade, or to follow a rollback with a mended jar.
+   * How long after it was sent a message may wait for a jar that fits it, rather than fail. That
+   * leaves time to finish a rolling upgrade, or to follow a rollback with a mended jar.
    */
   private static final Duration WAIT_FOR_JAR = Duration.ofDays(1);
 
@@ -45,38 +46,36 @@ public record OutboxRows(TurnState state) {
     return parse(OutboxHead.parser(), state.get(StateKeys.OUTBOX_HEAD));
   }
 
-  /** The wake-up counts only if the outbox was empty. Returns the one that is stored. */
-  long append(
-      List<Outgoing> items,
-      int stage,
-      ObjectType type,
-      long epoch,
-      long nowMillis,
-      long wakeMillis) {
+  /** The row for what a turn of this type has sent or started. */
+  static OutboxItem.Builder rowFor(Outgoing item, int stage, ObjectType type, long nowMillis) {
+    OutboxItem.Builder row = OutboxItem.newBuilder().setJson(item.json()).setStage(stage);
+    switch (item) {
+      case Outgoing.Message it -> {
+        row.setReceiver(it.receiver()).setMethod(it.method()).setIsUnchecked(!it.fitsOwnJar());
+        if (it.fitsOwnJar() && !type.hasUndeliveredHook()) {
+          row.setWaitsForJarUntilMillis(nowMillis + WAIT_FOR_JAR.toMillis());
+        }
+      }
+      case Outgoing.Effect it -> row.setEffectClass(it.className()).setEffectKey(it.key());
+    }
+    return row.setExpectsHook(
+        item instanceof Outgoing.Effect ? type.hasEffectHook() : type.hasUndeliveredHook());
+  }
+
+  /**
+   * Adds the row under the next id. The wake-up counts only if the outbox was empty. Returns the
+   * one that is stored.
+   */
+  long append(OutboxItem.Builder row, long epoch, long wakeMillis) {
     OutboxHead.Builder head = head().toBuilder();
     if (head.getItems() == 0) {
       head.setWakeMillis(wakeMillis);
     }
-    for (Outgoing item : items) {
-      long number = head.getLastNumber() + 1;
-      OutboxItem.Builder row = OutboxItem.newBuilder().setJson(item.json()).setStage(stage);
-      row.setId(MessageId.newBuilder().setEpoch(epoch).setNumber(number));
-      switch (item) {
-        case Outgoing.Message it -> {
-          row.setReceiver(it.receiver()).setMethod(it.method()).setIsUnchecked(!it.fitsOwnJar());
-          if (it.fitsOwnJar() && !type.hasUndeliveredHook()) {
-            row.setWaitsForJarUntilMillis(nowMillis + WAIT_FOR_JAR.toMillis());
-          }
-        }
-        case Outgoing.Effect it -> row.setEffectClass(it.className()).setEffectKey(it.key());
-      }
-      row.setExpectsHook(
-          item instanceof Outgoing.Effect ? type.hasEffectHook() : type.hasUndeliveredHook());
-      state.put(itemKey(number), row.build().toByteString());
-      head.setLastNumber(number).setItems(head.getItems() + 1);
-      head.setBytes(head.getBytes() + item.json().size());
-    }
-    putHead(head);
+    long number = head.getLastNumber() + 1;
+    row.setId(MessageId.newBuilder().setEpoch(epoch).setNumber(number));
+    state.put(itemKey(number), row.build().toByteString());
+    head.setLastNumber(number).setItems(head.getItems() + 1);
+    putHead(head.setBytes(head.getBytes() + row.getJson().size()));
     return head.getWakeMillis();
   }
 
@@ -131,7 +130,7 @@ public record OutboxRows(TurnState state) {
     return ByteString.copyFrom(new byte[] {kind}).concat(ByteString.copyFromUtf8(object));
   }
 
-  private static <T> T parse(Parser<T> parser, ByteString row) {
+  static <T> T parse(Parser<T> parser, ByteString row) {
     try {
       return parser.parseFrom(row == null ? ByteString.EMPTY : row);
     } catch (InvalidProtocolBufferException e) {

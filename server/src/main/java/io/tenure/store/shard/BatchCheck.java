@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.tenure.wire.Batch;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Commit;
+import io.tenure.wire.DeadLetterHead;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.KeyRecord;
@@ -103,6 +104,9 @@ final class BatchCheck {
   private static boolean canBeIndexed(Entry write) {
     if (write.getKey().equals(StateKeys.ALARMS)) {
       return !write.hasValue() || write.getValue().size() >= Long.BYTES;
+    }
+    if (write.getKey().equals(StateKeys.DEAD_LETTER_HEAD)) {
+      return holds(write.getValue(), DeadLetterHead.parser(), _ -> true);
     }
     return !write.getKey().equals(StateKeys.OUTBOX_HEAD)
         || holds(write.getValue(), OutboxHead.parser(), _ -> true);

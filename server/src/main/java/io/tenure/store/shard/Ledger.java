@@ -30,6 +30,7 @@ final class Ledger {
   final KeyRecords keys;
   final AlarmIndex alarms;
   final NameIndex names;
+  final DeadLetterIndex deadLetters;
 
   final ObjectImporter importer;
   final MoveRules moves;
@@ -45,8 +46,9 @@ final class Ledger {
     this.keys = new KeyRecords(table);
     this.alarms = new AlarmIndex(table);
     this.names = new NameIndex(table);
+    this.deadLetters = new DeadLetterIndex(table);
     this.leases = new Leases(table, leaseCacheBytes);
-    this.importer = new ObjectImporter(table, leases, keys, alarms, names);
+    this.importer = new ObjectImporter(table, leases, keys, alarms, names, deadLetters);
     this.moves = new MoveRules(table, this, leases, heirs);
   }
 
@@ -159,6 +161,7 @@ final class Ledger {
     contents.write(object, commit, next);
     alarms.update(object, commit, next);
     names.update(object, commit, next);
+    deadLetters.update(object, commit, next);
     if (commit.hasKey()) {
       keys.add(object, commit.getKey(), next);
     }

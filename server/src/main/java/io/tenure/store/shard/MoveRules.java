@@ -142,6 +142,7 @@ final class MoveRules {
       case MOVED -> {
         ledger.alarms.remove(object, lease);
         ledger.names.remove(object, lease);
+        ledger.deadLetters.remove(object, lease);
         leases.put(object, erased(object, lease).setMovedTo(record.getToShard()).build());
       }
       case ABORTED ->

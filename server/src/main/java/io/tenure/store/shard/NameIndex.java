@@ -61,7 +61,7 @@ record NameIndex(Table table) {
     Names.Builder page = Names.newBuilder();
     if (Arrays.compareUnsigned(from, to) < 0) {
       table.scan(
-          Rows.names(),
+          request.getHasDeadLetters() ? Rows.deadLetters() : Rows.names(),
           from,
           to,
           /* downwards= */ false,

@@ -25,13 +25,21 @@ public final class ObjectImporter {
   private final KeyRecords keys;
   private final AlarmIndex alarms;
   private final NameIndex names;
+  private final DeadLetterIndex deadLetters;
 
-  ObjectImporter(Table table, Leases leases, KeyRecords keys, AlarmIndex alarms, NameIndex names) {
+  ObjectImporter(
+      Table table,
+      Leases leases,
+      KeyRecords keys,
+      AlarmIndex alarms,
+      NameIndex names,
+      DeadLetterIndex deadLetters) {
     this.table = table;
     this.leases = leases;
     this.keys = keys;
     this.alarms = alarms;
     this.names = names;
+    this.deadLetters = deadLetters;
   }
 
   /**
@@ -100,6 +108,7 @@ public final class ObjectImporter {
 
   /** The object's alarms and its name come with its lease. */
   void addLease(String object, Lease lease) {
+    deadLetters.adopt(object, leases.of(object), lease);
     leases.put(object, lease);
     alarms.adopt(object, lease);
     names.adopt(object, lease);

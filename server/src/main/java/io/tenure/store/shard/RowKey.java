@@ -35,6 +35,8 @@ sealed interface RowKey {
     if (Arrays.equals(key, Rows.tenancies())
         || Arrays.equals(key, Rows.keyClock())
         || startsWith(key, Rows.alarms())
+        || startsWith(key, Rows.deadLetters())
+        || Arrays.equals(key, Rows.deadLetterCount())
         || startsWith(key, Rows.moves())
         || startsWith(key, Rows.names())) {
       return new ShardRow();

@@ -34,6 +34,15 @@ final class Rows {
     return "names".getBytes(UTF_8);
   }
 
+  /** A series, by "type/name", of the objects that have dead letters. */
+  static byte[] deadLetters() {
+    return "dead/".getBytes(UTF_8);
+  }
+
+  static byte[] deadLetterCount() {
+    return new byte[] {'D'};
+  }
+
   /** A series, by {@link #move}. */
   static byte[] moves() {
     return "moves".getBytes(UTF_8);

@@ -17,6 +17,7 @@ import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
+import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.OpenTenancy;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
 public final class Shard implements Machine {
@@ -108,6 +110,11 @@ public final class Shard implements Machine {
   public Shard doubtingPeers(boolean doubts) {
     homes.setRequired(doubts);
     return this;
+  }
+
+  /** Gives the count as this replica has it. Any thread may use the result. */
+  public Supplier<DeadLetterCount> deadLetterCounter() {
+    return ledger.deadLetters::count;
   }
 
   @Override

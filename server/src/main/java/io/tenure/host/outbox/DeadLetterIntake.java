@@ -1,0 +1,150 @@
+package io.tenure.host.outbox;
+
+import io.tenure.host.TurnPlan;
+import io.tenure.host.calls.StoredAnswers;
+import io.tenure.host.object.Turn;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.wire.DeadLetter;
+import io.tenure.wire.Formats;
+import io.tenure.wire.OutboxItem;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.StoredAnswer;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns the failed items of one outbox into {@linkplain DeadLetterRows dead letters}.
+ *
+ * <p>No letter may be written before {@link Formats#SECOND}, because an older replica would not
+ * count it. To wait for that format would hold up the later messages to the same receiver for the
+ * whole of a rolling upgrade. So until then a letter is <em>parked</em>: it goes back into the
+ * outbox, in the form of an effect whose class no jar has. An older host keeps such an effect
+ * waiting, and the shard keeps waking its object. Once the format is raised, the owner moves it to
+ * the dead letters.
+ */
+final class DeadLetterIntake {
+  private static final Logger log = LoggerFactory.getLogger(DeadLetterIntake.class);
+
+  /** This is stored. No class can have this name. */
+  private static final String PARKED_CLASS = "(a dead letter that waits for the upgrade to end)";
+
+  private static final int LETTERS_PER_TURN = 64;
+  private static final int BYTES_PER_TURN = 1 << 20;
+
+  private final OutboxDispatcher outbox;
+  private final ArrayDeque<OutboxItem> parked = new ArrayDeque<>(0);
+  private boolean isUnparking;
+
+  DeadLetterIntake(OutboxDispatcher outbox) {
+    this.outbox = outbox;
+  }
+
+  static boolean isParked(OutboxItem item) {
+    return item.getEffectClass().equals(PARKED_CLASS);
+  }
+
+  /**
+   * Keeps a failed item, which must have its payload. The caller then takes it out of the outbox in
+   * the same turn. If there is no room, this returns false and writes nothing.
+   */
+  boolean keep(Turn turn, OutboxItem item, CallAnswer failure) {
+    DeadLetter letter =
+        DeadLetter.newBuilder()
+            .setItem(item)
+            .setFailure(StoredAnswers.of(failure))
+            .setFailedMillis(outbox.context.loop().wallMillis())
+            .build();
+    boolean isKept = true;
+    if (mayWriteLetters()) {
+      isKept = new DeadLetterRows(turn).add(letter);
+    } else {
+      outbox.append(
+          turn,
+          OutboxItem.newBuilder().setEffectClass(PARKED_CLASS).setJson(letter.toByteString()));
+    }
+    logFailure(letter, isKept);
+    return isKept;
+  }
+
+  /** The item's row must be durable. */
+  void addParked(OutboxItem item) {
+    parked.add(item);
+  }
+
+  /** Starts to move the parked letters, if their time has come. */
+  void tick() {
+    if (!isUnparking && !parked.isEmpty() && mayWriteLetters()) {
+      isUnparking = true;
+      var plan = new Unparking();
+      outbox.enqueue("outbox()", plan, _ -> plan.ended());
+    }
+  }
+
+  private boolean mayWriteLetters() {
+    return outbox.context.layout().hasFormat(Formats.SECOND);
+  }
+
+  private void logFailure(DeadLetter letter, boolean isKept) {
+    OutboxItem item = letter.getItem();
+    StoredAnswer failure = letter.getFailure();
+    String what =
+        item.getReceiver().isEmpty()
+            ? "its effect " + item.getEffectClass()
+            : "its message " + item.getMethod() + " to " + item.getReceiver();
+    String detail =
+        (failure.hasRejection() ? failure.getRejection() : failure.getFailure()).getDetail();
+    String outcome =
+        isKept
+            ? "It is kept as a dead letter"
+            : "It waits until some of the object's dead letters are resent or discarded";
+    log.warn(
+        "{}",
+        OutboxDispatcher.printable(
+            "%s has no hook to hear that %s failed: %s. %s; see ./tenure dead-letters"
+                .formatted(outbox.object(), what, detail, outcome)));
+  }
+
+  /** A turn that moves the oldest parked letters out of the outbox, as far as there is room. */
+  private final class Unparking implements TurnPlan {
+    private int moved;
+
+    @Override
+    public Reply.Builder prepare(Turn turn) {
+      var rows = new OutboxRows(turn);
+      int count = 0;
+      long bytes = 0;
+      for (OutboxItem item : parked) {
+        if (count == LETTERS_PER_TURN
+            || bytes >= BYTES_PER_TURN
+            || !new DeadLetterRows(turn).add(letterIn(item, rows))) {
+          break;
+        }
+        rows.remove(List.of(item));
+        count++;
+        bytes += Payloads.bytesOf(item);
+      }
+      moved = count;
+      return Reply.newBuilder().setStatus(Status.OK);
+    }
+
+    private static DeadLetter letterIn(OutboxItem item, OutboxRows rows) {
+      long number = item.getId().getNumber();
+      return OutboxRows.parse(
+          DeadLetter.parser(), rows.items(number - 1, number, 1).getFirst().getJson());
+    }
+
+    /** Either it was turned away, or what it did is durable. */
+    void ended() {
+      isUnparking = false;
+      for (int i = 0; i < moved; i++) {
+        outbox.forget(parked.remove());
+      }
+      if (moved > 0) {
+        tick();
+      }
+    }
+  }
+}
