@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.StatusCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
       DrainCommand.class,
       RemoveCommand.class,
       VouchCommand.class,
+      DeadLettersCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       CertCommand.class,

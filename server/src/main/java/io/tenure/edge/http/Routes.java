@@ -116,6 +116,10 @@ final class Routes {
       ClusterRoutes.serve(request, path, cluster).thenAcceptAsync(client::respond, loop);
       return;
     }
+    if (DeadLetterRoutes.has(path)) {
+      new DeadLetterRoutes(edge(), access, client).serve(request, path, Inputs.parameters(query));
+      return;
+    }
     if (BackupRoutes.has(path)) {
       BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);
       return;

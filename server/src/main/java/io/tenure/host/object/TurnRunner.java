@@ -18,6 +18,7 @@ import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.idempotency.KeyLookup;
 import io.tenure.host.lease.Tenancy;
+import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
@@ -154,6 +155,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         delete();
       } else if (request.call.getMethod().equals(Methods.END_QUARANTINE)) {
         endQuarantine(request);
+      } else if (request.call.getMethod().equals(Methods.DEAD_LETTERS)) {
+        request.plan = new DeadLetterWork(activation, request.call);
+        runPlanned(request);
       } else if (request.call.getMethod().equals(Methods.CONNECT)) {
         runOrPostpone(request);
       } else if (request.alarm == null || chooseAlarm(request)) {
