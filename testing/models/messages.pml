@@ -6,6 +6,10 @@
  * refuse a message on any attempt. Its turn and its commit are one step, since leases.pml covers
  * its failovers. With RESTORE, the two objects are once put back to copies of different moments.
  *
+ * With DEAD_LETTERS, the sender has no hook for its first two messages. To hand one back is then to
+ * keep it as a dead letter, and the next message need not wait for that: see RecordedFailures. A
+ * resend is a new message, and so is just another turn that makes one.
+ *
  * Messages are named 1 to MESSAGES in the order in which turns made them. The protocol never sees
  * these names: it goes by ids, which are made of the sender's epoch and a number.
  */
@@ -28,7 +32,7 @@
 mtype = { unsaved, stored, succeeded, handedBack, ok, failed, forgotten };
 
 typedef Sender { mtype state[SLOTS]; byte count, settledId, settledCount };
-typedef Receiver { bool applied[SLOTS], lastFailed; byte lastId, count, settledFailureId };
+typedef Receiver { bool applied[SLOTS], isRecordedAsFailed[SLOTS], lastFailed; byte lastId, count, settledFailureId };
 Sender sender, senderCopy;
 Receiver receiver, receiverCopy;
 
@@ -47,9 +51,9 @@ byte previous[SLOTS], countBefore[SLOTS];
 bool hasSenderCopy, hasReceiverCopy, isRestored, gapReported;
 
 /* These are used within one step, and cleared at its end so that they add no states. */
-byte i, oldest, before, beforeCount, verdict, follows, isLast;
+byte i, oldest, before, beforeCount, verdict, follows;
 inline endStep() {
-  i = 0; oldest = 0; before = 0; beforeCount = 0; verdict = 0; follows = 0; isLast = 0
+  i = 0; oldest = 0; before = 0; beforeCount = 0; verdict = 0; follows = 0
 }
 
 #ifdef SEND_BEFORE_COMMIT
@@ -98,19 +102,32 @@ inline reportGap() {
   gapReported = true
 }
 
+#ifdef DEAD_LETTERS
+#define mayFollowFailure(m) (m <= 3)
+#else
+#define mayFollowFailure(m) false
+#endif
+
+/* A message that the sender calls its oldest lets the receiver forget the failures before it. */
+inline settleFailures() {
+  for (i : 1 .. MESSAGES) {
+    receiver.settledFailureId = (receiver.isRecordedAsFailed[i] -> id[i] : receiver.settledFailureId);
+    receiver.isRecordedAsFailed[i] = false
+  }
+}
+
 inline receive(m, isOldest, refuses, answerArrives) {
 #ifdef COUNT_INSTEAD_OF_PREVIOUS
   follows = countBefore[m] == receiver.count;
 #else
   follows = previous[m] == receiver.lastId;
 #endif
-  isLast = id[m] == receiver.lastId;
   if
   :: id[m] <= receiver.lastId ->
 #ifdef FORGET_SILENTLY
-     verdict = (isLast && receiver.lastFailed -> failed : ok)
+     verdict = (receiver.isRecordedAsFailed[m] -> failed : ok)
 #else
-     verdict = (isLast && receiver.lastFailed -> failed
+     verdict = (receiver.isRecordedAsFailed[m] -> failed
                 : (id[m] <= receiver.settledFailureId -> forgotten : ok))
 #endif
 #if defined(IGNORE_PREVIOUS)
@@ -118,7 +135,8 @@ inline receive(m, isOldest, refuses, answerArrives) {
 #elif defined(GO_PAST_FAILURE)
   :: id[m] > receiver.lastId && !isOldest && !follows -> verdict = 0
 #else
-  :: id[m] > receiver.lastId && !isOldest && (!follows || receiver.lastFailed) -> verdict = 0
+  :: id[m] > receiver.lastId && !isOldest && (!follows || (receiver.lastFailed && !mayFollowFailure(m))) ->
+     verdict = 0
 #endif
 #ifdef FAILURE_NOT_RECORDED
   :: id[m] > receiver.lastId && refuses -> verdict = failed
@@ -143,7 +161,19 @@ inline receive(m, isOldest, refuses, answerArrives) {
         receiver.applied[m] = true
      :: else
      fi;
-     receiver.settledFailureId = (receiver.lastFailed -> receiver.lastId : receiver.settledFailureId);
+#if defined(ANY_MESSAGE_SETTLES)
+     settleFailures();
+#else
+     if
+     :: isOldest -> settleFailures()
+#if defined(ONLY_LAST_FAILURE) || defined(GO_PAST_FAILURE)
+     :: else -> for (i : 1 .. MESSAGES) { receiver.isRecordedAsFailed[i] = false }
+#else
+     :: else
+#endif
+     fi;
+#endif
+     receiver.isRecordedAsFailed[m] = refuses;
      receiver.lastId = id[m]; receiver.count = countBefore[m] + 1; receiver.lastFailed = refuses;
      verdict = (refuses -> failed : ok)
   fi;
@@ -207,7 +237,9 @@ inline copySender(from, to) {
 }
 
 inline copyReceiver(from, to) {
-  for (i : 1 .. MESSAGES) { to.applied[i] = from.applied[i] }
+  for (i : 1 .. MESSAGES) {
+    to.applied[i] = from.applied[i]; to.isRecordedAsFailed[i] = from.isRecordedAsFailed[i]
+  }
   to.lastFailed = from.lastFailed; to.lastId = from.lastId; to.count = from.count;
   to.settledFailureId = from.settledFailureId
 }

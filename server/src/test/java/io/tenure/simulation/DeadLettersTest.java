@@ -121,10 +121,11 @@ class DeadLettersTest {
   }
 
   @Test
-  void lettersFillSeveralPages_allAreListedAndResentInOrder() {
+  void manyMessagesFail_theyAreKeptInAFewRounds_andListedAndResentInOrder() {
     List<String> tokens = numbered("bad", 600);
     post(tokens.toArray(String[]::new));
-    world.runFor(400_000);
+    // With a round for each failure, this took over 200 s.
+    world.runFor(15_000);
     assertThat(operator.tokensOf("from")).isEqualTo(tokens);
 
     Mailer.HAS_BUG.set(false);

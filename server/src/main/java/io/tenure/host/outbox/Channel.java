@@ -1,6 +1,7 @@
 package io.tenure.host.outbox;
 
 import io.tenure.host.Replies;
+import io.tenure.host.outbox.RoundSettlement.Answered;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
@@ -12,6 +13,7 @@ import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,8 +97,10 @@ final class Channel {
   private void send(List<OutboxItem> round) {
     List<Call> calls = new ArrayList<>();
     ChannelPosition before = position;
+    boolean mayFollowFailure = false;
     for (OutboxItem message : round) {
-      calls.add(callFor(message, before, /* isOldest= */ calls.isEmpty()));
+      calls.add(callFor(message, before, /* isOldest= */ calls.isEmpty(), mayFollowFailure));
+      mayFollowFailure = becomesDeadLetter(message);
       before = after(before, message);
     }
     var replies = new Reply[calls.size()];
@@ -117,13 +121,22 @@ final class Channel {
     }
   }
 
-  private Call callFor(OutboxItem message, ChannelPosition before, boolean isOldest) {
+  /** Whether it does if it fails. No code need then run before the next message is applied. */
+  private boolean becomesDeadLetter(OutboxItem message) {
+    return !message.getExpectsHook()
+        && !outbox.type().hasUndeliveredHook()
+        && outbox.deadLetters.mayWriteLetters();
+  }
+
+  private Call callFor(
+      OutboxItem message, ChannelPosition before, boolean isOldest, boolean mayFollowFailure) {
     Envelope.Builder envelope =
         Envelope.newBuilder()
             .setId(message.getId())
             .setPrevious(before.getLast())
             .setCountBefore(before.getCount())
             .setIsOldest(isOldest)
+            .setMayFollowFailure(mayFollowFailure)
             .setStage(message.getStage())
             .setIsUnchecked(message.getIsUnchecked())
             .setWaitsForJar(outbox.shardMillis() < message.getWaitsForJarUntilMillis())
@@ -148,9 +161,9 @@ final class Channel {
       outbox.confirmed(this);
     }
     if (count < replies.size() && isFailure(replies.get(count))) {
-      CallAnswer failure = Replies.answerIn(replies.get(count));
+      List<Reply> rest = replies.subList(count, replies.size());
       // The stored position must not pass a message that is still stored.
-      outbox.afterBookkeeping(() -> handBack(unconfirmed.getFirst(), failure));
+      outbox.afterBookkeeping(() -> dealWithFailure(rest));
     } else if (count > 0) {
       carryOn();
     } else {
@@ -193,20 +206,60 @@ final class Channel {
   }
 
   /**
-   * The next round waits until this is durable, because it lets the receiver forget the failure.
+   * Takes the replies to the unconfirmed messages of a round, of which the first has failed. The
+   * next round waits until the outcome is durable, because it lets the receiver forget the
+   * failures.
    */
+  private void dealWithFailure(List<Reply> replies) {
+    Runnable singly = () -> handBack(unconfirmed.getFirst(), Replies.answerIn(replies.getFirst()));
+    List<Answered> answered = answeredWithoutHook(replies);
+    if (answered.isEmpty()) {
+      singly.run();
+      return;
+    }
+    new RoundSettlement(outbox, position, answered)
+        .run(
+            settled -> {
+              if (settled.isEmpty()) {
+                singly.run();
+              } else {
+                roundSize =
+                    Math.clamp(roundSize + 2L * settled.size(), SMALLEST_ROUND, LARGEST_ROUND);
+                carryOnAfter(settled);
+              }
+            });
+  }
+
+  /** The oldest messages that have had their turn, and that no hook need hear of. */
+  private List<Answered> answeredWithoutHook(List<Reply> replies) {
+    List<Answered> answered = new ArrayList<>();
+    Iterator<OutboxItem> messages = unconfirmed.iterator();
+    for (Reply reply : replies) {
+      OutboxItem message = messages.next();
+      if (reply.getStatus() != Status.OK && !(isFailure(reply) && becomesDeadLetter(message))) {
+        break;
+      }
+      answered.add(new Answered(message, Replies.answerIn(reply)));
+    }
+    return answered;
+  }
+
   private void handBack(OutboxItem message, CallAnswer failure) {
     ChannelPosition next = after(position, message);
     new Completion(outbox, message, failure, rows -> rows.putSentTo(receiver, next))
-        .run(
-            () -> {
-              outbox.messaging.undelivered.increment();
-              position = next;
-              outbox.forget(unconfirmed.removeFirst());
-              outbox.dropIfEmpty(this);
-              backoff.reset();
-              carryOn();
-            });
+        .run(() -> carryOnAfter(List.of(new Answered(message, failure))));
+  }
+
+  /** These were the oldest unconfirmed messages, and have left the stored outbox. */
+  private void carryOnAfter(List<Answered> settled) {
+    for (Answered each : settled) {
+      (each.hasFailed() ? outbox.messaging.undelivered : outbox.messaging.delivered).increment();
+      position = after(position, each.message());
+      outbox.forget(unconfirmed.removeFirst());
+    }
+    outbox.dropIfEmpty(this);
+    backoff.reset();
+    carryOn();
   }
 
   private void carryOn() {

@@ -51,22 +51,34 @@ final class DeadLetterIntake {
    * the same turn. If there is no room, this returns false and writes nothing.
    */
   boolean keep(Turn turn, OutboxItem item, CallAnswer failure) {
-    DeadLetter letter =
-        DeadLetter.newBuilder()
-            .setItem(item)
-            .setFailure(StoredAnswers.of(failure))
-            .setFailedMillis(outbox.context.loop().wallMillis())
-            .build();
-    boolean isKept = true;
-    if (mayWriteLetters()) {
-      isKept = new DeadLetterRows(turn).add(letter);
-    } else {
+    DeadLetter letter = letterOf(item, failure);
+    if (!mayWriteLetters()) {
       outbox.append(
           turn,
           OutboxItem.newBuilder().setEffectClass(PARKED_CLASS).setJson(letter.toByteString()));
+    } else if (!new DeadLetterRows(turn).add(letter)) {
+      logFailure(
+          letter, "It waits until some of the object's dead letters are resent or discarded");
+      return false;
     }
-    logFailure(letter, isKept);
-    return isKept;
+    logKept(List.of(letter));
+    return true;
+  }
+
+  DeadLetter letterOf(OutboxItem item, CallAnswer failure) {
+    return DeadLetter.newBuilder()
+        .setItem(item)
+        .setFailure(StoredAnswers.of(failure))
+        .setFailedMillis(outbox.context.loop().wallMillis())
+        .build();
+  }
+
+  /** Logs one line for the letters of one turn. */
+  void logKept(List<DeadLetter> letters) {
+    if (!letters.isEmpty()) {
+      String others = letters.size() == 1 ? "" : ", with %d more".formatted(letters.size() - 1);
+      logFailure(letters.getFirst(), "It is kept as a dead letter" + others);
+    }
   }
 
   /** The item's row must be durable. */
@@ -83,11 +95,11 @@ final class DeadLetterIntake {
     }
   }
 
-  private boolean mayWriteLetters() {
+  boolean mayWriteLetters() {
     return outbox.context.layout().hasFormat(Formats.SECOND);
   }
 
-  private void logFailure(DeadLetter letter, boolean isKept) {
+  private void logFailure(DeadLetter letter, String outcome) {
     OutboxItem item = letter.getItem();
     StoredAnswer failure = letter.getFailure();
     String what =
@@ -96,10 +108,6 @@ final class DeadLetterIntake {
             : "its message " + item.getMethod() + " to " + item.getReceiver();
     String detail =
         (failure.hasRejection() ? failure.getRejection() : failure.getFailure()).getDetail();
-    String outcome =
-        isKept
-            ? "It is kept as a dead letter"
-            : "It waits until some of the object's dead letters are resent or discarded";
     log.warn(
         "{}",
         OutboxDispatcher.printable(
@@ -131,9 +139,7 @@ final class DeadLetterIntake {
     }
 
     private static DeadLetter letterIn(OutboxItem item, OutboxRows rows) {
-      long number = item.getId().getNumber();
-      return OutboxRows.parse(
-          DeadLetter.parser(), rows.items(number - 1, number, 1).getFirst().getJson());
+      return OutboxRows.parse(DeadLetter.parser(), rows.rowOf(item).getJson());
     }
 
     /** Either it was turned away, or what it did is durable. */

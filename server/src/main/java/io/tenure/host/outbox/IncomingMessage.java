@@ -12,10 +12,12 @@ import io.tenure.runtime.Violation;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Envelope;
+import io.tenure.wire.FailedMessage;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.Comparator;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +26,7 @@ import org.slf4j.LoggerFactory;
  * that has had its turn, and changes it in that same turn. That row never expires, so a copy is
  * recognised however late it comes.
  *
- * <p>The row has room for one failure. So after a message has failed, the next is taken only once
- * the sender says that it has dealt with that.
+ * <p>The row also says which messages have failed: see {@link RecordedFailures}.
  */
 public final class IncomingMessage implements TurnPlan {
   private static final Logger log = LoggerFactory.getLogger(IncomingMessage.class);
@@ -59,7 +60,8 @@ public final class IncomingMessage implements TurnPlan {
       messaging.duplicates.increment();
       return earlierOutcome();
     }
-    if (!envelope.getIsOldest() && (!followsLast() || hasLastFailed())) {
+    if (!envelope.getIsOldest()
+        && (!followsLast() || new RecordedFailures(position).holdUp(envelope))) {
       return Replies.error(Status.POSTPONED, "an earlier message has to be dealt with first");
     }
     if (mistake != null && envelope.getWaitsForJar()) {
@@ -94,10 +96,11 @@ public final class IncomingMessage implements TurnPlan {
   }
 
   private Reply.Builder earlierOutcome() {
-    if (envelope.getId().equals(position.getLast()) && hasLastFailed()) {
+    Optional<FailedMessage> failure = new RecordedFailures(position).of(envelope.getId());
+    if (failure.isPresent()) {
       return Reply.newBuilder()
-          .setStatus(position.getFailure())
-          .setValue(position.getFailureDetail());
+          .setStatusValue(failure.get().getStatusValue())
+          .setValue(failure.get().getDetail());
     }
     // Only a sender that was restored from a backup can still be waiting for one of these.
     boolean isForgotten = ORDER.compare(envelope.getId(), position.getLastSettledFailure()) <= 0;
@@ -111,9 +114,8 @@ public final class IncomingMessage implements TurnPlan {
     ChannelPosition.Builder next =
         ChannelPosition.newBuilder()
             .setLast(envelope.getId())
-            .setCount(envelope.getCountBefore() + 1)
-            .setLastSettledFailure(
-                hasLastFailed() ? position.getLast() : position.getLastSettledFailure());
+            .setCount(envelope.getCountBefore() + 1);
+    new RecordedFailures(position).carryOver(envelope, next);
     if (reply.getStatus() != Status.OK) {
       next.setFailure(reply.getStatus()).setFailureDetail(reply.getValue());
     }
@@ -122,10 +124,6 @@ public final class IncomingMessage implements TurnPlan {
 
   private boolean followsLast() {
     return envelope.getPrevious().equals(position.getLast());
-  }
-
-  private boolean hasLastFailed() {
-    return position.getFailure() != Status.STATUS_UNKNOWN;
   }
 
   /** Nothing could fill the gap, so to wait would only stop the two objects for good. */

@@ -88,6 +88,12 @@ public record OutboxRows(TurnState state) {
         .toList();
   }
 
+  /** The stored form, with its payload, of an item that is still in the outbox. */
+  OutboxItem rowOf(OutboxItem item) {
+    long number = item.getId().getNumber();
+    return items(number - 1, number, 1).getFirst();
+  }
+
   void remove(List<OutboxItem> items) {
     OutboxHead.Builder head = head().toBuilder();
     for (OutboxItem item : items) {
