@@ -161,12 +161,12 @@ inline receive(m, isOldest, refuses, answerArrives) {
         receiver.applied[m] = true
      :: else
      fi;
-#if defined(ANY_MESSAGE_SETTLES)
+#ifdef GO_PAST_FAILURE
      settleFailures();
 #else
      if
      :: isOldest -> settleFailures()
-#if defined(ONLY_LAST_FAILURE) || defined(GO_PAST_FAILURE)
+#ifdef ONLY_LAST_FAILURE
      :: else -> for (i : 1 .. MESSAGES) { receiver.isRecordedAsFailed[i] = false }
 #else
      :: else
