@@ -1,6 +1,7 @@
 package io.tenure.node;
 
 import io.tenure.admin.ClusterIdCommand;
+import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
 import io.tenure.admin.RemoveCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
       DrainCommand.class,
       RemoveCommand.class,
       VouchCommand.class,
+      DeadLettersCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       CertCommand.class,

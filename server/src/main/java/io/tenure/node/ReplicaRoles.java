@@ -17,6 +17,7 @@ import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
@@ -25,6 +26,7 @@ import io.tenure.wire.Timeouts;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -40,6 +42,7 @@ final class ReplicaRoles {
   private final Supplier<Layout> layout;
   private final Replicas replicas;
   private final ReplicaHealth health;
+  private final DeadLetterMeter deadLetters;
   private volatile long leaseBytesPerShard;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
@@ -60,6 +63,7 @@ final class ReplicaRoles {
             MapConfirmationClient::new);
     this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
+    this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);
     measure(wiring.meters);
     DiskSpace.measure(folder.getParent(), wiring.meters);
   }
@@ -115,7 +119,9 @@ final class ReplicaRoles {
                 group.getLastReplicaNumber(),
                 timeouts);
         Machine.Factory machines =
-            StampedMachine.around(machinesFor(group, map), () -> layout.get().map().getFormat());
+            StampedMachine.around(
+                deadLetters.watching(machinesFor(group, map)),
+                () -> layout.get().map().getFormat());
         transport.register(Address.replica(options.id, id), replicas.ensure(placement, machines));
       }
     }
@@ -158,6 +164,10 @@ final class ReplicaRoles {
                     .setRoundedTerm(led.roundedTerm())
                     .build())
         .toList();
+  }
+
+  Map<Integer, DeadLetterCount> deadLetters() {
+    return deadLetters.byShard();
   }
 
   List<Integer> catchingUp() {

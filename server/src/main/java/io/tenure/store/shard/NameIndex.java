@@ -70,7 +70,7 @@ record NameIndex(Table table) {
       public Optional<Names> readSlice() {
         from =
             table.scanSlice(
-                Rows.names(),
+                request.getHasDeadLetters() ? Rows.deadLetters() : Rows.names(),
                 from,
                 to,
                 /* downwards= */ false,
