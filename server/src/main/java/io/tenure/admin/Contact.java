@@ -127,7 +127,7 @@ final class Contact {
     }
   }
 
-  private String send(String verb, String path) throws Failure, InterruptedException {
+  String send(String verb, String path) throws Failure, InterruptedException {
     if (client == null) {
       readCredentials();
     }

@@ -18,6 +18,7 @@ import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
@@ -26,6 +27,7 @@ import io.tenure.wire.Timeouts;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -41,6 +43,7 @@ final class ReplicaRoles {
   private final Supplier<Layout> layout;
   private final Replicas replicas;
   private final ReplicaHealth health;
+  private final DeadLetterMeter deadLetters;
   private volatile long leaseBytesPerShard;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
@@ -61,6 +64,7 @@ final class ReplicaRoles {
             MapConfirmationClient::new);
     this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
+    this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);
     measure(wiring.meters);
     DiskSpace.measure(folder.getParent(), wiring.meters);
   }
@@ -116,7 +120,9 @@ final class ReplicaRoles {
                 group.getLastReplicaNumber(),
                 timeouts);
         Machine.Factory machines =
-            StampedMachine.around(machinesFor(group, map), () -> layout.get().map().getFormat());
+            StampedMachine.around(
+                deadLetters.watching(machinesFor(group, map)),
+                () -> layout.get().map().getFormat());
         transport.register(Address.replica(options.id, id), replicas.ensure(placement, machines));
       }
     }
@@ -159,6 +165,10 @@ final class ReplicaRoles {
                     .setRoundedTerm(led.roundedTerm())
                     .build())
         .toList();
+  }
+
+  Map<Integer, DeadLetterCount> deadLetters() {
+    return deadLetters.byShard();
   }
 
   List<Integer> catchingUp() {

@@ -142,6 +142,7 @@ final class MoveRules {
       case MOVED -> {
         ledger.alarms.remove(object, lease);
         ledger.names.remove(object, lease);
+        ledger.deadLetters.remove(object, lease);
         leases.put(object, erased(object, lease).setMovedTo(record.getToShard()).build());
       }
       case ABORTED ->
@@ -196,6 +197,7 @@ final class MoveRules {
       return;
     }
     ledger.importer.addRows(piece.getRowsList());
+    ledger.keys.adoptMarks(object, piece.getKeyHashes());
     piece.getKeysList().forEach(key -> ledger.keys.adopt(object, key));
     for (ByteString bytes : piece.getCommitsList()) {
       Commit commit = Records.parse(Commit.parser(), bytes);

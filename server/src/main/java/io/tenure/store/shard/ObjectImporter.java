@@ -25,13 +25,21 @@ public final class ObjectImporter {
   private final KeyRecords keys;
   private final AlarmIndex alarms;
   private final NameIndex names;
+  private final DeadLetterIndex deadLetters;
 
-  ObjectImporter(Table table, Leases leases, KeyRecords keys, AlarmIndex alarms, NameIndex names) {
+  ObjectImporter(
+      Table table,
+      Leases leases,
+      KeyRecords keys,
+      AlarmIndex alarms,
+      NameIndex names,
+      DeadLetterIndex deadLetters) {
     this.table = table;
     this.leases = leases;
     this.keys = keys;
     this.alarms = alarms;
     this.names = names;
+    this.deadLetters = deadLetters;
   }
 
   /**
@@ -60,6 +68,7 @@ public final class ObjectImporter {
     RowKey leaseKey = RowKey.of(Rows.lease(piece.getObject()));
     boolean isSound =
         lease.getTenancy() == 0
+            && piece.getKeyHashes().size() % HashedKeys.HASH_BYTES == 0
             && leaseKey instanceof RowKey.LeaseRow
             && Page.parseFrom(lease.getSmallState()).isInitialized();
     for (ObjectPiece.Row row : piece.getRowsList()) {
@@ -75,12 +84,13 @@ public final class ObjectImporter {
   private static boolean isReadable(RowKey.Owned row, byte[] key, ByteString value)
       throws InvalidProtocolBufferException {
     return switch (row) {
-      case RowKey.LeaseRow _ -> false;
+      case RowKey.LeaseRow _, RowKey.HashedMarkRow _ -> false;
       case RowKey.SeriesRow(String object, int seriesBytes) ->
           key.length == seriesBytes + Long.BYTES
               || !Arrays.equals(Arrays.copyOf(key, seriesBytes), Rows.events(object));
       case RowKey.KeyMarkRow _ -> value.size() == Long.BYTES;
-      case RowKey.KeyResultRow _ -> KeyRecord.parseFrom(value).isInitialized();
+      case RowKey.KeyResultRow _, RowKey.HashedResultRow _ ->
+          KeyRecord.parseFrom(value).isInitialized();
     };
   }
 
@@ -91,6 +101,7 @@ public final class ObjectImporter {
         addLease(piece.getObject(), Records.parse(Lease.parser(), piece.getLease()));
       }
       addRows(piece.getRowsList());
+      keys.adoptMarks(piece.getObject(), piece.getKeyHashes());
     }
   }
 
@@ -100,6 +111,7 @@ public final class ObjectImporter {
 
   /** The object's alarms and its name come with its lease. */
   void addLease(String object, Lease lease) {
+    deadLetters.adopt(object, leases.of(object), lease);
     leases.put(object, lease);
     alarms.adopt(object, lease);
     names.adopt(object, lease);
@@ -113,6 +125,7 @@ public final class ObjectImporter {
               Arrays.copyOfRange(key, seriesBytes, key.length),
               value);
       case RowKey.KeyResultRow(_, long millis, _) -> keys.adoptResult(millis, key, value);
+      case RowKey.HashedResultRow row -> keys.adoptResult(row, value);
       case RowKey.KeyMarkRow _ -> table.put(key, value);
       default -> throw new IllegalStateException("a row of a later version");
     }
