@@ -120,7 +120,9 @@ final class Patches {
   private static List<Patch> observation() {
     String log = JRAFT + "storage/impl/LogManagerImpl";
     return List.of(
-        redirectCalls(SERVER, ".*/Machine\\$Factory.create", replica("createMachine")),
+        // A machine may wrap others, and only the outermost is audited.
+        redirectCalls(
+            "io/tenure/raft/Applier", ".*/Machine\\$Factory.create", replica("createMachine")),
         watchMethod("io/tenure/node/Node", "handOver(", replica("stopsInOrder")),
         watchMethod(RAFT_NODE, "init(Lcom/", replica("opens")),
         watchMethod(RAFT_NODE, "shutdown(Lcom/", replica("closes")),
