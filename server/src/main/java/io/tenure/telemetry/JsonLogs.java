@@ -33,6 +33,8 @@ public final class JsonLogs implements SLF4JServiceProvider {
     System.setProperty("slf4j.internal.verbosity", "warn");
     Logger stdout = LoggerFactory.getLogger("stdout");
     Logger stderr = LoggerFactory.getLogger("stderr");
+    // An application's own copy of SLF4J would read the property too, and cannot load this class.
+    System.clearProperty(LoggerFactory.PROVIDER_PROPERTY_KEY);
     if (!(stdout instanceof JsonLogger)) {
       throw new IllegalStateException("something asked for a logger before the format was chosen");
     }

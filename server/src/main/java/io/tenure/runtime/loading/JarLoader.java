@@ -1,26 +1,28 @@
 package io.tenure.runtime.loading;
 
-import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.sandbox.ProcessWideCalls;
 import io.tenure.runtime.sandbox.StopCheck;
 import io.tenure.runtime.sandbox.Weaver;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.MalformedURLException;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.security.SecureClassLoader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.jar.Attributes;
 
 /**
  * Loads the user's classes through the {@link Weaver}. They see the JDK, the API and Jackson, but
  * nothing else of the server, so they may bring any version of any other library. They do not see
  * the JDK's ways to raw memory and signals, where one mistake would end host after host.
  */
-public final class JarLoader extends ClassLoader {
+public final class JarLoader extends SecureClassLoader {
   public static final String NAME = "objects";
 
   private static final List<String> SHARED_PACKAGES =
@@ -34,8 +36,13 @@ public final class JarLoader extends ClassLoader {
     registerAsParallelCapable();
   }
 
+  private static final AtomicLong LOADERS_MADE = new AtomicLong();
+
+  private final long number = LOADERS_MADE.incrementAndGet();
+  private final Registrations registrations = new Registrations(this);
+
   /** Keeps the jars open, so that a reload gets the same code though the files were replaced. */
-  private final URLClassLoader jars;
+  private final ClassPath jars;
 
   private final List<Path> paths;
 
@@ -46,15 +53,14 @@ public final class JarLoader extends ClassLoader {
   private volatile boolean damaged;
   private volatile String brokenSharedClass;
 
-  private JarLoader(URLClassLoader jars, List<Path> paths) {
+  private JarLoader(ClassPath jars, List<Path> paths) {
     super(NAME, getPlatformClassLoader());
     this.jars = jars;
     this.paths = paths;
   }
 
   public static JarLoader of(List<Path> jars) {
-    URL[] urls = jars.stream().map(JarLoader::url).toArray(URL[]::new);
-    return new JarLoader(new URLClassLoader(urls, getPlatformClassLoader()), List.copyOf(jars));
+    return new JarLoader(ClassPath.open(jars), List.copyOf(jars));
   }
 
   public JarLoader afresh() {
@@ -78,6 +84,24 @@ public final class JarLoader extends ClassLoader {
 
   public void retire() {
     retired = true;
+    registrations.releaseSoon();
+  }
+
+  public Registrations registrations() {
+    return registrations;
+  }
+
+  boolean isNewerThan(ClassLoader other) {
+    return other instanceof JarLoader earlier && earlier.number < number;
+  }
+
+  /** An instance of a copy of the server's class, which the JDK takes for one of the user's. */
+  Runnable copyOf(Class<? extends Runnable> type) throws IOException, ReflectiveOperationException {
+    try (InputStream in = type.getResourceAsStream(type.getSimpleName() + ".class")) {
+      byte[] bytes = in.readAllBytes();
+      Class<?> copy = defineClass(type.getName(), bytes, 0, bytes.length);
+      return copy.asSubclass(Runnable.class).getConstructor().newInstance();
+    }
   }
 
   public boolean isRetired() {
@@ -117,18 +141,21 @@ public final class JarLoader extends ClassLoader {
 
   @Override
   protected URL findResource(String name) {
-    return jars.findResource(name);
+    return jars.having(name).findFirst().map(jar -> jar.urlOf(name)).orElse(null);
   }
 
   @Override
-  protected Enumeration<URL> findResources(String name) throws IOException {
-    return jars.findResources(name);
+  protected Enumeration<URL> findResources(String name) {
+    return Collections.enumeration(jars.having(name).map(jar -> jar.urlOf(name)).toList());
   }
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
     if (name.equals(StopCheck.class.getName())) {
       return StopCheck.class;
+    }
+    if (name.equals(ProcessWideCalls.class.getName())) {
+      return ProcessWideCalls.class;
     }
     if (HIDDEN_PREFIXES.stream().anyMatch(name::startsWith)) {
       throw new ClassNotFoundException(name + " is not for object code");
@@ -145,12 +172,13 @@ public final class JarLoader extends ClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    try (InputStream in = jars.getResourceAsStream(name.replace('.', '/') + ".class")) {
-      if (in == null) {
-        throw new ClassNotFoundException(name);
-      }
+    String entry = name.replace('.', '/') + ".class";
+    OpenJar jar =
+        jars.having(entry).findFirst().orElseThrow(() -> new ClassNotFoundException(name));
+    try (InputStream in = jar.read(entry)) {
       byte[] woven = Weaver.weave(in.readAllBytes());
-      return defineClass(name, woven, 0, woven.length);
+      describePackage(name.substring(0, Math.max(0, name.lastIndexOf('.'))), jar);
+      return defineClass(name, woven, 0, woven.length, jar.source());
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
     } catch (IllegalArgumentException e) {
@@ -158,11 +186,23 @@ public final class JarLoader extends ClassLoader {
     }
   }
 
-  private static URL url(Path jar) {
+  /** Libraries read their own version from their package, which has it from their manifest. */
+  private void describePackage(String name, OpenJar jar) {
+    if (name.isEmpty() || getDefinedPackage(name) != null) {
+      return;
+    }
     try {
-      return jar.toUri().toURL();
-    } catch (MalformedURLException e) {
-      throw new ApplicationException("there is no jar at " + jar, e);
+      definePackage(
+          name,
+          jar.attribute(name, Attributes.Name.SPECIFICATION_TITLE),
+          jar.attribute(name, Attributes.Name.SPECIFICATION_VERSION),
+          jar.attribute(name, Attributes.Name.SPECIFICATION_VENDOR),
+          jar.attribute(name, Attributes.Name.IMPLEMENTATION_TITLE),
+          jar.attribute(name, Attributes.Name.IMPLEMENTATION_VERSION),
+          jar.attribute(name, Attributes.Name.IMPLEMENTATION_VENDOR),
+          /* sealBase= */ null);
+    } catch (IllegalArgumentException _) {
+      // Another thread has just defined it.
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.runtime.loading;
 
 import io.tenure.api.DurableObject;
 import io.tenure.runtime.ApplicationException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import java.util.zip.ZipInputStream;
 
 /**
  * Finds object types by reading class files. Loading every class instead would fail on the first
@@ -66,7 +68,12 @@ public final class JarScan {
     }
     try (var zip = new ZipFile(jar.toFile())) {
       for (ZipEntry entry : Collections.list(zip.entries())) {
-        if (entry.getName().endsWith(".class") && !entry.getName().startsWith("META-INF/")) {
+        if (ClassPath.isLibrary(entry.getName())) {
+          try (var library =
+              new ZipInputStream(new BufferedInputStream(zip.getInputStream(entry)))) {
+            readLibrary(jar.resolve(entry.getName()), library);
+          }
+        } else if (isClass(entry)) {
           try (InputStream in = zip.getInputStream(entry)) {
             add(jar, ClassFile.of().parse(in.readAllBytes()));
           } catch (IllegalArgumentException e) {
@@ -78,6 +85,22 @@ public final class JarScan {
     } catch (IOException e) {
       throw new ApplicationException("cannot read " + jar + " as a jar: " + e.getMessage(), e);
     }
+  }
+
+  private void readLibrary(Path name, ZipInputStream library) throws IOException {
+    for (ZipEntry entry = library.getNextEntry(); entry != null; entry = library.getNextEntry()) {
+      try {
+        if (isClass(entry)) {
+          add(name, ClassFile.of().parse(library.readAllBytes()));
+        }
+      } catch (IllegalArgumentException _) {
+        // A library may hold classes for a later JVM, which it loads only there.
+      }
+    }
+  }
+
+  private static boolean isClass(ZipEntry entry) {
+    return entry.getName().endsWith(".class") && !entry.getName().startsWith("META-INF/");
   }
 
   private void add(Path jar, ClassModel model) {

@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 /**
  * Shows {@link StopCheck} the size of an array before it is made, since making it cannot be
  * stopped. That covers the code's own arrays, and the JDK's methods that are simply told a size,
- * also where reflection calls them. Each check leaves the stack and the locals as they were.
+ * also where reflection calls them. Each check leaves the stack and the locals as they were. The
+ * notices of {@link ProcessWideCalls} are placed in the same way.
  */
 final class AllocationChecks {
   private static final ClassDesc STOP_CHECK = ClassDesc.of(StopCheck.class.getName());
@@ -70,7 +71,7 @@ final class AllocationChecks {
     } else if (type.parameterCount() == 1 && type.parameterType(0).equals(CD_int)) {
       return SizedMethods.elementBytesOf(method).flatMap(AllocationChecks::checkOfCapacity);
     }
-    return Optional.empty();
+    return ProcessWideCalls.noticeOf(method);
   }
 
   /** The check is shown both of the call's operands. */

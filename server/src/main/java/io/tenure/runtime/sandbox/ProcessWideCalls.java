@@ -1,0 +1,76 @@
+package io.tenure.runtime.sandbox;
+
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import io.tenure.runtime.loading.JarLoader;
+import io.tenure.runtime.loading.Registrations;
+import io.tenure.runtime.loading.Registrations.Registry;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Tells a loader's {@link Registrations} before its code uses a list that the JDK keeps for the
+ * whole process. The public methods are only for woven code.
+ */
+public final class ProcessWideCalls {
+  private static final ClassDesc SELF = ClassDesc.of(ProcessWideCalls.class.getName());
+  private static final MethodTypeDesc TAKES_THREAD =
+      MethodTypeDesc.ofDescriptor("(Ljava/lang/Thread;)V");
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  private ProcessWideCalls() {}
+
+  /** What has to come before a call of this method. It leaves the stack as it was. */
+  static Optional<Consumer<CodeBuilder>> noticeOf(String method) {
+    return switch (method) {
+      case "java/sql/DriverManager.getConnection",
+          "java/sql/DriverManager.getDriver",
+          "java/sql/DriverManager.getDrivers",
+          "java/sql/DriverManager.drivers" ->
+          callOf("beforeDrivers");
+      case "java/security/Security.addProvider",
+          "java/security/Security.insertProviderAt",
+          "java/security/Security.getProvider",
+          "java/security/Security.getProviders" ->
+          callOf("beforeProviders");
+      case "java/lang/management/ManagementFactory.getPlatformMBeanServer" ->
+          callOf("beforeMBeans");
+      case "java/lang/Runtime.addShutdownHook" ->
+          Optional.of(code -> code.dup().invokestatic(SELF, "beforeHook", TAKES_THREAD));
+      case "java/sql/DriverManager.registerDriver" -> callOf("beforeNewDriver");
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<Consumer<CodeBuilder>> callOf(String notice) {
+    return Optional.of(code -> code.invokestatic(SELF, notice, MTD_void));
+  }
+
+  public static void beforeDrivers() {
+    registrationsOf(STACK.getCallerClass()).loadDrivers();
+  }
+
+  public static void beforeNewDriver() {
+    registrationsOf(STACK.getCallerClass()).prepare(Registry.JDBC_DRIVERS);
+  }
+
+  public static void beforeProviders() {
+    registrationsOf(STACK.getCallerClass()).prepare(Registry.SECURITY_PROVIDERS);
+  }
+
+  public static void beforeMBeans() {
+    registrationsOf(STACK.getCallerClass()).prepare(Registry.MBEANS);
+  }
+
+  public static void beforeHook(Thread hook) {
+    registrationsOf(STACK.getCallerClass()).noteShutdownHook(hook);
+  }
+
+  private static Registrations registrationsOf(Class<?> woven) {
+    return ((JarLoader) woven.getClassLoader()).registrations();
+  }
+}
