@@ -17,7 +17,7 @@ final class StorageOptions {
       paramLabel = "PLACE",
       description =
           "A folder, or s3://BUCKET/PREFIX. It holds one backup. Credentials for S3 come from"
-              + " AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a profile, or the machine's role.")
+              + " AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, a web identity, a profile, or the machine's role.")
   String place;
 
   @Option(
@@ -30,13 +30,16 @@ final class StorageOptions {
   @Option(
       names = "--s3-region",
       paramLabel = "NAME",
-      defaultValue = "${env:AWS_REGION:-us-east-1}",
-      description = "The bucket's region. Default: AWS_REGION, or us-east-1.")
+      description =
+          "The bucket's region. Default: AWS_REGION, AWS_DEFAULT_REGION, the profile's, or us-east-1.")
   private String region;
 
   BackupStorage open() throws BackupException {
     if (place.startsWith(S3)) {
-      return new S3Storage(place.substring(S3.length()), Optional.ofNullable(endpoint), region);
+      return new S3Storage(
+          place.substring(S3.length()),
+          Optional.ofNullable(endpoint),
+          region != null ? region : S3Storage.defaultRegion());
     } else if (place.contains("://")) {
       throw new BackupException("a backup lies in a folder or at s3://BUCKET/PREFIX, not " + place);
     }

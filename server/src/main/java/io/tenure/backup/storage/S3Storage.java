@@ -1,26 +1,29 @@
 package io.tenure.backup.storage;
 
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
-/** A backup under a prefix in a bucket. The SDK finds the credentials, and retries failures. */
+/** A backup under a prefix in a bucket. The SDK finds the credentials. */
 public final class S3Storage implements BackupStorage {
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
@@ -30,17 +33,26 @@ public final class S3Storage implements BackupStorage {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
 
+  /** How long one request is repeated. It outlasts the restart of a store or of a proxy. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private final S3Retries retries;
   private final S3Client client;
   private final String bucket;
   private final String prefix;
 
   /** The path is a bucket and perhaps a prefix. Without an endpoint, the store is Amazon's. */
   public S3Storage(String path, Optional<URI> endpoint, String region) {
+    this(path, endpoint, region, new S3Retries(PATIENCE, System.err::println));
+  }
+
+  S3Storage(String path, Optional<URI> endpoint, String region, S3Retries retries) {
+    this.retries = retries;
     String[] parts = (path + "/").replaceAll("/+", "/").split("/", 2);
     this.bucket = parts[0];
     this.prefix = parts[1];
-    // Many other stores lack Amazon's newer checksums and chunked uploads. A backup has checksums
-    // of its own.
+    // Many other stores lack Amazon's newer checksums and chunked uploads. They all take
+    // Content-MD5.
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
@@ -52,13 +64,37 @@ public final class S3Storage implements BackupStorage {
     this.client = builder.build();
   }
 
+  /**
+   * The region that Amazon's own tools would use. Unlike the SDK, this does not ask for the
+   * machine's region, which takes seconds to fail on a machine that is not Amazon's.
+   */
+  public static String defaultRegion() {
+    return Stream.of(System.getenv("AWS_REGION"), System.getenv("AWS_DEFAULT_REGION"))
+        .filter(region -> region != null && !region.isBlank())
+        .findFirst()
+        .orElseGet(S3Storage::regionOfProfile);
+  }
+
+  private static String regionOfProfile() {
+    try {
+      return new AwsProfileRegionProvider().getRegion().id();
+    } catch (SdkException _) {
+      return Region.US_EAST_1.id();
+    }
+  }
+
   @Override
   public void write(String name, byte[] content) throws IOException {
-    try {
-      client.putObject(it -> it.bucket(bucket).key(prefix + name), RequestBody.fromBytes(content));
-    } catch (SdkException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    PutObjectRequest put = putOf(name, content).build();
+    retries.run("write " + name, () -> client.putObject(put, RequestBody.fromBytes(content)));
+  }
+
+  /** A bucket with Object Lock refuses a put that has no checksum. */
+  private PutObjectRequest.Builder putOf(String name, byte[] content) {
+    return PutObjectRequest.builder()
+        .bucket(bucket)
+        .key(prefix + name)
+        .contentMD5(Md5Utils.md5AsBase64(content));
   }
 
   /**
@@ -108,68 +144,71 @@ public final class S3Storage implements BackupStorage {
       if (rivals.isEmpty() || rivals.stream().anyMatch(it -> it.compareTo(claim) < 0)) {
         return rivals.isEmpty();
       }
-      try {
-        Thread.sleep(PAUSE);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
-      }
+      S3Retries.sleep(PAUSE);
     }
     return false;
   }
 
   private List<String> list(String start) throws IOException {
-    try {
-      return client
-          .listObjectsV2(it -> it.bucket(bucket).prefix(prefix + start))
-          .contents()
-          .stream()
-          .map(object -> object.key().substring(prefix.length()))
-          .toList();
-    } catch (SdkException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    return retries
+        .run(
+            "list the bucket",
+            () -> client.listObjectsV2(it -> it.bucket(bucket).prefix(prefix + start)))
+        .contents()
+        .stream()
+        .map(object -> object.key().substring(prefix.length()))
+        .toList();
   }
 
   /** The condition is for writers of an earlier version, which put no claim. */
   private boolean put(String name, byte[] content) throws IOException {
-    try {
-      client.putObject(
-          it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
-          RequestBody.fromBytes(content));
-    } catch (S3Exception e) {
-      if (e.statusCode() == NOT_IMPLEMENTED) {
-        write(name, content);
-      } else if (e.statusCode() != PRECONDITION_FAILED) {
-        throw new IOException(e.getMessage(), e);
-      }
-    } catch (SdkException e) {
-      throw new IOException(e.getMessage(), e);
+    if (!retries.run("write " + name, () -> putIfAbsent(name, content))) {
+      write(name, content);
     }
-    // The SDK repeats a put whose answer was lost, and that fails on this very file.
+    // A put whose answer was lost is repeated, and that fails on this very file.
     Optional<byte[]> stored = read(name);
     return Arrays.equals(
         stored.orElseThrow(() -> new IOException(name + " cannot be read back")), content);
   }
 
+  /** Returns whether the store knows the condition. */
+  private boolean putIfAbsent(String name, byte[] content) {
+    try {
+      client.putObject(
+          putOf(name, content).ifNoneMatch("*").build(), RequestBody.fromBytes(content));
+      return true;
+    } catch (S3Exception e) {
+      if (e.statusCode() != NOT_IMPLEMENTED && e.statusCode() != PRECONDITION_FAILED) {
+        throw e;
+      }
+      return e.statusCode() == PRECONDITION_FAILED;
+    }
+  }
+
   @Override
   public Optional<byte[]> read(String name) throws IOException {
-    try (InputStream in = client.getObject(it -> it.bucket(bucket).key(prefix + name))) {
-      return Optional.of(in.readNBytes(MOST_FILE_BYTES));
+    return retries.run("read " + name, () -> download(name));
+  }
+
+  private Optional<byte[]> download(String name) throws IOException {
+    try (var in = client.getObject(it -> it.bucket(bucket).key(prefix + name))) {
+      byte[] content = in.readNBytes(MOST_FILE_BYTES);
+      // A connection that closes early can look like the end of the file.
+      Long announced = in.response().contentLength();
+      if (announced != null && content.length < Math.min(announced, MOST_FILE_BYTES)) {
+        throw new EOFException(
+            "the download ended after %d of %d bytes".formatted(content.length, announced));
+      }
+      return Optional.of(content);
     } catch (NoSuchKeyException e) {
       return Optional.empty();
-    } catch (SdkException e) {
-      throw new IOException(e.getMessage(), e);
     }
   }
 
   @Override
   public void delete(String name) throws IOException {
-    try {
-      client.deleteObject(it -> it.bucket(bucket).key(prefix + name));
-    } catch (SdkException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    retries.run(
+        "delete " + name, () -> client.deleteObject(it -> it.bucket(bucket).key(prefix + name)));
   }
 
   @Override

@@ -38,6 +38,7 @@ class S3StorageTest {
   private volatile Runnable afterListing = () -> {};
 
   S3StorageTest() throws IOException {
+    System.setProperty("aws.disableEc2Metadata", "true");
     System.setProperty("aws.accessKeyId", "any");
     System.setProperty("aws.secretAccessKey", "any");
     server.createContext("/", this::serve);
