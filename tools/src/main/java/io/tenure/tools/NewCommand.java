@@ -6,11 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.jar.Attributes;
-import java.util.jar.JarFile;
 import javax.lang.model.SourceVersion;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,6 +30,8 @@ final class NewCommand implements Callable<Integer> {
   private final Path root = Path.of(System.getProperty("tenure.root", "")).toAbsolutePath();
   private Path folder;
   private String name;
+  private String version;
+  private String jacksonVersion;
 
   @Override
   public Integer call() {
@@ -46,8 +45,12 @@ final class NewCommand implements Callable<Integer> {
       if (!isNewOrEmpty(folder)) {
         return fail(given + " exists already, and is not an empty folder");
       }
+      var artifacts = new MavenArtifacts(root);
+      version =
+          artifacts.versionForProject(Path.of(System.getProperty("user.home"), ".m2/repository"));
+      jacksonVersion = artifacts.jacksonVersion();
       writeSources();
-      copyJars();
+      artifacts.writeTo(folder.resolve(".tenure-maven"), version);
     } catch (IOException e) {
       return fail("cannot make the project: " + e);
     }
@@ -92,27 +95,12 @@ final class NewCommand implements Callable<Integer> {
       String text = new String(in.readAllBytes(), UTF_8);
       Path file = folder.resolve(target);
       Files.createDirectories(file.getParent());
-      Files.writeString(file, text.replace("{{name}}", name).replace("{{package}}", javaPackage));
-    }
-  }
-
-  /** Each jar's manifest names the libraries that it needs, by their paths under {@code lib}. */
-  private void copyJars() throws IOException {
-    Path jars = folder.resolve(".tenure-jars");
-    Files.createDirectories(jars.resolve("lib"));
-    Path extension = root.resolve("junit/target/tenure-junit.jar");
-    for (Path jar :
-        List.of(
-            root.resolve("api/target/tenure-api.jar"),
-            root.resolve("clients/java/target/tenure-client.jar"),
-            extension)) {
-      Files.copy(jar, jars.resolve(jar.getFileName()));
-    }
-    try (var jar = new JarFile(extension.toFile())) {
-      String classPath = jar.getManifest().getMainAttributes().getValue(Attributes.Name.CLASS_PATH);
-      for (String library : classPath.split(" ", -1)) {
-        Files.copy(extension.resolveSibling(library), jars.resolve(library));
-      }
+      Files.writeString(
+          file,
+          text.replace("{{name}}", name)
+              .replace("{{package}}", javaPackage)
+              .replace("{{version}}", version)
+              .replace("{{jackson}}", jacksonVersion));
     }
   }
 
