@@ -2,8 +2,6 @@ package io.tenure.runtime.loading;
 
 import io.tenure.runtime.ApplicationException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.lang.ref.Cleaner;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import org.slf4j.simple.SimpleServiceProvider;
 
 /**
@@ -25,19 +24,13 @@ import org.slf4j.simple.SimpleServiceProvider;
  */
 final class ClassPath {
   private static final String LIBRARIES = "META-INF/lib/";
-  private static final Cleaner CLEANER = Cleaner.create();
 
   private final List<OpenJar> jars = new ArrayList<>();
-
-  /** The temporary folder, followed by the files in it. Empty if no jar carries a library. */
-  private final List<Path> unpacked = new ArrayList<>();
 
   private ClassPath() {}
 
   static ClassPath open(List<Path> given) {
     var classPath = new ClassPath();
-    List<Path> unpacked = classPath.unpacked;
-    CLEANER.register(classPath, () -> unpacked.reversed().forEach(it -> it.toFile().delete()));
     for (Path jar : given) {
       classPath.add(jar);
     }
@@ -67,7 +60,7 @@ final class ClassPath {
       var jar = new OpenJar(absolute);
       jars.add(jar);
       List<String> named = jar.manifestClassPath();
-      for (String library : librariesOf(jar, named)) {
+      for (JarEntry library : librariesOf(jar, named)) {
         jars.add(new OpenJar(unpack(jar, library)));
       }
       named.stream().flatMap(name -> fileBeside(absolute, name)).forEach(this::add);
@@ -77,14 +70,12 @@ final class ClassPath {
   }
 
   /** The order is the build's where the manifest records it, and otherwise alphabetical. */
-  private static List<String> librariesOf(OpenJar jar, List<String> named) {
+  private static List<JarEntry> librariesOf(OpenJar jar, List<String> named) {
+    Comparator<String> order =
+        Comparator.comparingInt(name -> named.contains(name) ? named.indexOf(name) : named.size());
     return jar.entries()
-        .map(JarEntry::getName)
-        .filter(ClassPath::isLibrary)
-        .sorted(
-            Comparator.<String>comparingInt(
-                    it -> named.contains(it) ? named.indexOf(it) : named.size())
-                .thenComparing(Comparator.naturalOrder()))
+        .filter(entry -> isLibrary(entry.getName()))
+        .sorted(Comparator.comparing(JarEntry::getName, order).thenComparing(JarEntry::getName))
         .toList();
   }
 
@@ -100,15 +91,9 @@ final class ClassPath {
     }
   }
 
-  private Path unpack(OpenJar jar, String library) {
-    try (InputStream in = jar.read(library)) {
-      if (unpacked.isEmpty()) {
-        keepForNow(Files.createTempDirectory("tenure-libraries-"));
-      }
-      String name = library.substring(library.lastIndexOf('/') + 1);
-      Path file = keepForNow(unpacked.getFirst().resolve(unpacked.size() + "-" + name));
-      Files.copy(in, file);
-      return file;
+  private static Path unpack(OpenJar jar, JarEntry library) {
+    try {
+      return UnpackedLibraries.fileOf(jar, library);
     } catch (IOException e) {
       throw new ApplicationException(
           "cannot unpack %s from %s into a temporary folder: %s".formatted(library, jar.path(), e),
@@ -116,21 +101,31 @@ final class ClassPath {
     }
   }
 
-  private Path keepForNow(Path path) {
-    path.toFile().deleteOnExit();
-    unpacked.add(path);
-    return path;
-  }
-
   /**
    * Most libraries log through SLF4J, which drops every line unless it finds a provider. An
-   * application that brings none gets a copy of the node's, which writes to the node's log.
+   * application that brings none gets a copy of the node's, which writes to the node's log. That
+   * needs SLF4J 2, which therefore goes ahead of an application's SLF4J 1.
    */
   private void addLoggerIfNoneIsChosen() {
-    if (having("org/slf4j/spi/SLF4JServiceProvider.class").findAny().isPresent()
-        && having("META-INF/services/org.slf4j.spi.SLF4JServiceProvider").findAny().isEmpty()) {
-      var source = SimpleServiceProvider.class.getProtectionDomain().getCodeSource();
-      add(Path.of(URI.create(source.getLocation().toString())));
+    boolean isSecondVersion = has("org/slf4j/spi/SLF4JServiceProvider.class");
+    String provider =
+        isSecondVersion
+            ? "META-INF/services/org.slf4j.spi.SLF4JServiceProvider"
+            : "org/slf4j/impl/StaticLoggerBinder.class";
+    if (has("org/slf4j/LoggerFactory.class") && !has(provider)) {
+      add(jarOf(SimpleServiceProvider.class));
+      if (!isSecondVersion) {
+        add(jarOf(LoggerFactory.class));
+        jars.addFirst(jars.removeLast());
+      }
     }
+  }
+
+  private boolean has(String entry) {
+    return having(entry).findAny().isPresent();
+  }
+
+  private static Path jarOf(Class<?> type) {
+    return Path.of(URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.runtime.loading;
 
+import io.tenure.runtime.sandbox.BareInstances;
+import io.tenure.runtime.sandbox.ContextLoaders;
 import io.tenure.runtime.sandbox.ProcessWideCalls;
 import io.tenure.runtime.sandbox.StopCheck;
 import io.tenure.runtime.sandbox.Weaver;
@@ -30,6 +32,9 @@ public final class JarLoader extends SecureClassLoader {
 
   private static final List<String> HIDDEN_PREFIXES =
       List.of("sun.misc.Unsafe", "sun.misc.Signal", "java.lang.foreign.");
+
+  private static final List<Class<?>> CALLED_BY_WOVEN_CODE =
+      List.of(StopCheck.class, ProcessWideCalls.class, ContextLoaders.class, BareInstances.class);
 
   static {
     // A turn that is stopped or slowed while it loads a class must not hold up all other loading.
@@ -151,11 +156,10 @@ public final class JarLoader extends SecureClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (name.equals(StopCheck.class.getName())) {
-      return StopCheck.class;
-    }
-    if (name.equals(ProcessWideCalls.class.getName())) {
-      return ProcessWideCalls.class;
+    for (Class<?> helper : CALLED_BY_WOVEN_CODE) {
+      if (name.equals(helper.getName())) {
+        return helper;
+      }
     }
     if (HIDDEN_PREFIXES.stream().anyMatch(name::startsWith)) {
       throw new ClassNotFoundException(name + " is not for object code");

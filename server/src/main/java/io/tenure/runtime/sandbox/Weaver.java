@@ -80,7 +80,9 @@ public final class Weaver implements CodeTransform {
       code.invokestatic(STOP_CHECK, "checkLoop", MTD_void);
     }
     AllocationChecks.emitBefore(code, element);
-    if (!references.emitStandIn(code, element)) {
+    if (!references.emitStandIn(code, element)
+        && !ContextLoaders.emitStandIn(code, element)
+        && !BareInstances.emitStandIn(code, element, original)) {
       ForbiddenCalls.emit(code, element);
     }
   }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.tenure.runtime.Jars;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.net.URI;
 import java.net.URL;
@@ -137,6 +138,43 @@ class LibrariesTest {
               System.gc();
               return loaders.stream().allMatch(loader -> loader.refersTo(null));
             });
+  }
+
+  @Test
+  void codeRunsOnTheCommonPool_itSeesItsOwnLoader_andCannotLeaveItOnTheThread() throws Exception {
+    Path app =
+        jar(
+            "App",
+            """
+            public static Object run() throws Exception {
+              var real = Thread.class.getMethod("getContextClassLoader");
+              var task = new FutureTask<>(() -> {
+                Thread thread = Thread.currentThread();
+                ClassLoader saved = thread.getContextClassLoader();
+                thread.setContextClassLoader(saved);
+                return List.of(saved, real.invoke(thread));
+              });
+              ForkJoinPool.commonPool().execute(task);
+              return task.get();
+            }
+            """);
+    var loader = JarLoader.of(List.of(app));
+
+    assertThat(run(loader)).isEqualTo(List.of(loader, ClassLoader.getSystemClassLoader()));
+  }
+
+  @Test
+  void aKilledHostLeftItsLibraries_theNextDeletesThem_butNotThoseOfALiveOne() throws IOException {
+    var live = new UnpackedLibraries(folder);
+    Path left = Files.createDirectory(folder.resolve("tenure-libraries-1"));
+    Files.createFile(left.resolve("lock"));
+    Files.createFile(left.resolve("a.jar"));
+
+    var next = new UnpackedLibraries(folder);
+
+    assertThat(left).doesNotExist();
+    assertThat(folder.toFile().list()).hasSize(2);
+    Reference.reachabilityFence(List.of(live, next));
   }
 
   private static List<WeakReference<JarLoader>> runTwiceAndRelease(Path app) throws Exception {

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +34,7 @@ class ReleaseArchiveTest {
       """
       bouncy castle: 1.8 true
       caffeine: 2
-      gson: {"a":1}
+      gson: 1
       hikari: H2
       hsqldb: 2.7.4
       jackson 2: [1]
@@ -92,6 +94,15 @@ class ReleaseArchiveTest {
               .formatted(artifact, version);
       terminals.run(list + "-sources.jar", List.of("io/tenure/" + type + ".java"));
       terminals.run(list + "-javadoc.jar", List.of("io/tenure/" + type + ".html"));
+    }
+    String extension = "maven/io/tenure/tenure-junit/%1$s/tenure-junit-%1$s.jar".formatted(version);
+    try (var jar = new ZipFile(release.resolve(extension).toFile())) {
+      assertThat(
+              jar.stream()
+                  .map(ZipEntry::getName)
+                  .filter(name -> name.endsWith(".class") && !name.contains("io/tenure/")))
+          .as("classes that could displace an application's; relocate them in junit/pom.xml")
+          .isEmpty();
     }
   }
 

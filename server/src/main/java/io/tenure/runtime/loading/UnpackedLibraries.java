@@ -1,0 +1,86 @@
+package io.tenure.runtime.loading;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.JarEntry;
+
+/**
+ * The temporary folder into which this process unpacks the libraries that jars carry. Files are
+ * named by their content, so a reload unpacks only the libraries that have changed.
+ *
+ * <p>The process deletes the folder when it ends. It holds a lock in the folder until then, so that
+ * the next process can tell the folder of one that was killed, and delete that.
+ */
+final class UnpackedLibraries {
+  private static final String PREFIX = "tenure-libraries-";
+  private static final String LOCK = "lock";
+
+  /** Null until the first library is unpacked. */
+  private static UnpackedLibraries ofThisProcess;
+
+  private final Path folder;
+  private final FileChannel lock;
+
+  UnpackedLibraries(Path parent) throws IOException {
+    folder = Files.createTempDirectory(parent, PREFIX);
+    // The file gets its name only once it is locked, so that nobody takes it for abandoned.
+    lock = FileChannel.open(folder.resolve("next"), CREATE_NEW, WRITE);
+    lock.lock();
+    Files.move(folder.resolve("next"), folder.resolve(LOCK));
+    try (DirectoryStream<Path> folders = Files.newDirectoryStream(parent, PREFIX + "*")) {
+      for (Path other : folders) {
+        if (!other.equals(folder) && isAbandoned(other)) {
+          delete(other);
+        }
+      }
+    }
+  }
+
+  static synchronized Path fileOf(OpenJar jar, JarEntry library) throws IOException {
+    if (ofThisProcess == null || !Files.isDirectory(ofThisProcess.folder)) {
+      ofThisProcess = new UnpackedLibraries(Path.of(System.getProperty("java.io.tmpdir")));
+      Path folder = ofThisProcess.folder;
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(folder)));
+    }
+    String name = library.getName().substring(library.getName().lastIndexOf('/') + 1);
+    Path file =
+        ofThisProcess.folder.resolve(
+            "%08x%x-%s".formatted(library.getCrc(), library.getSize(), name));
+    if (!Files.exists(file)) {
+      try (InputStream in = jar.read(library.getName())) {
+        Files.copy(in, file.resolveSibling("next"), REPLACE_EXISTING);
+      }
+      Files.move(file.resolveSibling("next"), file);
+    }
+    return file;
+  }
+
+  private boolean isAbandoned(Path other) {
+    try (var channel = FileChannel.open(other.resolve(LOCK), WRITE, NOFOLLOW_LINKS)) {
+      return Files.isDirectory(other, NOFOLLOW_LINKS)
+          && Files.getOwner(other).equals(Files.getOwner(folder))
+          && channel.tryLock() != null;
+    } catch (IOException | OverlappingFileLockException _) {
+      return false;
+    }
+  }
+
+  private static void delete(Path folder) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+      files.forEach(file -> file.toFile().delete());
+      Files.delete(folder);
+    } catch (IOException _) {
+      // Another process is deleting it too.
+    }
+  }
+}
