@@ -85,6 +85,22 @@
                   <pattern>org.slf4j</pattern>
                   <shadedPattern>io.tenure.junit.bundled.slf4j</shadedPattern>
                 </relocation>
+                <relocation>
+                  <pattern>io.micrometer</pattern>
+                  <shadedPattern>io.tenure.junit.bundled.micrometer</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>io.opentelemetry</pattern>
+                  <shadedPattern>io.tenure.junit.bundled.opentelemetry</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.HdrHistogram</pattern>
+                  <shadedPattern>io.tenure.junit.bundled.hdrhistogram</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.LatencyUtils</pattern>
+                  <shadedPattern>io.tenure.junit.bundled.latencyutils</shadedPattern>
+                </relocation>
               </relocations>
               <transformers>
                 <transformer />
