@@ -133,6 +133,7 @@ public final class Registrations {
     hasLoadedDrivers = true;
   }
 
+  @SuppressWarnings("LockOnNonEnclosingClassLiteral")
   private static void removeProviders(Predicate<ClassLoader> isOutdated) {
     // Providers are removed by name. Under the JDK's own lock, the name cannot pass to a new one
     // between the test and the removal.

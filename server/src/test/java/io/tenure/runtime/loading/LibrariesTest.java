@@ -172,9 +172,12 @@ class LibrariesTest {
 
     var next = new UnpackedLibraries(folder);
 
-    assertThat(left).doesNotExist();
-    assertThat(folder.toFile().list()).hasSize(2);
-    Reference.reachabilityFence(List.of(live, next));
+    try {
+      assertThat(left).doesNotExist();
+      assertThat(folder.toFile().list()).hasSize(2);
+    } finally {
+      Reference.reachabilityFence(List.of(live, next));
+    }
   }
 
   private static List<WeakReference<JarLoader>> runTwiceAndRelease(Path app) throws Exception {
