@@ -57,7 +57,8 @@ public final class RestoreCommand implements Callable<Integer> {
         backup.verify();
         System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
       } else {
-        new Restorer(backup, clusterOptions.connect(), System.out::println).restore(renaming);
+        new Restorer(backup, clusterOptions.connectToRestore(), System.out::println)
+            .restore(renaming);
       }
       return 0;
     } catch (BackupException e) {

@@ -1,6 +1,9 @@
 package io.tenure.node;
 
+import io.tenure.admin.ClusterIdCommand;
+import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
+import io.tenure.admin.InitCommand;
 import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
@@ -19,10 +22,13 @@ import picocli.CommandLine.Command;
     subcommands = {
       DevCommand.class,
       NodeCommand.class,
+      InitCommand.class,
+      ClusterIdCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
       VouchCommand.class,
+      DeadLettersCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       CertCommand.class,
@@ -34,6 +40,7 @@ public final class Main {
   public static void main(String[] args) {
     // Reading the flags takes several times as long as the JVM's own start.
     if (args.length > 0 && args[0].equals("node")) {
+      HangUp.ignore();
       EarlyStop.enable();
     }
     int exitCode;

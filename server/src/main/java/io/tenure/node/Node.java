@@ -7,7 +7,9 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
+import io.tenure.admin.FoundingControls;
 import io.tenure.admin.Reachability;
+import io.tenure.admin.VouchRefusal;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.HttpSecurity;
 import io.tenure.edge.http.HttpServer;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -61,6 +64,7 @@ final class Node implements NodeControls {
   private volatile Optional<ReplicaRoles> replicas = Optional.empty();
   private volatile Optional<ClusterControls> cluster = Optional.empty();
   private volatile Optional<BackupRelay> backupRelay = Optional.empty();
+  private volatile Optional<FoundingControls> founding = Optional.empty();
   private volatile boolean isStopping;
 
   Node(NodeOptions options) {
@@ -96,6 +100,7 @@ final class Node implements NodeControls {
         new Membership(
             wiring,
             folder,
+            options.clusterId(),
             new Seeds(options.seeds, transport, links),
             new VitalsMeter(
                 meters,
@@ -122,8 +127,10 @@ final class Node implements NodeControls {
     }
     CompletableFuture<String> refusal =
         membership.join(replicas, host, options.coordinator.awaitsRestore);
-    // Peers would refuse the relay's questions from any other node with a certificate.
-    if (replicas.isPresent() || options.security.tlsFolder == null) {
+    // Peers would refuse a backup's questions, and an order to found, from any other certificate.
+    boolean isTrusted = replicas.isPresent() || options.security.tlsFolder == null;
+    founding = Optional.of(membership.foundingControls(isTrusted));
+    if (isTrusted) {
       backupRelay = Optional.of(membership.startBackupRelay());
     }
     cluster = Optional.of(membership.startEnvoy());
@@ -244,12 +251,17 @@ final class Node implements NodeControls {
   }
 
   @Override
+  public Optional<FoundingControls> founding() {
+    return founding;
+  }
+
+  @Override
   public Optional<BackupRelay> backupRelay() {
     return backupRelay;
   }
 
   @Override
-  public List<Integer> vouch() {
-    return replicas.map(ReplicaRoles::vouch).orElse(List.of());
+  public List<Integer> vouch(Set<String> givenUp) throws VouchRefusal {
+    return replicas.isPresent() ? replicas.get().vouch(givenUp) : List.of();
   }
 }

@@ -130,13 +130,21 @@ final class Routes {
       ClusterRoutes.serve(request, path, cluster).thenAcceptAsync(client::respond, loop);
       return;
     }
+    if (FoundingRoutes.has(path)) {
+      FoundingRoutes.serve(request, path, query, node).thenAcceptAsync(client::respond, loop);
+      return;
+    }
+    if (DeadLetterRoutes.has(path)) {
+      new DeadLetterRoutes(edge(), access, client).serve(request, path, Inputs.parameters(query));
+      return;
+    }
     if (BackupRoutes.has(path)) {
       BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);
       return;
     }
     if (path.equals("/v1/admin/vouch")) {
       allow(request, POST);
-      client.respond(Responses.json(Map.of("groups", node.vouch())));
+      client.respond(VouchRoute.serve(query, node));
       return;
     }
     switch (path) {
