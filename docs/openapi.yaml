@@ -194,6 +194,46 @@ paths:
       responses:
         "200": {description: Its methods run again.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/dead-letters:
+    get:
+      summary: List the objects that have dead letters
+      parameters:
+        - {name: after, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+      responses:
+        "200": {description: "`objects` has them as type/name, and `next` is the `after` of the next page or null."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/dead-letters:
+    get:
+      summary: List the dead letters that an object has sent
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: after, in: query, schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+      responses:
+        "200": {description: "It has `letters`, `next`, `count`, `lastId` and `full`."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/dead-letters/{ids}:
+    delete:
+      summary: Discard dead letters
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: ids, in: path, required: true, schema: {type: string}, example: 1-250}
+      responses:
+        "200": {description: "Unless `rest` is null, repeat the request with those ids."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/dead-letters/{ids}/resend:
+    post:
+      summary: Resend dead letters, as new messages. It is safe to repeat
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: ids, in: path, required: true, schema: {type: string}, example: 1-250}
+      responses:
+        "200": {description: "Unless `rest` is null, repeat the request with those ids."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/objects/{type}/{name}/move:
     post:
       summary: Move an object to another region
@@ -324,11 +364,28 @@ paths:
       responses:
         "200": {description: The node is removed.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/init:
+    post:
+      summary: Found a cluster. Repeat this until the answer names it
+      parameters:
+        - {name: for, in: query, schema: {enum: [restore]}, description: "The old cluster is lost, so its nodes' calls do not count. The coordinators must await a restore."}
+      responses:
+        "200": {description: "An empty object if the founding has been ordered, or the id as `cluster` once the cluster exists."}
+        "409": {description: "A seed knows of a cluster, or the seeds cannot form one."}
+        "503": {description: A seed is silent.}
+  /v1/admin/cluster:
+    get:
+      summary: Say which cluster this node belongs to
+      responses:
+        "200": {description: "The id as `cluster`, or an empty object if the node knows none."}
   /v1/admin/vouch:
     post:
       summary: Give your word that this node's disk is current
+      parameters:
+        - {name: give-up, in: query, schema: {type: string}, description: "The ids of the silent stores that are gone for good, with commas between them."}
       responses:
         "200": {description: The groups that were waiting for a silent peer.}
+        "409": {description: "Nothing was changed, because a silent store was not named. The detail lists them."}
   /healthz:
     get:
       summary: Say whether the process runs
