@@ -10,7 +10,7 @@ The clients looked for traces of a proxy, and believed `applied: "no"` if there 
 The cost is that overload, a refused token and a wrong clock now end as unknown outcomes. A client with a wrong clock used to repeat its call under a new key, which could have applied it twice.
 We considered opaque keys for the shell, whose every call is a client's first, but each would leave a mark for good.
 
-The list still assumes that two copies meet nodes with the same types and the same allowed origins. Without that, a mistyped type would have to be reported as "may have been applied".
+The list still assumes that two copies meet nodes with the same allowed origins and the same rules for tokens. Without that, a missing scope would have to be reported as "may have been applied".
 
 ## A restored cluster
 
@@ -43,5 +43,20 @@ Every response says `no-store`, which is 25 bytes in a head that is built once.
 ## Clocks that are slewed apart
 
 chrony slews by up to a twelfth, so one clock can count 11 seconds while another counts 13. A host relied on nine tenths of a tenancy, and 11/13 is 0.846. Five sixths would just cover it.
-We chose four fifths, which also covers the tenth that Linux allows at most. Having the shard wait longer instead would have slowed every failover. The cost is that a host stops serving after
+We chose four fifths, which also covers the tenth that Linux allows at most. The cost is that a host stops serving after
 1.2 s without a renewal instead of 1.35 s. Trial leases and the listing of objects use the same `ClockRates`. Deadlines, the backup's hold and the key clock were read too, and none compares two machines' intervals for safety.
+A name that was never written can now be read while commits take up to 2.4 s, instead of 2.7 s.
+
+The new margin failed a case of `SlowCommitsTest`, with syncs of 1.5 s. So we ran its scenario, 800 writes, for each sync time from 1 to 2 s in steps of 20 ms, and counted the writes that took over 10 s.
+
+| Design | Late writes | Shortest sync with any |
+|---|--:|--:|
+| The host relies on nine tenths, as before | 352 | 1.56 s |
+| On four fifths | 474 | 1.50 s |
+| On five sixths | 539 | 1.46 s |
+| On nine tenths, and the shard waits a tenth longer | 410 | 1.22 s |
+| On four fifths, and the edge takes late answers | 231 | 1.62 s |
+
+The shard's longer wait also failed four cases of that test, one of them a failover within 10 s. Stretching tenancies further changed nothing, which showed that the margin was not the cause. It had only moved
+one of the simulation's lost proposals onto the chain of commits by which the shard recovers. An edge then gave an attempt up after 6.5 s, just before its answer came, threw that answer away, and waited a further commit for the resend's.
+Now it takes a late success. The last row was measured on a later commit than the others.
