@@ -45,6 +45,13 @@ public final class Hosts {
   public interface Listener {
     default void replied(Reply reply) {}
 
+    default boolean takesLateReply() {
+      return false;
+    }
+
+    /** The answer to an attempt that was {@linkplain #lost given up} for taking too long. */
+    default void repliedLate(Hint route, Reply reply) {}
+
     default void events(Events events) {}
 
     default void view(PresenceView view) {}
@@ -87,6 +94,10 @@ public final class Hosts {
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final Set<Integer> troubled = new HashSet<>();
   private final SequencedSet<String> suspects = new LinkedHashSet<>();
+
+  /** Attempts that were given up as overdue, by their ids, while their calls may still be open. */
+  private final Map<Long, Sent> overdue = new LinkedHashMap<>();
+
   private long nextId;
   private int budget = MAX_BUDGET;
 
@@ -179,6 +190,7 @@ public final class Hosts {
           peer.attempts().get(end.getSubscription()).lose(false);
       // A subscription that we had given up on has started after all.
       case Reply reply when reply.getSubscribed() -> unsubscribe(host, reply.getId());
+      case Reply reply when overdue.containsKey(reply.getId()) -> repliedLate(host, reply);
       case Events events -> unsubscribe(host, events.getSubscription());
       default -> {}
     }
@@ -192,6 +204,13 @@ public final class Hosts {
     }
     peer.clock().learnFrom(reply);
     sent.listener().replied(reply);
+  }
+
+  private void repliedLate(String host, Reply reply) {
+    Sent sent = overdue.remove(reply.getId());
+    if (sent.route().host().equals(host) && sent.listener().takesLateReply()) {
+      sent.listener().repliedLate(sent.route(), reply);
+    }
   }
 
   public void linkLost(String host) {
@@ -211,6 +230,7 @@ public final class Hosts {
     long nowNanos = context.nanoTime();
     budget = Math.min(MAX_BUDGET, budget + CALLS_PER_RESEND);
     troubled.clear();
+    overdue.values().removeIf(sent -> !sent.listener().takesLateReply());
     doubtSomeSuspects(nowNanos);
     HostFailureDetector.Pauses pauses =
         HostFailureDetector.Pauses.among(
@@ -290,6 +310,7 @@ public final class Hosts {
         timedOut.add(sent);
       }
     }
+    timedOut.forEach(sent -> overdue.put(sent.id(), sent));
     timedOut.forEach(sent -> sent.lose(true));
   }
 

@@ -44,6 +44,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private int shard;
   private int retries;
   private boolean contests;
+  private boolean isChecked;
   private boolean hasAskedDirectory;
 
   /** An attempt got no answer from a living host. It may still be in its object's queue. */
@@ -73,6 +74,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
    */
   public void startChecked(Predicate<Call.Builder> check) {
     this.beforeAttempt = check;
+    isChecked = true;
     start();
   }
 
@@ -207,6 +209,21 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       tried(code, reply);
     } else {
       answeredAtHome(route, code, reply);
+    }
+  }
+
+  /** Only a plain call's attempts are all alike, so that an answer to one answers them all. */
+  @Override
+  public boolean takesLateReply() {
+    return !isFinished() && subscribe == null && !isChecked;
+  }
+
+  /** The resend would get this same result, but only after a further commit. */
+  @Override
+  public void repliedLate(Hint route, Reply reply) {
+    if (reply.getStatus() == Status.OK && shard != 0 && route.shard() == shard) {
+      giveUpAttempt();
+      finish(Code.OK, reply, route.host());
     }
   }
 
