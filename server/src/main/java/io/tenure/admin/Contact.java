@@ -134,6 +134,8 @@ final class Contact {
     try {
       HttpRequest.Builder request =
           HttpRequest.newBuilder(url.resolve("/v1/admin/" + path))
+              // The node refuses the request if a proxy has changed its path, and so its object.
+              .header("Tenure-Path", url.resolve("/v1/admin/" + path).getRawPath())
               .timeout(TIMEOUT)
               .method(verb, HttpRequest.BodyPublishers.noBody());
       token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
