@@ -109,8 +109,9 @@ class SubscriptionsTest implements Subscriber<Json> {
   void anotherSubscriberIsGivenTheGeneration_itNamesIt() throws Exception {
     play(List.of(List.of(RESTORED_HELLO, RESET), List.of(RESTORED_HELLO, event(21))));
     long generation = subscribeAndAwait(15, "reset 20").generation().orElseThrow();
+    Subscriber<Json> other = (_, seq) -> heard.add("event " + seq);
 
-    client.object("chat", "x").subscribeAfter(20, generation, Json.class, this::onEvent);
+    client.object("chat", "x").subscribeAfter(20, generation, Json.class, other);
 
     assertThat(heard.take()).isEqualTo("event 21");
     assertThat(edge.queries).endsWith("after=20&generation=7");

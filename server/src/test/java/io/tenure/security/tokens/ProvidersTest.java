@@ -156,9 +156,10 @@ class ProvidersTest {
 
   private static String finalVerdictOf(TokenVerifier verifier, String token)
       throws InterruptedException {
-    String verdict;
-    while ((verdict = verdictOf(verifier, token)).equals("open")) {
+    String verdict = verdictOf(verifier, token);
+    while (verdict.equals("open")) {
       Thread.sleep(1);
+      verdict = verdictOf(verifier, token);
     }
     return verdict;
   }
