@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import * as Y from "yjs";
 import { Tenure } from "../../../clients/typescript/dist/index.js";
-import { join, synced, until } from "./yjs-room.js";
+import { PROVIDERS, join, synced, until } from "./yjs-room.js";
 
 const edge = process.env.EDGE;
 const [secret] = readFileSync(process.env.SECRET_FILE, "utf8").split("\n");
@@ -69,4 +69,27 @@ test("in a Yjs room a reader can follow but not write, and a stranger cannot ent
   await synced(late);
   assert.equal(late.text.toString(), "secrets");
   assert.equal(stranger.seen.connections, 0);
+});
+
+test("a Yjs editor whose token expired offline renews it, and its edits are saved", async (t) => {
+  const editWith = async (Provider) => {
+    const room = `Saved? ${randomUUID()}`;
+    const params = { access_token: tokenFor("write:yjs/*", -3600) };
+    const editor = join(edge, room, new Y.Doc(), params, Provider);
+    const reader = join(edge, room, new Y.Doc(), { access_token: tokenFor("read:yjs/*") });
+    t.after(editor.leave);
+    t.after(reader.leave);
+    editor.doc.getText("text").insert(0, "written offline");
+    // As in docs/yjs.md.
+    editor.provider.on("connection-close", async (event) => {
+      if (event?.code === 4401) {
+        editor.provider.params.access_token = await Promise.resolve(tokenFor("write:yjs/*"));
+        editor.provider.connect();
+      }
+    });
+
+    await until("the edit", () => reader.doc.getText("text").toString() === "written offline");
+    assert.deepEqual(editor.seen.closeCodes, [4401]);
+  };
+  await Promise.all(Object.values(PROVIDERS).map(editWith));
 });

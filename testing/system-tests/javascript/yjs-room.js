@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { setTimeout } from "node:timers/promises";
 import WebSocket from "ws";
 import { WebsocketProvider } from "y-websocket";
+import { WebsocketProvider as Provider2 } from "y-websocket-2";
+import { WebsocketProvider as Provider30 } from "y-websocket-3.0";
 import * as Y from "yjs";
 
 /** It only decides how soon a broken test fails. */
@@ -9,8 +11,10 @@ const PATIENCE_MS = 80_000;
 
 process.setMaxListeners(0);
 
+export const PROVIDERS = { 2.1: Provider2, "3.0": Provider30, 3.1: WebsocketProvider };
+
 /** An unmodified client. Only its socket is watched, to count what passes. */
-export function join(edge, room, doc = new Y.Doc(), params = {}) {
+export function join(edge, room, doc = new Y.Doc(), params = {}, Provider = WebsocketProvider) {
   const seen = { connections: 0, awarenessMessages: 0, bytes: 0, closeCodes: [] };
   class WatchedSocket extends WebSocket {
     constructor(...parameters) {
@@ -26,7 +30,7 @@ export function join(edge, room, doc = new Y.Doc(), params = {}) {
   }
   // Without disableBc, clients in one process would reach each other behind the cluster's back.
   const options = { WebSocketPolyfill: WatchedSocket, disableBc: true, params };
-  const provider = new WebsocketProvider(`${edge.replace("http", "ws")}/yjs`, room, doc, options);
+  const provider = new Provider(`${edge.replace("http", "ws")}/yjs`, room, doc, options);
   const leave = () => {
     provider.destroy();
     provider.awareness.destroy();

@@ -4,7 +4,16 @@ import { randomUUID } from "node:crypto";
 import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import * as Y from "yjs";
-import { contentOf, editAtRandom, join, seeded, synced, unionOf, until } from "./yjs-room.js";
+import {
+  PROVIDERS,
+  contentOf,
+  editAtRandom,
+  join,
+  seeded,
+  synced,
+  unionOf,
+  until,
+} from "./yjs-room.js";
 
 const edges = process.env.EDGES.split(",");
 const seeds = Number(process.env.SEEDS ?? 3);
@@ -37,6 +46,61 @@ describe("yjs", { concurrency: true }, () => {
 
     assert.deepEqual([idle.seen.connections, idle.seen.closeCodes], [1, []]);
   });
+
+  test("a room may have any name, and is the object of exactly that name", async (t) => {
+    const prefix = randomUUID();
+    const names = ["", "20% off", "100%", "5%de é", "%c0%af", "Why? No", "Why? Yes", "a|[b]^&c=d+😀"];
+    const check = async (name) => {
+      const [writer, reader] = edges.slice(0, 2).map((edge) => join(edge, prefix + name));
+      t.after(writer.leave);
+      t.after(reader.leave);
+      writer.doc.getText("text").insert(0, `in ${name}`);
+      await until(`the text in ${name}`, () => textOf(reader) !== "");
+      const url = `${edges[0]}/v1/admin/objects/yjs/${encodeURIComponent(prefix + name)}`;
+      assert.notEqual((await (await fetch(url)).json()).shard, null, name);
+      return reader;
+    };
+
+    const readers = await Promise.all(names.map(check));
+
+    assert.deepEqual(
+      readers.map(textOf),
+      names.map((name) => `in ${name}`),
+    );
+  });
+
+  test("a client whose room's name is too long is told so", async (t) => {
+    const client = join(edges[0], "x".repeat(257));
+    t.after(client.leave);
+    let closed;
+    client.provider.on("closed", (event) => (closed = event));
+
+    await until("the refusal", () => closed);
+
+    assert.deepEqual(closed, { code: 4400, reason: "a name is 1 to 256 bytes of UTF-8" });
+  });
+
+  for (const [version, Provider] of Object.entries(PROVIDERS)) {
+    test(`clients of ${version} see each other after a reconnection, without a renewal`, async (t) => {
+      const room = randomUUID();
+      const clients = edges.slice(0, 2).map((edge) => join(edge, room, new Y.Doc(), {}, Provider));
+      for (const { awareness, leave } of clients) {
+        t.after(leave);
+        // This timer renews the state every 15 s, which would hide the fault on a slow machine.
+        clearInterval(awareness._checkInterval);
+        awareness.setLocalState({ name: awareness.clientID });
+      }
+      const allSee = (count) => clients.every((it) => it.awareness.getStates().size === count);
+      await until("each other", () => allSee(2));
+
+      for (const leavers of [[clients[0]], [clients[0]], clients]) {
+        leavers.forEach((client) => client.provider.disconnect());
+        await until("the departure", () => allSee(1));
+        leavers.forEach((client) => client.provider.connect());
+        await until("each other again", () => allSee(2));
+      }
+    });
+  }
 
   describe("in turn", { concurrency: false }, () => {
     test("edits made offline by two clients merge", async (t) => {

@@ -41,7 +41,7 @@ class ArchitectureTest {
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry"),
           Map.entry("backup", "wire cluster admin security store.shard"),
-          Map.entry("yjs", "api runtime.sandbox"),
+          Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
           Map.entry("edge.http", "yjs edge flow net loop admin security wire telemetry api.spi"));
 
   private static final String[] PROTOCOL_LOGIC = {

@@ -43,6 +43,9 @@ public final class StateKeys {
   /** Its value is a {@link DeadLetterHead}. The key of each {@link DeadLetter} starts with it. */
   public static final ByteString DEAD_LETTER_HEAD = ByteString.copyFrom(new byte[] {(byte) 0xfa});
 
+  /** The first byte of the keys that a built-in type writes when one of its objects is deleted. */
+  public static final byte LEFT_BY_DELETION = (byte) 0xfb;
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

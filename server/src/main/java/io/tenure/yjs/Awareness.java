@@ -3,11 +3,11 @@ package io.tenure.yjs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,6 +18,10 @@ import java.util.regex.Pattern;
  * would send each change to everybody once for every client. Here a socket speaks for one client
  * only, whose state becomes the socket's presence, and all else that it sends is dropped. In the
  * other direction, a whole view of the room is reduced to the states that have changed.
+ *
+ * <p>A client ignores a state whose clock it has seen, even after it has dropped that state. So
+ * after a reconnection, two clients would not see each other until each renews its state, which
+ * takes up to 15 s. Both are therefore made to renew at once: see {@link #takeRenewal}.
  */
 public final class Awareness {
   /** A client's id, the number of its latest change, and its state: JSON, or "null" if it left. */
@@ -40,11 +44,20 @@ public final class Awareness {
   /** What this client has been told, by socket id. */
   private final Map<String, Peer> shown = new HashMap<>();
 
-  /** The clients that it was lately told of, whose states it may therefore send back. */
-  private final SequencedSet<Long> others = new LinkedHashSet<>();
+  /**
+   * The clients that it was lately told of, whose states it may therefore send back. Each has the
+   * id of its latest socket.
+   */
+  private final SequencedMap<Long, String> others = new LinkedHashMap<>();
 
   private Map<String, ByteString> view = Map.of();
   private Long ownClient;
+
+  /** The client's latest state that could be passed on, or null. */
+  private Entry latestOwn;
+
+  /** This client, or one that it knows, may have connected again. */
+  private boolean needsRenewal = true;
 
   /** Takes a client's message, and returns its new presence if that has changed. */
   public Optional<ByteString> received(ByteString message) {
@@ -54,7 +67,7 @@ public final class Awareness {
       long client = in.number();
       long clock = in.number();
       ByteString state = in.bytes();
-      if (ownClient == null && !state.equals(GONE_BYTES) && !others.contains(client)) {
+      if (ownClient == null && !state.equals(GONE_BYTES) && !others.containsKey(client)) {
         ownClient = client;
       }
       if (ownClient != null && ownClient == client) {
@@ -64,7 +77,25 @@ public final class Awareness {
                 : Optional.of(new Entry(client, clock, Decoder.requireUtf8(state)));
       }
     }
-    return own.map(Awareness::presenceOf).filter(json -> json.size() <= MAX_PRESENCE_BYTES);
+    Optional<ByteString> presence =
+        own.map(Awareness::presenceOf).filter(json -> json.size() <= MAX_PRESENCE_BYTES);
+    latestOwn = presence.isPresent() ? own.orElseThrow() : latestOwn;
+    return presence;
+  }
+
+  /**
+   * Returns a message that has the client renew its state, if that is due. It is the client's own
+   * state under the next clock, which the client adopts and announces. If its state has changed
+   * meanwhile, it has reached that clock already, and ignores the message.
+   */
+  public Optional<ByteString> takeRenewal() {
+    // No client is ever shown a state with the clock 0.
+    boolean isDue =
+        needsRenewal && latestOwn != null && latestOwn.clock > 0 && !latestOwn.state.equals(GONE);
+    needsRenewal = false;
+    return isDue
+        ? encode(List.of(new Entry(latestOwn.client, latestOwn.clock + 1, latestOwn.state)))
+        : Optional.empty();
   }
 
   private static ByteString presenceOf(Entry entry) {
@@ -107,10 +138,11 @@ public final class Awareness {
   }
 
   private Entry remember(String socket, ByteString presence, Entry entry) {
-    shown.put(socket, new Peer(presence, entry));
-    others.addLast(entry.client);
+    boolean isNewSocket = shown.put(socket, new Peer(presence, entry)) == null;
+    String earlierSocket = others.putLast(entry.client, socket);
+    needsRenewal |= isNewSocket && earlierSocket != null && !earlierSocket.equals(socket);
     if (others.size() > MOST_REMEMBERED) {
-      others.removeFirst();
+      others.pollFirstEntry();
     }
     return entry;
   }

@@ -68,6 +68,10 @@ final class MergedUpdates {
     return clients.containsKey(client);
   }
 
+  boolean hasStructsOf(long client) {
+    return knows(client) && !clients.get(client).known.endByStart().isEmpty();
+  }
+
   /** What a client has to send: everything from the first gap on. */
   StateVector state() {
     var state = new StateVector();

@@ -3,6 +3,7 @@ package io.tenure.yjs;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 
 /** For each client, the clock from which somebody still needs that client's structs. */
@@ -27,6 +28,10 @@ final class StateVector {
     Encoder out = new Encoder().number(clocks.size());
     clocks.forEach((client, clock) -> out.number(client).number(clock));
     return out.finish();
+  }
+
+  Set<Long> clients() {
+    return clocks.keySet();
   }
 
   long clockOf(long client) {

@@ -8,9 +8,12 @@ import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -91,8 +94,14 @@ public final class Yjs extends DurableObject {
           map("staged-order", String.class),
           cell("staged-parts", 0L));
 
+  /** Null until a room that was once deleted needs them. They change only with its life. */
+  private DeletedAuthors deletedAuthors;
+
+  private long lifeOfDeletedAuthors;
+
   /** Takes an edit. It usually reads nothing of the document. */
   public void edit(byte[] update) {
+    requireNothingDeletedIn(update);
     if (unlessMalformed(() -> new MergedUpdates().addUntrusted(ByteString.copyFrom(update)))) {
       store(update);
     }
@@ -136,6 +145,7 @@ public final class Yjs extends DurableObject {
 
   /** Takes the next part of a large update, counting from 0. It has no effect until its commit. */
   public void stage(String id, int index, byte[] part) {
+    requireNothingDeletedIn(part);
     var merged = new MergedUpdates();
     var _ = unlessMalformed(() -> merged.addUntrusted(ByteString.copyFrom(part)));
     staged.add(id, index, merged);
@@ -173,6 +183,7 @@ public final class Yjs extends DurableObject {
 
   /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
   public void restore(byte[] update) {
+    requireNothingDeletedIn(update);
     MergedUpdates known = outlineWith(updates.all().values());
     if (unlessMalformed(() -> known.addUntrusted(ByteString.copyFrom(update)))) {
       store(update);
@@ -185,6 +196,8 @@ public final class Yjs extends DurableObject {
    */
   @ReadOnly
   public Page since(byte[] state, long chunk) {
+    requireNoDeletedAuthors(
+        deleted -> StateVector.decode(ByteString.copyFrom(state), deleted::contains).clients());
     if (chunk > tally.get().nextChunk) {
       throw new Rejected(DELETED, "the document was deleted while it was being read");
     }
@@ -218,6 +231,43 @@ public final class Yjs extends DurableObject {
     // It can only go down if a host of an older version began the document, and then is unknown.
     if (life() > expected) {
       throw new Rejected(DELETED, "the document was deleted while it was being edited");
+    }
+  }
+
+  private void requireNothingDeletedIn(byte[] update) {
+    requireNoDeletedAuthors(
+        deleted -> {
+          Set<Long> found = new HashSet<>();
+          var _ =
+              UpdateReader.readStructs(
+                  ByteString.copyFrom(update),
+                  struct -> {
+                    if (deleted.contains(struct.id().client())) {
+                      found.add(struct.id().client());
+                    }
+                  });
+          return found;
+        });
+  }
+
+  /**
+   * Refuses a client whose copy is of a document that this room held before a deletion. The search
+   * finds the deleted authors in what that client has sent.
+   */
+  private void requireNoDeletedAuthors(Function<DeletedAuthors, Set<Long>> search) {
+    long life = life();
+    if (life == 0) {
+      return;
+    }
+    if (life != lifeOfDeletedAuthors) {
+      deletedAuthors = new DeletedAuthors(YjsType.STATE.get());
+      lifeOfDeletedAuthors = life;
+    }
+    Set<Long> found = unlessMalformed(() -> search.apply(deletedAuthors));
+    // An older host may have let them back in, and then every editor of the room has their content.
+    if (!found.isEmpty()
+        && !found.stream().allMatch(outlineWith(updates.all().values())::hasStructsOf)) {
+      throw new Rejected(DELETED, "this is a copy of a document that was deleted; use a new Y.Doc");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -50,9 +51,6 @@ final class YjsSocket extends Socket {
   /** How many keep-alives a client that edits may leave the handshake unanswered for. */
   private static final int MOST_UNANSWERED_KEEP_ALIVES = 6;
 
-  /** A client does not connect again after a code from 4400 to 4499. */
-  private static final int LASTING_FAILURE = 4000;
-
   private static final String ONLY_READS = "the token may only read this object";
 
   private final Channel channel;
@@ -80,6 +78,10 @@ final class YjsSocket extends Socket {
   private boolean isCheckingFollower;
 
   private int unansweredKeepAlives;
+  private long openedNanos;
+
+  /** It has been refused for good, and is told so after a pause. */
+  private boolean isRefused;
 
   YjsSocket(FullHttpRequest request, HttpConnection connection, Flusher flusher, YjsLoadQueue loads)
       throws Refusal {
@@ -98,6 +100,7 @@ final class YjsSocket extends Socket {
 
   @Override
   void greet(long lastEvent) {
+    openedNanos = channel.eventLoop().ticker().nanoTime();
     var keepAlive =
         channel
             .eventLoop()
@@ -130,7 +133,7 @@ final class YjsSocket extends Socket {
         () -> {
           if (writer().isClosing()) {
             channel.close();
-          } else if (owesAnswer || mayHaveOfflineEdits() || isDismissed()) {
+          } else if (owesAnswer || mayHaveOfflineEdits() || isDismissed() || isRefused) {
             var status = WebSocketCloseStatus.TRY_AGAIN_LATER;
             writer().closeNow(new CloseWebSocketFrame(status, "updates may not have been saved"));
           } else {
@@ -150,6 +153,9 @@ final class YjsSocket extends Socket {
 
   @Override
   void receiveBinary(byte[] bytes) {
+    if (isRefused) {
+      return;
+    }
     try {
       Messages.Message message = Messages.parse(UnsafeByteOperations.unsafeWrap(bytes));
       if (message.kind() != Messages.Kind.AWARENESS) {
@@ -289,10 +295,11 @@ final class YjsSocket extends Socket {
   }
 
   void showPeers() {
-    if (!hasAnsweredHandshake || download.isInMidMessage()) {
+    if (!hasAnsweredHandshake || isRefused || download.isInMidMessage()) {
       return;
     }
     awareness.show(latestView).ifPresent(this::sendAwareness);
+    awareness.takeRenewal().ifPresent(this::sendAwareness);
     if (awareness.missesSomebody() && !isAwaitingAbsence) {
       isAwaitingAbsence = true;
       channel.eventLoop().schedule(this::dropAbsentPeers, ABSENCE_SECONDS, SECONDS);
@@ -326,15 +333,22 @@ final class YjsSocket extends Socket {
     close(isPassing ? Code.UNAVAILABLE : failure.code(), why.detail());
   }
 
-  /** A close frame has room for 123 bytes of reason. */
   void close(Code code, String reason) {
     download.end();
-    String ascii = reason.replaceAll("[^ -~]", "?");
-    int status =
-        code.httpStatus < 500 && !code.isRetryable()
-            ? LASTING_FAILURE + code.httpStatus
-            : WebSocketCloseStatus.TRY_AGAIN_LATER.code();
-    String shortened = ascii.substring(0, Math.min(ascii.length(), 120));
-    writer().close(new WebSocketCloseStatus(status, shortened), shortened);
+    if (isRefused) {
+      return;
+    }
+    WebSocketCloseStatus status = YjsRefusal.statusFor(code, reason);
+    Runnable closing = () -> writer().close(status, status.reasonText());
+    long ageNanos = channel.eventLoop().ticker().nanoTime() - openedNanos;
+    // An older client will bring the same document again, and be refused again.
+    boolean willRecur =
+        (code == Code.NOT_FOUND || code == Code.FORBIDDEN) && hasBegunHandshake && !beganEmpty;
+    if (willRecur && ageNanos < YjsRefusal.PAUSE_NANOS) {
+      isRefused = true;
+      channel.eventLoop().schedule(closing, YjsRefusal.PAUSE_NANOS - ageNanos, NANOSECONDS);
+    } else {
+      closing.run();
+    }
   }
 }

@@ -37,6 +37,7 @@ import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
 import io.tenure.yjs.Yjs;
+import io.tenure.yjs.YjsType;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ final class OneNode implements NodeControls {
               .addGroups(group(PARTITION, Group.Kind.PARTITION))
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
+  private static final YjsType YJS = new YjsType();
   private static final Application APPLICATION =
       Application.of(
           Counter.class,
@@ -70,7 +72,6 @@ final class OneNode implements NodeControls {
           Chat.class,
           Board.class,
           Club.class,
-          Yjs.class,
           FailedAdmissionTest.Porter.class,
           StringsHeaderTest.Mirror.class);
 
@@ -110,7 +111,7 @@ final class OneNode implements NodeControls {
         host,
         new Host(
             context(host),
-            APPLICATION::type,
+            type -> type.equals(Yjs.TYPE) ? Optional.of(YJS) : APPLICATION.type(type),
             turns,
             IdleRelease.after(Duration.ofMinutes(1)),
             MemoryBudget.of(() -> 64 << 20)));

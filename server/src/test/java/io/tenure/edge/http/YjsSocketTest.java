@@ -506,6 +506,26 @@ class YjsSocketTest {
     assertThat(author.heard()).endsWith("close 4404");
   }
 
+  /** The larger text is staged and lies in chunks, and the smaller is among the recent updates. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 1_000_000})
+  void copiesOfTwoDeletedDocumentsAreLoadedFromCaches_neitherComesBack(int letters) {
+    for (int author = 1; author <= 2; author++) {
+      synced().send(UPDATE, typing(author, 0, letters, 0));
+      pass(500);
+      deleteRoom();
+    }
+    synced().send(UPDATE, typing(3, 0, 1, 0));
+
+    for (int author = 1; author <= 2; author++) {
+      YjsClient stale = synced();
+      stale.send(UPDATE, typing(author, 0, letters, 0));
+      pass(500);
+      assertThat(stale.heard()).endsWith("close 4404");
+    }
+    assertThat(synced().heard()).containsExactly("synced 3:0-1");
+  }
+
   @Test
   void roomIsUsedAgainAfterADeletion_everyEditIsSaved() {
     synced().send(UPDATE, typing(1, 0, 10, 0));

@@ -97,6 +97,22 @@ class YjsTest {
   }
 
   @Test
+  void roomsAreDeletedAndANodeDies_noVersionOfTheClientBringsTheirContentBack() throws IOException {
+    Path harmIsOver = cluster.folder().resolve("deletion-harm-is-over");
+    String script = scripts.resolve("yjs-deletion.js").toString();
+    var command = List.of("node", script, "" + harmIsOver, "" + cluster.edge("a").url());
+    try (Program editors = Program.start(cluster.folder().resolve("deletion.log"), command)) {
+      Patience.await("the deletions")
+          .failFast(() -> assertThat(editors.isAlive()).as(editors.output()).isTrue())
+          .until(() -> editors.output().contains("the rooms are deleted"));
+      cluster.kill(cluster.region("a"));
+      cluster.restartTheDead();
+      Files.createFile(harmIsOver);
+      assertThat(editors.awaitExit()).as(editors.output()).isZero();
+    }
+  }
+
+  @Test
   void exampleInTheDocsIsRun_itSynchronises() throws IOException {
     String example = Markdown.firstBlock("docs/yjs.md", "js", cluster.edge("a").url().getPort());
     // A browser has its own WebSocket, and would not have to be told when to stop.

@@ -104,7 +104,7 @@ class SecureClientsTest extends OnSecureCluster {
 
     try (Program node = Program.start(CLUSTER.folder().resolve("javascript.log"), command)) {
       assertThat(node.awaitExit()).as(node.output()).isZero();
-      assertThat(node.output()).contains("pass 2");
+      assertThat(node.output()).contains("pass 3");
     }
   }
 
