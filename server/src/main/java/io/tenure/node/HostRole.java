@@ -25,6 +25,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
 import io.tenure.wire.Role;
 import io.tenure.yjs.Yjs;
+import io.tenure.yjs.YjsType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,7 @@ final class HostRole {
             ApplicationDescription.TYPE,
             new ApplicationDescription(types),
             Yjs.TYPE,
-            Application.of(Yjs.class).type(Yjs.TYPE).orElseThrow());
+            new YjsType());
     HostOptions own = options.host;
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;

@@ -1,6 +1,8 @@
 package io.tenure.runtime;
 
+import com.google.protobuf.ByteString;
 import io.tenure.runtime.outgoing.EffectRun;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -50,6 +52,14 @@ public interface ObjectType {
    */
   default Outcome runEffect(EffectRun run) {
     return new Outcome.Unavailable("this type has no effects", /* hasCalledOut= */ false);
+  }
+
+  /**
+   * The rows that an operator's deletion of an object is to write, given the state that it is about
+   * to delete. Only a built-in type has any. It may throw {@link TurnState.NotLoaded}.
+   */
+  default Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state) {
+    return Map.of();
   }
 
   /** Says what is wrong with the arguments, if anything. This may run the user's code. */

@@ -204,6 +204,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     send(encoded, _ -> holding.addUnsent(-bytes));
   }
 
+  /** Answers the request with exactly these bytes, and serves no further one. */
+  void sendAndClose(ByteBuf bytes) {
+    ending = Ending.CLOSE;
+    send(bytes, _ -> {});
+  }
+
   private ByteBuf encode(EncodedResponse response) {
     ending = bells > 0 ? Ending.CLOSE : ending;
     return response.with(moreHeaders).encode(context.alloc(), ending, wantsBody);

@@ -94,8 +94,7 @@ final class Routes {
       return;
     }
     if (path.startsWith(YJS)) {
-      // The client puts a room's name into the path as it is, slashes included.
-      serveObject(request, new String[] {Yjs.TYPE, path.substring(YJS.length())}, query, client);
+      serveYjs(request, YjsTarget.of(uri.substring(YJS.length())), client);
       return;
     }
     if (path.equals(NAMES)) {
@@ -209,6 +208,15 @@ final class Routes {
     List<String> lines = new ArrayList<>(obstacles.isEmpty() ? List.of("ready") : obstacles);
     lines.addAll(node.warnings());
     return Responses.text(obstacles.isEmpty() ? 200 : 503, String.join("\n", lines) + "\n");
+  }
+
+  private void serveYjs(FullHttpRequest request, YjsTarget target, HttpConnection client)
+      throws Refusal {
+    try {
+      serveObject(request, new String[] {Yjs.TYPE, target.room()}, target.query(), client);
+    } catch (Refusal refusal) {
+      YjsRefusal.answer(request, target, refusal, client);
+    }
   }
 
   private void serveObject(

@@ -431,7 +431,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** It runs no code, and so works for an object that is quarantined or cannot read its state. */
   private void delete() {
     Turn turn = live.newTurn();
-    turn.deleteObject();
+    try {
+      var left = waiting.first().type.rowsLeftByDeletion(turn);
+      turn.deleteObject();
+      left.forEach(turn::put);
+    } catch (TurnState.NotLoaded _) {
+      busy = true;
+      load(turn);
+      return;
+    }
     if (live.barrier != null) {
       UnfinishedTurns.remove(turn);
     }
