@@ -85,7 +85,7 @@ record DeadLetterClient(Contact contact) {
       try {
         return JSON.readTree(contact.send(verb, path));
       } catch (Contact.Failure e) {
-        if (!e.isRetryable || attempt == MOST_ATTEMPTS) {
+        if (!e.isPassing() || attempt == MOST_ATTEMPTS) {
           throw e;
         }
         Thread.sleep(PAUSE);
