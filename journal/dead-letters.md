@@ -37,7 +37,10 @@ The receiver's row had room for one failure, so each cost a round and a commit. 
 and had that sender's clients refused, far below the letters' bound.
 
 Now an envelope may say that the message before it would only become a letter. The receiver then goes on, and records up to 8 KiB of failures, and the sender settles the whole round in one turn.
-The same test keeps all 600 within 18 s, which is only its limit. `messages.pml` has this under `DEAD_LETTERS`. It holds, with and without a restore, and loses a message if the receiver keeps only its last failure.
+The same test keeps all 600 within its limit of 18 s. On three real nodes that shared three cores, over loopback, one run of `checks/defects/dead-letters-through-an-upgrade.js`
+kept 10,000 failures from one sender to one receiver in 15.3 s, and resent and delivered them in 3.6 s. Why keeping is four times slower was not studied.
+
+`messages.pml` has this under `DEAD_LETTERS`. It holds, with and without a restore, and loses a message if the receiver keeps only its last failure.
 The planted bug `GO_PAST_FAILURE` stopped breaking anything when the model's receiver gained the list, since that is the new protocol. It now also has the old receiver, which any message made forget.
 
 ## Before format 2
@@ -49,6 +52,7 @@ The planted bug `GO_PAST_FAILURE` stopped breaking anything when the model's rec
 | Wait in the channel | one bad message would hold up its receiver for as long as a canary runs |
 
 So the letter is parked in the outbox, as an effect whose class no jar has. 0af4bc01 keeps such an effect waiting, and the outbox keeps its object being woken.
+The script above shows this with the real 0af4bc01 as the sender's owner.
 
 ## Tests
 

@@ -30,6 +30,11 @@ The first version read the rows as JSON, and passed over what it could not read,
 A WebSocket hides the status of a refused upgrade, so an editor whose token had expired offline never learned of it. Such an upgrade is now accepted, and closed with 4401 in the same write.
 Older clients reset their back-off whenever a socket opens, and would come back ten times a second. So a lasting refusal of a new connection is sent after one second.
 
+## Names
+
+A room's name ended at its first question mark, so "Q1? budget" and "Q1? salaries" were one room. Now only an ending in the form of parameters is a query.
+The first version also kept a final question mark. But the `ws` library drops that one, so its clients would have reached another room than those that send it.
+
 ## Awareness after a reconnection
 
 A client ignores a state whose clock it has seen, even if it has since dropped that state. So two clients stayed invisible to each other until their renewals, up to 15 s later.

@@ -49,7 +49,16 @@ describe("yjs", { concurrency: true }, () => {
 
   test("a room may have any name, and is the object of exactly that name", async (t) => {
     const prefix = randomUUID();
-    const names = ["", "20% off", "100%", "5%de é", "%c0%af", "Why? No", "Why? Yes", "a|[b]^&c=d+😀"];
+    const names = [
+      "",
+      "20% off",
+      "100%",
+      "5%de é",
+      "%c0%af",
+      "Why? No",
+      "Why? Yes",
+      "a|[b]^&c=d+😀",
+    ];
     const check = async (name) => {
       const [writer, reader] = edges.slice(0, 2).map((edge) => join(edge, prefix + name));
       t.after(writer.leave);
@@ -90,12 +99,15 @@ describe("yjs", { concurrency: true }, () => {
         clearInterval(awareness._checkInterval);
         awareness.setLocalState({ name: awareness.clientID });
       }
-      const allSee = (count) => clients.every((it) => it.awareness.getStates().size === count);
+      const allSee = (count, who = clients) =>
+        who.every((it) => it.awareness.getStates().size === count);
       await until("each other", () => allSee(2));
 
       for (const leavers of [[clients[0]], [clients[0]], clients]) {
         leavers.forEach((client) => client.provider.disconnect());
-        await until("the departure", () => allSee(1));
+        // Before 3.1, a client that has left still takes the states that were on their way to it.
+        const stayers = clients.filter((client) => !leavers.includes(client));
+        await until("the departure", () => allSee(1, stayers));
         leavers.forEach((client) => client.provider.connect());
         await until("each other again", () => allSee(2));
       }
