@@ -37,6 +37,7 @@ import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
 import io.tenure.yjs.Yjs;
+import io.tenure.yjs.YjsType;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,7 @@ final class OneNode implements NodeControls {
               .addGroups(group(PARTITION, Group.Kind.PARTITION))
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
+  private static final YjsType YJS = new YjsType();
   private static final Application APPLICATION =
       Application.of(
           Counter.class,
@@ -71,7 +73,6 @@ final class OneNode implements NodeControls {
           Chat.class,
           Board.class,
           Club.class,
-          Yjs.class,
           FailedAdmissionTest.Porter.class,
           StringsHeaderTest.Mirror.class);
 
@@ -111,7 +112,7 @@ final class OneNode implements NodeControls {
         host,
         new Host(
             context(host),
-            APPLICATION::type,
+            type -> type.equals(Yjs.TYPE) ? Optional.of(YJS) : APPLICATION.type(type),
             turns,
             IdleRelease.after(Duration.ofMinutes(1)),
             MemoryBudget.of(() -> 64 << 20)));
