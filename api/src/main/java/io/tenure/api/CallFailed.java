@@ -3,10 +3,11 @@ package io.tenure.api;
 /**
  * A call to another object has no result, and was not {@link Rejected}.
  *
- * <p>After {@code object_failed}, {@code bad_request}, {@code unknown_type} or {@code
- * unknown_method} the callee was not changed. After {@code cycle} it was not, and will not be by
- * this attempt at the turn. After {@code timeout}, {@code key_reused} or {@code key_expired} it may
- * have been, or may yet be.
+ * <p>The code is {@code object_failed}, {@code bad_request}, {@code unknown_type}, {@code
+ * unknown_method}, {@code cycle} or {@code timeout}. The call has changed nothing, and never will.
+ * The exception is a call that was made {@linkplain ObjectRef#independently independently}, or
+ * before the cluster's upgrade to atomic calls. After {@code timeout}, {@code key_reused} or {@code
+ * key_expired} such a call may have been applied, or may yet be.
  *
  * <p>If a {@code timeout} is not caught, whatever started the turn may safely be tried again: a
  * client gets a retryable error, and a message or an alarm comes back by itself.

@@ -16,9 +16,10 @@ import java.util.Objects;
  * receiver refuses it, {@link DurableObject#onUndelivered} hears of that.
  *
  * <p><b>{@code call}</b> waits for the answer, and this object runs nothing else meanwhile. It
- * throws the callee's {@link Rejected}, or a {@link CallFailed}. What the callee did stays done
- * even if this turn is then rolled back, so use {@code send} when two objects must change together.
- * Once a turn has written, it may call only {@link ReadOnly} methods.
+ * throws the callee's {@link Rejected}, or a {@link CallFailed}. The call is part of this turn: what the
+ * callee does is saved together with the turn, or not at all. A method that is not {@link ReadOnly}
+ * locks its object until then, so one object takes only about ten such turns a second. Send
+ * messages to a busier one, or call it {@link #independently}.
  */
 @SuppressWarnings({"FunctionalInterfaceClash", "TypeParameterUnusedInFormals"})
 public final class ObjectRef<T extends DurableObject> {
@@ -29,13 +30,15 @@ public final class ObjectRef<T extends DurableObject> {
   private final String type;
   private final String name;
   private final Duration timeout;
+  private final boolean isIndependent;
 
   ObjectRef(ObjectContext context, Class<T> javaType, String type, String name) {
-    this(context, javaType, type, name, USUAL_TIMEOUT);
+    this(context, javaType, type, name, USUAL_TIMEOUT, /* isIndependent= */ false);
   }
 
   private ObjectRef(
-      ObjectContext context, Class<T> javaType, String type, String name, Duration timeout) {
+      ObjectContext context, Class<T> javaType, String type, String name, Duration timeout, boolean isIndependent) {
+ this.isIndependent = isIndependent;
     this.context = context;
     this.javaType = javaType;
     this.type = Objects.requireNonNull(type, "type");
@@ -54,7 +57,20 @@ public final class ObjectRef<T extends DurableObject> {
 
   /** The same object, for calls that wait so long instead of 5 s. */
   public ObjectRef<T> within(Duration newTimeout) {
-    return new ObjectRef<>(context, javaType, type, name, newTimeout);
+    return new ObjectRef<>(context, javaType, type, name, newTimeout, isIndependent);
+  }
+
+  /**
+   * The same object, for calls that are not part of this turn. Such a call is saved at once, keeps no
+   * lock, and stays done even if this turn then throws. It suits a busy object, such as a source of
+   * ids, and a record that must outlive a rejection.
+   *
+   * <p>If the turn is retried, a call with the same callee, method and arguments is applied once, and
+   * gets its first answer. Any other call is a new one, and so are the calls of an alarm's next
+   * attempt after it has thrown. A call to an object that this turn has locked fails with {@code cycle}.
+   */
+  public ObjectRef<T> independently() {
+    return new ObjectRef<>(context, javaType, type, name, timeout, /* isIndependent= */ true);
   }
 
   /** Sends a message by the method's name. It suits any number of arguments. */
@@ -82,7 +98,7 @@ public final class ObjectRef<T extends DurableObject> {
   /** Calls a method by its name. It suits any number of arguments. */
   public Json call(String method, Map<String, ?> arguments) {
     return context.call(
-        this, context.invocationByName(javaType, type(), method, arguments), timeout);
+        this, context.invocationByName(javaType, type(), method, arguments), timeout, isIndependent);
   }
 
   /** Calls the method that a reference names, as in {@code call(Counter::get)}. */
@@ -125,7 +141,7 @@ public final class ObjectRef<T extends DurableObject> {
   }
 
   private <R> R invoke(Serializable method, Object... values) {
-    return context.call(this, request(method, values), timeout);
+    return context.call(this, request(method, values), timeout, isIndependent);
   }
 
   private ObjectContext.Invocation request(Serializable method, Object... values) {

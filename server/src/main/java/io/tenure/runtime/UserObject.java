@@ -229,9 +229,9 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-  public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout) {
+  public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent) {
     requireMethod("call another object");
-    return (R) type.invocations().call(state(), callee, call, timeout);
+    return (R) type.invocations().call(state(), callee, call, timeout, isIndependent);
   }
 
   @Override

@@ -80,7 +80,7 @@ public interface ObjectContext {
   void send(ObjectRef<?> receiver, Invocation message);
 
   @SuppressWarnings("TypeParameterUnusedInFormals")
-  <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout);
+  <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent);
 
   String startEffect(Effect effect);
 }

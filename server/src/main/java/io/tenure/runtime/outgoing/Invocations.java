@@ -213,7 +213,7 @@ public final class Invocations {
 
   /** Returns the result, or throws what the object's code is to see. */
   public Object call(
-      GuardedState state, ObjectRef<?> callee, Invocation invocation, Duration timeout) {
+      GuardedState state, ObjectRef<?> callee, Invocation invocation, Duration timeout, boolean isIndependent) {
     // What this turn has written may yet be rolled back, so no other object may store news of it.
     boolean mayWrite = state.isWritable() && !state.hasWritten();
     ByteString arguments = argumentsOf(invocation);
@@ -223,8 +223,7 @@ public final class Invocations {
             checked(invocation.method()),
             arguments,
             MarkedSets.encode(invocation.arguments(), arguments),
-            mayWrite,
-            timeout);
+            mayWrite, isIndependent, timeout);
     if (isByName(invocation)) {
       requireAllMembers(callee, call);
     }

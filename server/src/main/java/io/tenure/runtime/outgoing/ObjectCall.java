@@ -9,13 +9,14 @@ import java.time.Duration;
  * @param callee "type/name"
  * @param markedArguments the arguments as {@link MarkedSets} writes them
  * @param mayWrite false if only a read-only method may answer it
+ * @param isIndependent it is to be saved at once, and not with the turn
  */
 public record ObjectCall(
     String callee,
     String method,
     ByteString arguments,
     ByteString markedArguments,
-    boolean mayWrite,
+    boolean mayWrite, boolean isIndependent,
     Duration timeout) {
 
   /** The timeout does not count, since code may work it out from a clock. */
@@ -23,7 +24,7 @@ public record ObjectCall(
     return callee.equals(other.callee)
         && method.equals(other.method)
         && arguments.equals(other.arguments)
-        && mayWrite == other.mayWrite;
+        && mayWrite == other.mayWrite && isIndependent == other.isIndependent;
   }
 
   @Override
