@@ -16,10 +16,10 @@ import java.util.Objects;
  * receiver refuses it, {@link DurableObject#onUndelivered} hears of that.
  *
  * <p><b>{@code call}</b> waits for the answer, and this object runs nothing else meanwhile. It
- * throws the callee's {@link Rejected}, or a {@link CallFailed}. The call is part of this turn: what the
- * callee does is saved together with the turn, or not at all. A method that is not {@link ReadOnly}
- * locks its object until then, so one object takes only about ten such turns a second. Send
- * messages to a busier one, or call it {@link #independently}.
+ * throws the callee's {@link Rejected}, or a {@link CallFailed}. The call is part of this turn:
+ * what the callee does is saved together with the turn, or not at all. A method that is not {@link
+ * ReadOnly} locks its object until then, so one object takes only about ten such turns a second.
+ * Send messages to a busier one, or call it {@link #independently}.
  */
 @SuppressWarnings({"FunctionalInterfaceClash", "TypeParameterUnusedInFormals"})
 public final class ObjectRef<T extends DurableObject> {
@@ -37,8 +37,13 @@ public final class ObjectRef<T extends DurableObject> {
   }
 
   private ObjectRef(
-      ObjectContext context, Class<T> javaType, String type, String name, Duration timeout, boolean isIndependent) {
- this.isIndependent = isIndependent;
+      ObjectContext context,
+      Class<T> javaType,
+      String type,
+      String name,
+      Duration timeout,
+      boolean isIndependent) {
+    this.isIndependent = isIndependent;
     this.context = context;
     this.javaType = javaType;
     this.type = Objects.requireNonNull(type, "type");
@@ -61,13 +66,14 @@ public final class ObjectRef<T extends DurableObject> {
   }
 
   /**
-   * The same object, for calls that are not part of this turn. Such a call is saved at once, keeps no
-   * lock, and stays done even if this turn then throws. It suits a busy object, such as a source of
-   * ids, and a record that must outlive a rejection.
+   * The same object, for calls that are not part of this turn. Such a call is saved at once, keeps
+   * no lock, and stays done even if this turn then throws. It suits a busy object, such as a source
+   * of ids, and a record that must outlive a rejection.
    *
-   * <p>If the turn is retried, a call with the same callee, method and arguments is applied once, and
-   * gets its first answer. Any other call is a new one, and so are the calls of an alarm's next
-   * attempt after it has thrown. A call to an object that this turn has locked fails with {@code cycle}.
+   * <p>If the turn is retried, a call with the same callee, method and arguments is applied once,
+   * and gets its first answer. Any other call is a new one, and so are the calls of an alarm's next
+   * attempt after it has thrown. A call to an object that this turn has locked fails with {@code
+   * cycle}.
    */
   public ObjectRef<T> independently() {
     return new ObjectRef<>(context, javaType, type, name, timeout, /* isIndependent= */ true);
@@ -98,7 +104,10 @@ public final class ObjectRef<T extends DurableObject> {
   /** Calls a method by its name. It suits any number of arguments. */
   public Json call(String method, Map<String, ?> arguments) {
     return context.call(
-        this, context.invocationByName(javaType, type(), method, arguments), timeout, isIndependent);
+        this,
+        context.invocationByName(javaType, type(), method, arguments),
+        timeout,
+        isIndependent);
   }
 
   /** Calls the method that a reference names, as in {@code call(Counter::get)}. */

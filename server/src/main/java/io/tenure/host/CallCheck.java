@@ -1,12 +1,15 @@
 package io.tenure.host;
 
 import io.tenure.cluster.Layout;
+import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.TreeSet;
 
 /**
  * Checks what an edge or another host names, before this host claims or stores anything under it. A
@@ -19,7 +22,8 @@ final class CallCheck {
   static Reply.Builder refusalOf(Call call, Layout layout) {
     if (!Lengths.fits(call.getObject())
         || !Lengths.fits(call.getKey())
-        || !Lengths.fits(call.getOrigin().getObject())) {
+        || !Lengths.fits(call.getOrigin().getObject())
+        || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
     if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call)) {
@@ -32,6 +36,39 @@ final class CallCheck {
     if (call.hasOrder() && (call.getShard() == 0 || call.getGuessed())) {
       // A socket's call follows its subscription, whose shard is known.
       return Reply.newBuilder().setStatus(Status.NOT_HERE);
+    }
+    return null;
+  }
+
+  /** Why this type may not run the call for its caller, or null if it may. */
+  static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
+    String method = call.getMethod();
+    // An operator's methods run none of the type's code, so they also serve one that is gone.
+    if (type instanceof UnknownType && (call.hasOrigin() || !Methods.isOperators(method))) {
+      return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
+    }
+    if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
+      return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");
+    }
+    if (Methods.isOperators(method) || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
+      // The edge has decided who may do these. A token that only reads may still open a socket.
+      return null;
+    }
+    if (!method.isEmpty() && !type.methods().contains(method)) {
+      return Replies.error(
+          Status.UNKNOWN_METHOD,
+          "%s has no method '%s'; it has %s"
+              .formatted(typeName, method, new TreeSet<>(type.methods())));
+    }
+    if ((call.getFromQuery() || call.getOrigin().getReadOnly())
+        && !type.readOnlyMethods().contains(method)) {
+      return Replies.error(
+          Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
+    }
+    if (call.getCaller().getReadOnly() && !type.readOnlyMethods().contains(method)) {
+      return Replies.error(
+          Status.FORBIDDEN,
+          "%s.%s writes, and the token may only read this object".formatted(typeName, method));
     }
     return null;
   }

@@ -104,7 +104,7 @@ final class FairIntake {
       if (overload.isOverloaded() && nowNanos - next.sinceNanos() > LONGEST_WAIT_NANOS) {
         request.reply(Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
       } else if (request.isExpired(nowNanos)) {
-        request.reply(Replies.error(Status.EXPIRED, "the call's turn did not come in time"));
+        request.reply(Replies.expired());
       } else {
         start.accept(request);
         return;

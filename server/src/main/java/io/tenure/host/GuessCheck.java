@@ -59,9 +59,9 @@ final class GuessCheck {
   }
 
   void takeAsNew(Request request) {
-    if (request.mistake != null && request.plan == null) {
+    if (request.mistake() != null && request.isForMethod()) {
       // Only a name that was never used can have no result under the call's key.
-      ask(homes::confirm, request, () -> request.reply(request.mistake));
+      ask(homes::confirm, request, () -> request.reply(request.mistake()));
     } else {
       trials.run(request);
     }
@@ -89,7 +89,7 @@ final class GuessCheck {
   }
 
   private void found(Request request, int home) {
-    request.home = home;
+    request.foundHome(home);
     if (home == request.call.getShard()) {
       residences.apply(home).offer(request);
     } else {

@@ -6,7 +6,6 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.flow.Deadline;
 import io.tenure.host.alarms.WakeUps;
-import io.tenure.host.calls.DeadlockProbe;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
@@ -14,10 +13,10 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.Prefetcher;
+import io.tenure.host.object.Work;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
-import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.HotObjects;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.ObjectType;
@@ -50,7 +49,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -78,7 +76,7 @@ public final class Host implements Receiver {
   private static final int LAG_WHEN_LATE_MILLIS = 10_000;
 
   private final Context context;
-  private final Function<String, Optional<ObjectType>> types;
+
   private final HostContext shared;
   private final HostAdmission admission;
   private final GuessCheck guesses;
@@ -117,7 +115,7 @@ public final class Host implements Receiver {
       CallRouter router,
       EffectThreads effectThreads) {
     this.context = context;
-    this.types = types;
+
     this.shared =
         new HostContext(
             context,
@@ -130,7 +128,7 @@ public final class Host implements Receiver {
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
     this.guesses = new GuessCheck(shared, this::residenceOf);
-    this.wakeUps = new WakeUps(shared, types, this::residenceOf);
+    this.wakeUps = new WakeUps(shared, this::residenceOf);
     Gauge.builder("tenure.host.activations", () -> activationCount).register(context.meters());
     context.loop().every(TICK, this::tick);
     context
@@ -239,7 +237,7 @@ public final class Host implements Receiver {
 
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
   public void dropInstances() {
-    residences.values().forEach(shard -> shard.forEachActivation(Activation::dropInstance));
+    residences.values().forEach(shard -> shard.forEachActivation(Activation::dropOldClasses));
   }
 
   /** Gives up every object as soon as its running call has ended, but keeps taking new ones. */
@@ -247,9 +245,9 @@ public final class Host implements Receiver {
     residences.values().forEach(shard -> shard.forEachActivation(Host::retire));
   }
 
-  /** One that is still being claimed has no instance yet, and has told no edge about its type. */
+  /** One that is still being claimed stays, unless its calls were checked against another jar. */
   private static void retire(Activation activation) {
-    if (activation.isGranted()) {
+    if (activation.isGranted() || activation.hasOutdatedType()) {
       activation.retire();
     }
   }
@@ -310,26 +308,53 @@ public final class Host implements Receiver {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;
     }
-    String typeName = call.getObject().substring(0, Math.max(0, call.getObject().indexOf('/')));
-    ObjectType type = types.apply(typeName).orElse(null);
-    Reply.Builder mistake = mistakeIn(call, typeName, type);
-    TurnPlan plan = call.hasOrigin() ? planFor(call, mistake) : null;
+    String typeName = Request.typeNameOf(call.getObject());
+    ObjectType type = shared.messaging().typeNamed(typeName);
+    Reply.Builder mistake = CallCheck.mistakeIn(call, typeName, type);
+    Work work = call.hasOrigin() ? workOfObject(call) : workOfEdge(call);
     Optional<Status> declined = refusalToClaimFor(call);
-    if (mistake != null && !needsKeyCheck(call, mistake) && plan == null) {
+    if (mistake != null && !needsTurnDespite(mistake, call, work)) {
       admission.send(edge, call, mistake);
     } else if (declined.isPresent()) {
       admission.send(edge, call, withLag(call, Reply.newBuilder().setStatus(declined.get())));
+    } else if (work instanceof Work.Signalled) {
+      // The calls that fill the host may be waiting for this very signal.
+      start(
+          new Request(
+              edge, call, typeName, work, admission::send, admission.deadlineOf(edge, call)));
     } else if (!admission.admit(call)) {
       admission.send(edge, call, Replies.error(Status.OVERLOADED, HostAdmission.TOO_MANY_CALLS));
     } else {
-      type = type != null ? type : new UnknownType();
       var request =
-          new Request(edge, call, typeName, type, this::finish, admission.deadlineOf(edge, call));
-      request.mistake = mistake;
-      request.plan = plan;
+          new Request(edge, call, typeName, work, this::finish, admission.deadlineOf(edge, call));
+      request.bind(type, mistake);
       observe(request);
       admission.schedule(request);
     }
+  }
+
+  private static Work workOfEdge(Call call) {
+    String method = call.getMethod();
+    if (method.isEmpty()) {
+      return new Work.Join();
+    } else if (method.equals(Methods.DELETE)) {
+      return new Work.Delete();
+    }
+    return method.equals(Methods.END_QUARANTINE) ? new Work.EndQuarantine() : Work.INVOKE;
+  }
+
+  private Work workOfObject(Call call) {
+    if (call.getOrigin().hasEnvelope()) {
+      return new Work.Deliver(new IncomingMessage(shared.messaging(), call));
+    } else if (Methods.isSignal(call.getMethod())) {
+      return new Work.Signalled();
+    } else if (call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+      return new Work.Planned(KeptAnswers.release(call));
+    } else if (call.getOrigin().hasTransaction() && workOfEdge(call) instanceof Work.Invoke) {
+      shared.messaging().noteAtomicCalls();
+      return new Work.Step();
+    }
+    return workOfEdge(call);
   }
 
   private void start(Request request) {
@@ -347,65 +372,26 @@ public final class Host implements Receiver {
    * Another jar or another token may have let the call through, and a repeat is owed that result.
    * Another jar may also do so yet, so a socket's call to an unknown method has to be recorded.
    */
-  private static boolean needsKeyCheck(Call call, Reply.Builder mistake) {
+  private static boolean needsTurnDespite(Reply.Builder mistake, Call call, Work work) {
+    if (work instanceof Work.Deliver
+        || work instanceof Work.Planned
+        || work instanceof Work.Signalled) {
+      return true;
+    }
     boolean mayBeRepeat =
         !call.getKey().isEmpty() && !call.getEdgeKey() && !call.getOrigin().getReadOnly();
     return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
   }
 
-  /** Null for a call from an object that is served like any client's. */
-  private TurnPlan planFor(Call call, Reply.Builder mistake) {
-    if (call.getOrigin().hasEnvelope()) {
-      return new IncomingMessage(shared.messaging(), call, mistake);
-    }
-    return switch (call.getMethod()) {
-      case Methods.WAITS_FOR -> DeadlockProbe.NOT_WAITING;
-      case Methods.RELEASE_ANSWERS -> KeptAnswers.release(call);
-      default -> null;
-    };
-  }
-
   private void observe(Request request) {
     Call call = request.call;
-    if (!request.isJoin() && request.mistake == null) {
+    if (!request.isJoin() && request.mistake() == null) {
       request.measure(methodMeters.of(request.typeName, call.getMethod()), clock);
       hotObjects.count(call.getObject());
     }
     if (call.hasTrace()) {
-      request.trace = new CallTrace(context.tracing(), call);
+      request.traceWith(context.tracing());
     }
-  }
-
-  private static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
-    String method = call.getMethod();
-    // An operator's methods run none of the type's code, so they also serve one that is gone.
-    if (type == null && (call.hasOrigin() || !Methods.isOperators(method))) {
-      return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
-    }
-    if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
-      return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");
-    }
-    if (Methods.isOperators(method) || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
-      // The edge has decided who may do these. A token that only reads may still open a socket.
-      return null;
-    }
-    if (!method.isEmpty() && !type.methods().contains(method)) {
-      return Replies.error(
-          Status.UNKNOWN_METHOD,
-          "%s has no method '%s'; it has %s"
-              .formatted(typeName, method, new TreeSet<>(type.methods())));
-    }
-    if ((call.getFromQuery() || call.getOrigin().getReadOnly())
-        && !type.readOnlyMethods().contains(method)) {
-      return Replies.error(
-          Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
-    }
-    if (call.getCaller().getReadOnly() && !type.readOnlyMethods().contains(method)) {
-      return Replies.error(
-          Status.FORBIDDEN,
-          "%s.%s writes, and the token may only read this object".formatted(typeName, method));
-    }
-    return null;
   }
 
   private void heardOf(Address from, Leader leader) {

@@ -12,7 +12,7 @@ import io.tenure.runtime.Failures;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.CallRouter;
-import io.tenure.wire.Hashes;
+import io.tenure.wire.Formats;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -22,9 +22,6 @@ public final class Messaging {
   public final CallRouter router;
   public final EffectThreads effectThreads;
   public final ShardClocks shardClocks;
-
-  /** No other host has this number, nor has this one after a restart. */
-  public final long process;
 
   /** For the results of effects that wait for their hook. */
   public final Limiter effectResults;
@@ -43,6 +40,10 @@ public final class Messaging {
   public final Counter gaps;
   public final Counter calls;
   public final Counter cycles;
+  public final Counter transactions;
+  public final Counter conflicts;
+  public final Counter inquiries;
+  public final Counter lockTimeouts;
   public final Counter effectRuns;
 
   /** The effects whose threads have not ended. */
@@ -54,9 +55,11 @@ public final class Messaging {
   /** What those take in memory, apart from their payloads. */
   public long pendingItemBytes;
 
-  /** An activation stays on one loop, so this orders the calls that it makes. */
+  /** An activation stays on one loop, so this orders its calls, attempts and steps. */
   public long lastCallNumber;
 
+  private boolean hasSeenAtomicCalls;
+  private final Context context;
   private final LongSupplier objectBytes;
   private final Function<String, Optional<ObjectType>> types;
 
@@ -73,7 +76,7 @@ public final class Messaging {
     this.effectPayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
     this.router = router;
     this.effectThreads = effectThreads;
-    this.process = Hashes.of(context.self().getId()) + context.nanoTime();
+    this.context = context;
     this.shardClocks = new ShardClocks(context.loop());
     this.misfits = new Failures("a message", context::nanoTime);
     MeterRegistry meters = context.meters();
@@ -83,6 +86,10 @@ public final class Messaging {
     gaps = meters.counter("tenure.host.message.gaps");
     calls = meters.counter("tenure.host.object.calls");
     cycles = meters.counter("tenure.host.object.call.cycles");
+    transactions = meters.counter("tenure.host.transactions");
+    conflicts = meters.counter("tenure.host.transaction.conflicts");
+    inquiries = meters.counter("tenure.host.transaction.inquiries");
+    lockTimeouts = meters.counter("tenure.host.transaction.lock.timeouts");
     effectRuns = meters.counter("tenure.host.effect.runs");
     Gauge.builder("tenure.host.effects.running", () -> runningEffects).register(meters);
     Gauge.builder("tenure.host.outbox.items", () -> pendingItems).register(meters);
@@ -91,6 +98,21 @@ public final class Messaging {
   /** With the payloads, outboxes take three quarters of the memory for objects at most. */
   public boolean hasRoomForItems() {
     return pendingItemBytes < objectBytes.getAsLong() / 4;
+  }
+
+  /**
+   * Until every node knows {@link Formats#SECOND}, a call that writes is saved at once, under a
+   * key.
+   */
+  public boolean areCallsAtomic() {
+    return hasSeenAtomicCalls || context.layout().hasFormat(Formats.SECOND);
+  }
+
+  /**
+   * Some host has made an atomic call, so the format has been raised even if this host's map lags.
+   */
+  public void noteAtomicCalls() {
+    hasSeenAtomicCalls = true;
   }
 
   public ObjectType typeNamed(String name) {

@@ -18,7 +18,30 @@ public final class Replies {
   private static final Reply TOO_MANY_RESULTS =
       error(Status.OVERLOADED, "the object's host has too many large results to send").build();
 
+  public static final String CONTENTION_REMEDIES =
+      "Send it a message instead, call it independently(), or split it into several objects";
+
   private Replies() {}
+
+  public static Reply.Builder ok() {
+    return Reply.newBuilder().setStatus(Status.OK);
+  }
+
+  public static Reply.Builder aborted() {
+    return Reply.newBuilder().setStatus(Status.ABORTED);
+  }
+
+  public static Reply.Builder expired() {
+    return error(Status.EXPIRED, "the call's turn did not come in time");
+  }
+
+  /** For a call that has waited in vain for an object that other turns hold. */
+  public static Reply.Builder contended(Status status, String object) {
+    return error(
+        status,
+        "%s is contended: each turn that calls one of its writing methods locks it until that turn ends. %s"
+            .formatted(object, CONTENTION_REMEDIES));
+  }
 
   /** For a call that changed nothing: its reply, or a refusal if that would overrun the link. */
   public static Reply.Builder ifRoom(Reply.Builder reply, Outbox outbox, Address edge) {

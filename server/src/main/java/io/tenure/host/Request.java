@@ -3,28 +3,32 @@ package io.tenure.host;
 import io.tenure.api.Caller;
 import io.tenure.api.Json;
 import io.tenure.flow.Deadline;
-import io.tenure.flow.Limiter;
-import io.tenure.host.alarms.AlarmAttempt;
-import io.tenure.host.calls.WaitingTurn;
+import io.tenure.host.calls.CallingTurn;
+import io.tenure.host.idempotency.Fingerprints;
+import io.tenure.host.idempotency.StoredKeys;
+import io.tenure.host.object.Work;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
+import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
-import io.tenure.wire.CallLog;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Envelope;
-import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import io.tenure.wire.UnfinishedTurn;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** A call that the host has taken on, and owes exactly one reply. */
+/**
+ * A call that the host has taken on, and owes exactly one reply. Its {@link Work} says what it is
+ * for.
+ */
 public final class Request {
   public interface Replier {
     void finish(Address edge, Call call, Reply.Builder reply);
@@ -35,163 +39,204 @@ public final class Request {
 
   public final Call call;
   public final String typeName;
-  public final ObjectType type;
-  public final boolean readOnly;
-
-  /** The time that the key carries, or {@link Keys#NO_TIME}. */
-  public final long keyMillis;
-
-  /** What storage said about the key; null until it has been asked and has answered. */
-  public FoundKey found;
-
-  /** The same for the call's rival key. */
-  public FoundKey foundRival;
-
-  /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
-  public long lookedUpAtBatch = -1;
-
-  /** The room that is set aside for {@link #found}, or null. */
-  public Limiter.Permit lookupPermit;
-
-  /** Its plan's row has been asked for together with those of other calls. */
-  public boolean isLoadedAhead;
-
-  public long queuedNanos;
-
-  /** It is to be dropped as if its deadline had passed. */
-  public boolean isGivenUp;
-
-  /** It was given up because its method is overloaded. */
-  public boolean isRefused;
-
-  /** Whether the object's code has run for it. The thread that runs that code sets this. */
-  public boolean hasRunCode;
-
-  /** Null unless this is a turn for an alarm. */
-  public AlarmAttempt alarm;
-
-  /** Null unless the host has a part of its own in this turn. */
-  public TurnPlan plan;
-
-  /** Null until the turn has called another object. */
-  public WaitingTurn waitingTurn;
-
-  /** The stored row of its turn, or null if there is none. */
-  public UnfinishedTurn unfinished;
-
-  /** The stored log of its turn's calls, or null if there is none. */
-  public CallLog callLog;
-
-  /** An earlier attempt under its key may have changed another object by calling it. */
-  public boolean followsCallingAttempt;
-
-  /** Its key's record says that its turn may be calling other objects. */
-  public boolean isRecordedAsUnfinished;
-
-  /** If not null, no code runs, and this is the answer unless the key has one already. */
-  public Reply.Builder mistake;
-
-  /** Null unless the call is traced. */
-  public CallTrace trace;
-
-  /** For a guess: the name's home, once it has been found. The reply passes it on. */
-  int home;
+  public final Work work;
 
   private final Replier replier;
   private final Deadline deadline;
+
+  /** These four follow from the jar that will run the call. See {@link #bind}. */
+  private ObjectType type;
+
+  private Reply.Builder mistake;
+  private boolean isReadOnly;
+  private long keyMillis = Keys.NO_TIME;
+
+  private StoredKeys storedKeys;
+  private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
+  private CallingTurn calls;
+  private long queuedNanos;
+  private Reply.Builder refusal;
+  private int home;
   private boolean isAnswered;
+  private CallTrace trace;
   private MethodMeters meters;
   private LongSupplier nanoTime;
   private long arrivedNanos;
 
-  public Request(Address edge, Call call, String typeName, ObjectType type, Replier replier) {
-    this(edge, call, typeName, type, replier, Deadline.NEVER);
-  }
-
   public Request(
-      Address edge,
-      Call call,
-      String typeName,
-      ObjectType type,
-      Replier replier,
-      Deadline deadline) {
+      Address edge, Call call, String typeName, Work work, Replier replier, Deadline deadline) {
     this.deadline = deadline;
     this.edge = edge;
     this.call = call;
     this.typeName = typeName;
-    this.type = type;
-    this.readOnly = call.getMethod().isEmpty() || type.readOnlyMethods().contains(call.getMethod());
-    this.keyMillis = needsKeyCheck() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
+    this.work = work;
     this.replier = replier;
   }
 
-  /** Has the call's turns and its reply counted for its method. */
-  void measure(MethodMeters methodMeters, LongSupplier clock) {
-    meters = methodMeters;
-    nanoTime = clock;
-    arrivedNanos = clock.getAsLong();
+  /** A call that the host makes itself. It has no deadline. */
+  public static Request ofHost(Call call, Work work, Consumer<Reply.Builder> then) {
+    return new Request(
+        null,
+        call,
+        typeNameOf(call.getObject()),
+        work,
+        (_, _, reply) -> then.accept(reply),
+        Deadline.NEVER);
   }
 
-  public void turnTook(long nanos) {
-    if (meters != null) {
-      meters.turnTook(nanos);
+  public static String typeNameOf(String object) {
+    return object.substring(0, Math.max(0, object.indexOf('/')));
+  }
+
+  /**
+   * Checks the call against the jar that will run it. The jar may have been replaced since the call
+   * arrived, and a method that only read may write now.
+   */
+  public void bind(ObjectType running) {
+    if (!running.equals(type)) {
+      bind(running, edge == null ? null : CallCheck.mistakeIn(call, typeName, running));
     }
+  }
+
+  void bind(ObjectType running, Reply.Builder mistakeFound) {
+    type = running;
+    mistake = mistakeFound;
+    isReadOnly = isJoin() || type.readOnlyMethods().contains(call.getMethod());
+    keyMillis = needsKeyCheck() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
+  }
+
+  public ObjectType type() {
+    return type;
+  }
+
+  /** If not null, no code runs, and this is the answer unless the key has one already. */
+  public Reply.Builder mistake() {
+    return mistake;
+  }
+
+  public boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  /** The time that the key carries, or {@link Keys#NO_TIME}. */
+  public long keyMillis() {
+    return keyMillis;
   }
 
   /**
    * Whether the key is looked up and the outcome recorded. A client's own key counts even for a
-   * read, unless its token may only read.
+   * read, unless its token may only read. A call in a transaction is applied once without a record.
    */
   public boolean isKeyed() {
-    boolean readIgnoresKey =
-        call.getEdgeKey() || call.hasOrigin() || call.getCaller().getReadOnly();
-    return !call.getKey().isEmpty() && !(readOnly && readIgnoresKey);
+    if (call.hasOrigin()) {
+      return !call.getKey().isEmpty() && !isReadOnly && !call.getOrigin().hasTransaction();
+    }
+    return !call.getKey().isEmpty()
+        && !(isReadOnly && (call.getEdgeKey() || call.getCaller().getReadOnly()));
   }
 
   /**
-   * Whether the key is looked up. An object's read records nothing, but under another jar its
-   * method may have written, and a repeat is owed that result.
+   * Whether the key is looked up. An object's call may have been applied under another jar or in an
+   * earlier format, and a repeat is owed that result.
    */
   public boolean needsKeyCheck() {
     return isKeyed()
         || (call.hasOrigin() && !call.getOrigin().getReadOnly() && !call.getKey().isEmpty());
   }
 
-  /** Whether it is for an alarm, a hook or a message, or was called by such a turn. */
-  public boolean isSavedWork() {
-    return alarm != null || plan != null || call.getOrigin().getIsSavedWork();
+  /** Null unless the key has had to be looked up. */
+  public StoredKeys storedKeys() {
+    return storedKeys;
   }
 
-  /** The key that is the same in every attempt at saved work. An alarm may have none yet. */
-  public String savedWorkKey() {
-    if (plan != null) {
-      return plan.callKey();
+  public StoredKeys beginLookup() {
+    storedKeys = storedKeys != null ? storedKeys : new StoredKeys();
+    return storedKeys;
+  }
+
+  public void releaseLookupPermit() {
+    if (storedKeys != null) {
+      storedKeys.releasePermit();
     }
-    return alarm != null ? alarm.callKey() : call.getKey();
   }
 
-  /** It runs no code, and only learns the number of the last event. */
+  /** What unfinished attempts under its key have noted of their plain calls. It is mostly empty. */
+  public KeyRecord earlierAttempt() {
+    return earlierAttempt;
+  }
+
+  /** The call is to run, although its key or its rival key has this record. */
+  public void takeOver(KeyRecord earlier) {
+    boolean hasLaterLog =
+        earlier.getCallLog().getRevision() > earlierAttempt.getCallLog().getRevision();
+    if (hasLaterLog && Fingerprints.match(earlier, call)) {
+      earlierAttempt = earlierAttempt.toBuilder().setCallLog(earlier.getCallLog()).build();
+    }
+    if (earlier.getMayHaveChangedOthers()) {
+      earlierAttempt = earlierAttempt.toBuilder().setMayHaveChangedOthers(true).build();
+    }
+  }
+
+  /** Null unless the turn calls other objects. */
+  public CallingTurn calls() {
+    return calls;
+  }
+
+  public void setCalls(CallingTurn calls) {
+    this.calls = calls;
+  }
+
+  /** Whether its turn has begun its calls, and has neither ended nor been aborted. */
+  public boolean isInMidTurn() {
+    return calls != null && calls.isOpen();
+  }
+
+  public void abandonAttempt() {
+    if (calls != null) {
+      calls.abandon();
+    }
+  }
+
+  /** Whether this attempt or an earlier one has made a call that cannot be rolled back. */
+  public boolean mayHaveChangedOthers() {
+    return earlierAttempt.getMayHaveChangedOthers()
+        || (calls != null && calls.mayHaveChangedOthers());
+  }
+
+  /** Whether a client or an object calls a method, and waits for its result. */
+  public boolean isForMethod() {
+    return work instanceof Work.Invoke || work instanceof Work.Step;
+  }
+
   public boolean isJoin() {
-    return call.getMethod().isEmpty();
+    return work instanceof Work.Join;
+  }
+
+  public void queuedAt(long nowNanos) {
+    queuedNanos = nowNanos;
+  }
+
+  public long queuedNanos() {
+    return queuedNanos;
+  }
+
+  /** It is to be dropped as if its deadline had passed, but with this reply. */
+  public void giveUp(Reply.Builder reply) {
+    refusal = reply;
+  }
+
+  /** Null unless it has been given up. */
+  public Reply.Builder refusal() {
+    return refusal;
   }
 
   /** Whether it is too late to start its turn. Any thread may ask. */
   public boolean isExpired(long nowNanos) {
-    return waitingTurn == null && (isGivenUp || deadline.hasPassed(nowNanos));
-  }
-
-  /** Whether this attempt or an earlier one may have changed another object by calling it. */
-  public boolean mayHaveChangedOthers() {
-    return followsCallingAttempt || (waitingTurn != null && waitingTurn.mayHaveChangedOthers());
+    return !isInMidTurn() && (refusal != null || deadline.hasPassed(nowNanos));
   }
 
   public long leftNanos(long nowNanos) {
     return deadline.leftNanos(nowNanos);
-  }
-
-  /** The object whose turn waits for this call's answer, or empty. */
-  public String waitingObject() {
-    return plan == null ? call.getOrigin().getObject() : "";
   }
 
   /** The subscription that orders it among a room's calls, or null. */
@@ -207,23 +252,19 @@ public final class Request {
     return typeName + "." + call.getMethod();
   }
 
+  /** The arguments that the call itself carries. */
   public Arguments arguments() {
-    Arguments planned = plan == null ? null : plan.arguments();
-    if (planned != null) {
-      return planned;
-    }
-    return alarm != null
-        ? alarm.arguments()
-        : new Arguments(
-            call.getArguments(),
-            call.getFromQuery(),
-            this::caller,
-            call.getSocket(),
-            call.getOrigin().getObject(),
-            call.hasOrigin() && plan == null,
-            /* report= */ null,
-            call.getStringArgumentsList(),
-            reading());
+    boolean isResultRead = call.hasOrigin() && !call.getOrigin().hasEnvelope();
+    return new Arguments(
+        call.getArguments(),
+        call.getFromQuery(),
+        this::caller,
+        call.getSocket(),
+        call.getOrigin().getObject(),
+        isResultRead,
+        /* report= */ null,
+        call.getStringArgumentsList(),
+        reading());
   }
 
   private Arguments.Reading reading() {
@@ -245,9 +286,37 @@ public final class Request {
         : Optional.empty();
   }
 
+  /** Has the call's turns and its reply counted for its method. */
+  void measure(MethodMeters methodMeters, LongSupplier clock) {
+    meters = methodMeters;
+    nanoTime = clock;
+    arrivedNanos = clock.getAsLong();
+  }
+
+  public void turnTook(long nanos) {
+    if (meters != null) {
+      meters.turnTook(nanos);
+    }
+  }
+
+  void traceWith(Tracing tracing) {
+    trace = new CallTrace(tracing, call);
+  }
+
+  /** Null unless the call is traced. */
+  public CallTrace trace() {
+    return trace;
+  }
+
+  /** For a guess: the name's home has been found. The reply passes it on. */
+  void foundHome(int shard) {
+    home = shard;
+  }
+
   public void reply(Reply.Builder reply) {
     isAnswered = true;
-    if (waitingTurn != null && reply.getEpoch() == 0) {
+    abandonAttempt();
+    if (calls != null && calls.mayHaveChangedOthers() && reply.getEpoch() == 0) {
       // It is being turned away half done, so nobody may be told that it had no effect.
       reply.clear().setStatus(Status.INTERRUPTED);
     }
@@ -260,16 +329,8 @@ public final class Request {
     if (trace != null) {
       trace.replied(reply);
     }
-    replier.finish(edge, call, reply.setHome(home).setIsReadOnly(readOnly && call.hasOrigin()));
+    replier.finish(edge, call, reply.setHome(home).setIsReadOnly(isReadOnly && call.hasOrigin()));
     releaseLookupPermit();
-  }
-
-  public void releaseLookupPermit() {
-    Limiter.Permit permit = lookupPermit;
-    lookupPermit = null;
-    if (permit != null) {
-      permit.release();
-    }
   }
 
   public void reply(Status status) {

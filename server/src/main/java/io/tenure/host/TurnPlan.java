@@ -1,16 +1,14 @@
 package io.tenure.host;
 
-import com.google.protobuf.ByteString;
 import io.tenure.host.object.Turn;
 import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Outcome;
-import io.tenure.wire.HookInput;
 import io.tenure.wire.Reply;
 
 /**
  * The host's own part in a turn: records that must commit together with whatever the object's code
- * does, or without any code at all. That is how a message takes effect exactly once.
+ * does, or without any code at all. That is how a hook takes effect exactly once.
  */
 public interface TurnPlan {
   /**
@@ -19,11 +17,6 @@ public interface TurnPlan {
    */
   Reply.Builder prepare(Turn turn);
 
-  /** The key that {@link #prepare} will read, if that can be loaded ahead. Otherwise null. */
-  default ByteString rowKey() {
-    return null;
-  }
-
   /**
    * Adds its records once the code has ended for good, and may change the reply. If the code
    * returned, the turn is the one in which it ran. Otherwise it is an empty one, and cannot be
@@ -31,19 +24,14 @@ public interface TurnPlan {
    */
   default void record(Turn turn, Outcome outcome, Reply.Builder reply) {}
 
-  /** The arguments for the object's code, or null if they are in the call. */
+  /** The arguments for the object's code. */
   default Arguments arguments() {
-    return null;
+    throw new UnsupportedOperationException("this turn runs no code");
   }
 
   /** How much the object's code may send and start in this turn. */
   default OutboxAllowance outboxAllowance() {
     return OutboxAllowance.NEW_WORK;
-  }
-
-  /** What a hook is told, so that every attempt at it can be told the same. */
-  default HookInput hookInput() {
-    throw new UnsupportedOperationException("this turn is for no hook");
   }
 
   /** It is the same in every attempt at this turn, so that the turn's calls get the same keys. */

@@ -11,7 +11,7 @@ import java.util.Set;
  * like any others, so that they neither get lost nor hold up the rest of their shard's. Its other
  * hooks fail and are retried in the same way.
  */
-public final class UnknownType implements ObjectType {
+public record UnknownType() implements ObjectType {
   @Override
   public Set<String> methods() {
     return Set.of();

@@ -8,6 +8,7 @@ import io.tenure.api.Effect;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.ObjectContext;
+import io.tenure.edge.Invocation;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.JsonEncoder;
@@ -95,11 +96,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     if (type.loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
     }
-    if (turnState.callJournal().isRehearsal()) {
-      // It may have failed on an invented result, which is not worth a line in the log.
-      return new Outcome.Failed("the rehearsal was cut short");
-    }
-    noteEnding(turnState, thrown);
+
     Throwable failure = guarded.fault() == null ? thrown : guarded.fault();
     // The sender's jar has bound the same arguments, so only this jar can be at fault if they do
     // not
@@ -110,14 +107,6 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     return waitsForJar
         ? method.failures().waitForJar(failure, name())
         : method.failures().outcomeOf(failure, name());
-  }
-
-  private static void noteEnding(TurnState turnState, Throwable thrown) {
-    try {
-      turnState.callJournal().runEndedWith(thrown);
-    } catch (Throwable _) {
-      // The exception's own getCause has thrown, so it names no call as its cause.
-    }
   }
 
   private Object argumentFor(Report report) {

@@ -13,13 +13,27 @@ public final class Methods {
   /** Asks the object to admit a socket. */
   public static final String CONNECT = "onConnect(Connection)";
 
-  /** From a host: asks which object this one is waiting for, if any. It runs no code. */
+  /** From a host of 0af4bc01 that looks for a deadlock. It is answered as an unknown method. */
   public static final String WAITS_FOR = "waitsFor()";
 
   /** From a host: the answers to some of its object's calls can be dropped. It runs no code. */
   public static final String RELEASE_ANSWERS = "releaseAnswers()";
 
+  /** From a transaction's root: asks a callee to save its listed step, and to vote. */
+  public static final String PREPARE = "prepare()";
+
+  /** From a transaction's root: tells a callee whether the transaction has committed. */
+  public static final String VERDICT = "verdict()";
+
+  /** From a locked callee: asks the root what has become of the transaction. */
+  public static final String INQUIRE = "inquire()";
+
   private Methods() {}
+
+  /** Whether it is one of the three by which objects commit a transaction. They run no code. */
+  public static boolean isSignal(String method) {
+    return method.equals(PREPARE) || method.equals(VERDICT) || method.equals(INQUIRE);
+  }
 
   /** Whether it is one that an operator makes, and that every type therefore has. */
   public static boolean isOperators(String method) {

@@ -40,6 +40,15 @@ public final class StateKeys {
   /** The first byte of the keys whose values are the {@link CallLog}s of other turns. */
   public static final byte CALL_LOG = (byte) 0xf6;
 
+  /** The first byte of the keys of the pieces of a {@link PreparedCommit}. */
+  public static final byte PREPARED = (byte) 0xf7;
+
+  /** The first byte of the key of a {@link CommitDecision}. */
+  public static final byte DECISION = (byte) 0xf8;
+
+  /** The whole key of an empty row, which says that the object has been prepared at some time. */
+  public static final byte WAS_PREPARED = (byte) 0xf9;
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

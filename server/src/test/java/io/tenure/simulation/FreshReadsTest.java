@@ -142,7 +142,7 @@ class FreshReadsTest {
             ids.add(call.getId());
           }
           return message instanceof Reply reply
-              && reply.getFootprintCount() > 0
+              && reply.getFirstClockReadingsCount() > 0
               && ids.contains(reply.getId());
         };
   }

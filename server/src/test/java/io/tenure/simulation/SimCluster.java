@@ -29,11 +29,13 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.Distance;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +115,7 @@ final class SimCluster {
         nodes(node -> groups.forEach(group -> group.boot(node)), "a-store", "b-store", "c-store");
     hosts = nodes(this::bootHost, "a-host-1", "a-host-2", "b-host", "c-host");
     edges = nodes(this::bootEdge, "a-edge", "c-edge");
-    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1);
+    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1).setFormat(Formats.NEWEST);
     network.nodes.values().forEach(node -> map.addNodes(node.info));
     for (String pair : List.of("ab", "ac", "bc")) {
       String from = pair.substring(0, 1);
@@ -128,6 +130,14 @@ final class SimCluster {
     map.addGroups(addGroup(3, Group.Kind.SHARD, 2, 0, 1));
     layout = new Layout(map.build());
     network.nodes.values().forEach(SimNode::start);
+  }
+
+  /** These nodes' maps name the format from now on. Lower it only before the first call. */
+  void setFormat(int format, Collection<SimNode> nodes) {
+    nodes.forEach(
+        node ->
+            laterLayouts.put(
+                node.id(), new Layout(layoutAt(node).map().toBuilder().setFormat(format).build())));
   }
 
   /** The map as this node knows it. */
@@ -274,9 +284,8 @@ final class SimCluster {
     Address address = Address.hostLane(node.id(), number);
     Outbox watched =
         (to, message) -> {
-          if (message instanceof Call call
-              && !call.getMethod().equals(Methods.WAITS_FOR)
-              && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+          if (message instanceof Call call && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+
             turnStarts(node, call.getOrigin().getObject());
           }
           network.outbox(address).send(to, message);

@@ -17,16 +17,17 @@ import java.util.function.Predicate;
  * gets, finds nothing due.
  */
 public final class AlarmAttempt {
+  /** In a stored key, this is followed by the number of the last attempt that threw. */
+  private static final String AFTER_THROW = "#";
+
   private final LongSupplier nowMillis;
   private final IntConsumer chosen;
   private final Predicate<AlarmTable.Entry> mayRing;
 
-  /** Not null if only the alarm with this key for its calls is to ring, whenever it is due. */
-  private String onlyCallKey;
-
   private AlarmTable table;
   private AlarmTable.Entry alarm;
-  private int pretendedNumber;
+  private boolean isAnotherThanBefore;
+  private boolean hasRung;
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
   AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
@@ -40,13 +41,6 @@ public final class AlarmAttempt {
     this.mayRing = mayRing;
   }
 
-  /** An extra attempt at an alarm that has rung. If it fails, the next one is due as before. */
-  public static AlarmAttempt aheadOfItsRetry(String callKey) {
-    var attempt = new AlarmAttempt(() -> Long.MAX_VALUE, _ -> {}, it -> !it.callKey().isEmpty());
-    attempt.onlyCallKey = callKey;
-    return attempt;
-  }
-
   /**
    * Chooses the alarm, and returns false if none is due.
    *
@@ -55,15 +49,14 @@ public final class AlarmAttempt {
   public boolean choose(TurnState state) {
     table = AlarmTable.readFrom(state);
     List<AlarmTable.Entry> due = table.dueAt(nowMillis.getAsLong());
-    if (onlyCallKey != null) {
-      due = due.stream().filter(it -> it.callKey().equals(onlyCallKey)).toList();
-    }
+
     if (due.isEmpty() || !mayRing.test(due.getFirst())) {
       return false;
     }
     if (alarm == null) {
       chosen.accept(due.size() - 1);
     }
+    isAnotherThanBefore = !due.getFirst().equals(alarm);
     alarm = due.getFirst();
     return true;
   }
@@ -75,32 +68,39 @@ public final class AlarmAttempt {
         : table.dueAt(otherMillis).stream().mapToLong(AlarmTable.Entry::nextMillis).findFirst();
   }
 
-  public Arguments arguments() {
-    return pretendedNumber != 0 ? alarm.arguments(pretendedNumber) : alarm.arguments();
+  /** Another turn may come between two attempts, and change which alarm is first. */
+  public boolean isAnotherThanBefore() {
+    return isAnotherThanBefore;
   }
 
-  /** It is 1 at first, and one more after each attempt that has failed. */
-  public int number() {
-    return alarm.failures() + 1;
+  /** The object's code is about to run, with the arguments that this returns. */
+  public Arguments ring() {
+    hasRung = true;
+    return alarm.arguments();
   }
 
-  /** Gives the code this number in place of the true one, or the true one again if it is 0. */
-  public void pretendToBe(int number) {
-    pretendedNumber = number;
+  public boolean hasRung() {
+    return hasRung;
+  }
+
+  /** It is the same in every attempt, and empty until the alarm's turn makes a plain call. */
+  public String callKey() {
+    return alarm.callKey().split(AFTER_THROW, -1)[0];
+  }
+
+  /** It changes with each attempt that throws. */
+  public String independentCallKey() {
+    return alarm.callKey();
   }
 
   public String name() {
     return alarm.name();
   }
 
-  /** Empty if the alarm's turn has never called another object. */
-  public String callKey() {
-    return alarm.callKey();
-  }
-
   /** Gives the alarm a key, and leaves it due. */
   public void keyIn(TurnState turn, String callKey) {
-    table.withFirstReplacedBy(alarm.withCallKey(callKey)).writeTo(turn);
+    alarm = alarm.withCallKey(callKey);
+    table.withFirstReplacedBy(alarm).writeTo(turn);
   }
 
   /** Comes before the object's code, which may set the same alarm again. */
@@ -110,22 +110,19 @@ public final class AlarmAttempt {
 
   /**
    * Takes the place of a turn that the host would not run. The other alarms that are due would fare
-   * alike, except one that has begun its calls, since the refusal may be for its sake.
+   * alike.
    */
   public void holdBackIn(TurnState turn) {
-    if (onlyCallKey == null) {
-      long now = nowMillis.getAsLong();
-      table
-          .withHeldBack(
-              it -> it.equals(alarm) || (it.nextMillis() <= now && it.callKey().isEmpty()), now)
-          .writeTo(turn);
-    }
+    long now = nowMillis.getAsLong();
+    table.withHeldBack(it -> it.equals(alarm) || it.nextMillis() <= now, now).writeTo(turn);
   }
 
   /** Takes the place of the writes of a turn that failed. */
-  public void postponeIn(TurnState turn, double jitter) {
-    if (onlyCallKey == null) {
-      table.with(alarm.retried(nowMillis.getAsLong(), jitter)).writeTo(turn);
+  public void postponeIn(TurnState turn, double jitter, boolean renewsKey) {
+    alarm = alarm.retried(nowMillis.getAsLong(), jitter);
+    if (renewsKey && !callKey().isEmpty()) {
+      alarm = alarm.withCallKey(callKey() + AFTER_THROW + alarm.failures());
     }
+    table.with(alarm).writeTo(turn);
   }
 }

@@ -1,18 +1,16 @@
 package io.tenure.host.alarms;
 
-import io.tenure.host.Messaging;
 import io.tenure.host.Request;
+import io.tenure.host.object.Work;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.Lease;
 
 /**
- * An object's last owner may have been lost in the middle of an alarm's turn, after a call that was
- * applied. The next owner finishes that turn before any other, so that it finds the same state and
- * passes the same arguments. Such an alarm is the first that is due, and has a key for its calls.
- *
- * <p>The {@code WriteBarrier} does the same for any turn that has left it a row. Hosts of version
- * d105f5d5 leave none.
+ * An object's last owner may have been lost in the middle of an alarm's turn, after a plain call
+ * that was applied. The next owner finishes that turn before any other, so that it finds the same
+ * state and passes the same arguments. Such an alarm is the first that is due, and has a key for
+ * its calls.
  */
 public final class InterruptedAlarm {
   private InterruptedAlarm() {}
@@ -22,12 +20,11 @@ public final class InterruptedAlarm {
   }
 
   /** A turn that rings such an alarm, and otherwise does nothing. */
-  public static Request turnFor(String object, Lease lease, Messaging messaging) {
-    String typeName = object.substring(0, Math.max(0, object.indexOf('/')));
+  public static Request turnFor(String object, Lease lease) {
     Call call = Call.newBuilder().setObject(object).setMethod(ObjectType.ALARM_HOOK).build();
-    var request = new Request(null, call, typeName, messaging.typeNamed(typeName), (_, _, _) -> {});
+
     // It goes by the alarm's own time, so that a clock which is ahead cannot put off a retry.
-    request.alarm = new AlarmAttempt(lease::getAlarmMillis, _ -> {}, it -> !it.callKey().isEmpty());
-    return request;
+    var alarm = new AlarmAttempt(lease::getAlarmMillis, _ -> {}, it -> !it.callKey().isEmpty());
+    return Request.ofHost(call, new Work.Ring(alarm), _ -> {});
   }
 }

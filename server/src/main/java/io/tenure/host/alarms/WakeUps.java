@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.host.HostContext;
 import io.tenure.host.Request;
-import io.tenure.host.UnknownType;
 import io.tenure.host.lease.ShardClient;
+import io.tenure.host.object.Work;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
@@ -15,9 +15,7 @@ import io.tenure.wire.Status;
 import io.tenure.wire.WakeUp;
 import io.tenure.wire.WakeUpResult;
 import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /**
@@ -31,17 +29,15 @@ public final class WakeUps {
   private static final int ASSURED_WAKE_UPS = 32;
 
   private final HostContext shared;
-  private final Function<String, Optional<ObjectType>> types;
+
   private final IntFunction<ShardClient> shards;
   private final Counter turns;
   private final Set<String> beingWoken = new HashSet<>();
 
-  public WakeUps(
-      HostContext shared,
-      Function<String, Optional<ObjectType>> types,
-      IntFunction<ShardClient> shards) {
+  public WakeUps(HostContext shared, IntFunction<ShardClient> shards) {
+
     this.shared = shared;
-    this.types = types;
+
     this.shards = shards;
     this.turns = shared.context().meters().counter("tenure.host.alarms");
   }
@@ -77,7 +73,7 @@ public final class WakeUps {
 
     void offerTurn() {
       String object = wakeUp.getObject();
-      String typeName = object.substring(0, object.indexOf('/'));
+
       Call call =
           Call.newBuilder()
               .setShard(wakeUp.getShard())
@@ -86,10 +82,10 @@ public final class WakeUps {
               .setChosen(true)
               .setMayDecline(wakeUp.getMayDecline())
               .build();
-      ObjectType type = types.apply(typeName).orElseGet(UnknownType::new);
+
       var attempt = new AlarmAttempt(this::nowMillis, this::chosen);
-      var request = new Request(null, call, typeName, type, (_, _, reply) -> ended(attempt, reply));
-      request.alarm = attempt;
+      Request request =
+          Request.ofHost(call, new Work.Ring(attempt), reply -> ended(attempt, reply));
       shards.apply(wakeUp.getShard()).offer(request);
     }
 

@@ -3,12 +3,14 @@ package io.tenure.host.calls;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.wire.Call;
+import io.tenure.wire.KeyedCall;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,15 +27,14 @@ final class AnswerRelease implements OutputGate.Output {
   private final String caller;
   private final Map<String, Set<String>> rowsByCallee = new LinkedHashMap<>(0);
 
-  AnswerRelease(Tenancy tenancy, String caller) {
+  AnswerRelease(Tenancy tenancy, String caller, List<KeyedCall> calls) {
     this.tenancy = tenancy;
     this.caller = caller;
-  }
-
-  void add(String callee, String key, int valueBytes) {
-    rowsByCallee
-        .computeIfAbsent(callee, _ -> new LinkedHashSet<>())
-        .addAll(KeptAnswers.rowNames(key, valueBytes));
+    for (KeyedCall call : calls) {
+      rowsByCallee
+          .computeIfAbsent(call.getCallee(), _ -> new LinkedHashSet<>())
+          .addAll(KeptAnswers.rowNames(call.getKey(), call.getAnswerBytes()));
+    }
   }
 
   @Override

@@ -3,7 +3,9 @@ package io.tenure.host.calls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.cluster.Context;
+import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Keys;
+import io.tenure.wire.TurnKeys;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -14,24 +16,50 @@ import java.util.UUID;
  * The idempotency keys of a turn's calls. They follow from the key of whatever started the turn, so
  * that every attempt at it, on any host, uses the same ones. All versions must agree on them.
  */
-public final class CallKeys {
+final class CallKeys {
   private CallKeys() {}
 
   /**
    * For a turn that has no key of its own. It carries no time, because such a key expires only
    * after it was used, and so neither a wrong clock nor a long outage can spoil it beforehand.
    */
-  public static String fresh(Context context) {
+  static String fresh(Context context) {
     return HexFormat.of().toHexDigits(context.random().nextLong())
         + HexFormat.of().toHexDigits(context.random().nextLong());
   }
 
   /**
-   * Calls are counted for each callee and method, and not all together. So a later attempt that
-   * finds other state, and leaves out some call, does not give new keys to the rest.
+   * The keys under which the first format applied a call. An atomic call is only looked up under
+   * them. Calls are counted for each callee and method, so a later attempt that leaves out some
+   * call does not give new keys to the rest.
    */
-  static String derive(String turnKey, String caller, String method, long occurrence) {
-    byte[] hash = sha256(String.join("\0", method, Long.toString(occurrence), turnKey, caller));
+  static TurnKeys ofCall(TurnKeys turn, String caller, String method, long occurrence) {
+    return derive(turn, caller, method, occurrence);
+  }
+
+  /**
+   * The occurrence counts the transaction's earlier calls with this callee, method and arguments.
+   */
+  static TurnKeys ofIndependentCall(
+      TurnKeys rootKeys, String root, ObjectCall call, long fingerprint, long occurrence) {
+    String what = String.join("\0", call.method(), Long.toString(fingerprint), call.callee());
+    return derive(rootKeys, root, what, occurrence);
+  }
+
+  /** Another attempt at the turn may have had the rival key, and made the call under that. */
+  private static TurnKeys derive(TurnKeys turn, String caller, String what, long occurrence) {
+    return TurnKeys.newBuilder()
+        .setKey(derive(turn.getKey(), caller, what, occurrence))
+        .setRivalKey(derive(turn.getRivalKey(), caller, what, occurrence))
+        .setMarkerKey(derive(turn.getMarkerKey(), caller, what, occurrence))
+        .build();
+  }
+
+  private static String derive(String turnKey, String caller, String what, long occurrence) {
+    if (turnKey.isEmpty()) {
+      return "";
+    }
+    byte[] hash = sha256(String.join("\0", what, Long.toString(occurrence), turnKey, caller));
     long millis = Keys.timeOf(turnKey);
     ByteBuffer bits = ByteBuffer.wrap(hash);
     return millis == Keys.NO_TIME

@@ -6,8 +6,6 @@ import io.tenure.host.TurnPlan;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
-import io.tenure.wire.Commit;
-import io.tenure.wire.Entry;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Reply;
@@ -18,8 +16,9 @@ import java.util.stream.IntStream;
 
 /**
  * An alarm, a hook or a message may be tried again long after the key window, as when an old backup
- * is restored. So the callee keeps a copy of the key's record among its own rows, until the caller
- * releases it. The copy is read only once the key has expired. This is a stored format:
+ * is restored. So the callee of a plain call keeps a copy of the key's record among its own rows,
+ * until the caller releases it. The copy is read only once the key has expired. This is a stored
+ * format:
  *
  * <pre>
  * f4 key        KeyRecord
@@ -52,23 +51,23 @@ public final class KeptAnswers {
         .toList();
   }
 
-  /** Adds the copy of the commit's key record, if it needs one. */
-  public static void addTo(Commit.Builder commit, Call call) {
-    if (commit.hasKey() && areKeptFor(call)) {
-      addCopy(commit, call, commit.getKey());
+  /** Adds the copy of the record that the turn commits, if it needs one. */
+  public static void addTo(TurnState turn, Call call, KeyRecord record) {
+    if (areKeptFor(call)) {
+      addCopy(turn, call, record);
     }
   }
 
   /**
    * Adds the copy of a result that is being repeated, if an older host has recorded it without one.
    */
-  public static void addIfMissing(Commit.Builder commit, Call call, KeyRecord first) {
+  public static void addIfMissing(TurnState turn, Call call, KeyRecord first) {
     if (first.getStatus() == Status.OK && !first.hasCallNumber() && areKeptFor(call)) {
-      addCopy(commit, call, first);
+      addCopy(turn, call, first);
     }
   }
 
-  private static void addCopy(Commit.Builder commit, Call call, KeyRecord record) {
+  private static void addCopy(TurnState turn, Call call, KeyRecord record) {
     ByteString value = record.getValue();
     List<String> names = rowNames(call.getKey(), value.size());
     for (int piece = 0; piece < names.size(); piece++) {
@@ -76,8 +75,7 @@ public final class KeptAnswers {
       int from = piece * PIECE_BYTES;
       row.setValue(value.substring(from, Math.min(from + PIECE_BYTES, value.size())));
       row.setIsContinued(piece < names.size() - 1);
-      commit.addWrites(
-          Entry.newBuilder().setKey(rowOf(names.get(piece))).setValue(row.build().toByteString()));
+      turn.put(rowOf(names.get(piece)), row.build().toByteString());
     }
   }
 
@@ -111,7 +109,7 @@ public final class KeptAnswers {
           .forEach(
               name -> {
                 turn.delete(rowOf(name));
-                CallLogs.release(name, turn);
+                EarlierAttempts.release(name, turn);
               });
       return Reply.newBuilder().setStatus(Status.OK);
     };

@@ -1,6 +1,7 @@
 package io.tenure.host.idempotency;
 
 import com.google.protobuf.ByteString;
+import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.KeyRecord;
@@ -17,8 +18,7 @@ import java.util.List;
  * <p>A result is final. A failure changed nothing here, so a later call under the same key may
  * replace it: after {@code cycle} any later call, and after another failure one that insists. Calls
  * are numbered, and a failure's record has the highest number that was given that failure. So no
- * delayed copy can succeed once its caller has been told that it failed. {@code
- * testing/models/calls.pml} checks these rules.
+ * delayed copy can succeed once its caller has been told that it failed.
  */
 public final class CallRecords {
   private static final ByteString OTHER_ARGUMENTS =
@@ -47,9 +47,21 @@ public final class CallRecords {
         && !Fingerprints.match(first, request.call);
   }
 
-  /** Whether the record must take this call's number before its answer is repeated. */
-  public static boolean needsRenumbering(Request request, KeyRecord first) {
-    return isFailure(first) && request.call.getOrigin().getIsSavedWork() && isLater(request, first);
+  /**
+   * The record with this call's number, if it must take that before its answer is repeated.
+   * Otherwise null.
+   */
+  static KeyRecord renumbered(Request request, KeyRecord first, long wallMillis) {
+    ObjectOrigin origin = request.call.getOrigin();
+    if (!isFailure(first) || !origin.getIsSavedWork() || !isLater(request, first)) {
+      return null;
+    }
+    return first.toBuilder()
+        .setKey(request.call.getKey())
+        .clearFiledMillis()
+        .setCallNumber(origin.getCallNumber())
+        .setRecordedMillis(wallMillis)
+        .build();
   }
 
   /**
@@ -71,23 +83,18 @@ public final class CallRecords {
     boolean isFirstAnswer = reply.getStatus() != Status.KEY_REUSED;
     return reply
         .setIsRepeat(request.call.hasOrigin())
-        .addAllFootprint(first.getFootprintList())
         .setMayHaveChangedOthers(isFirstAnswer && first.getMayHaveChangedOthers());
   }
 
-  /** The call is to run, and takes over what an earlier attempt has noted under its key. */
-  public static void takeOver(Request request, KeyRecord earlier) {
-    request.followsCallingAttempt |= earlier.getMayHaveChangedOthers();
-    boolean isLater =
-        request.callLog == null
-            || earlier.getCallLog().getRevision() > request.callLog.getRevision();
-    if (earlier.hasCallLog() && isLater && Fingerprints.match(earlier, request.call)) {
-      request.callLog = earlier.getCallLog();
-    }
-  }
-
-  /** Adds what further attempts under the key need to know. */
-  public static KeyRecord.Builder complete(KeyRecord.Builder record, Request request) {
+  /** The record of a reply, with what further attempts under the key need to know. */
+  public static KeyRecord of(Request request, Reply.Builder reply, long wallMillis) {
+    KeyRecord.Builder record =
+        KeyRecord.newBuilder()
+            .setStatus(reply.getStatus())
+            .setKey(request.call.getKey())
+            .setFingerprint(Fingerprints.of(request.call))
+            .setValue(reply.getValue())
+            .setRecordedMillis(wallMillis);
     ObjectOrigin origin = request.call.getOrigin();
     if (origin.hasCallNumber()) {
       List<Long> readings = origin.getClockReadingsList();
@@ -95,33 +102,27 @@ public final class CallRecords {
       record.setCallNumber(origin.getCallNumber()).addAllClockReadings(readings.subList(0, count));
       record.setUnorderedFingerprint(origin.getUnorderedFingerprint());
     }
-    if (request.callLog != null
-        && !request.isSavedWork()
-        && Keys.leavesKeyFree(record.getStatus())) {
-      record.setCallLog(request.callLog);
+    if (request.earlierAttempt().hasCallLog() && Keys.leavesKeyFree(reply.getStatus())) {
+      // This record replaces the one in which 0af4bc01 left its log.
+      record.setCallLog(request.earlierAttempt().getCallLog());
     }
-    return record.setMayHaveChangedOthers(request.mayHaveChangedOthers());
+    return record.setMayHaveChangedOthers(request.mayHaveChangedOthers()).build();
   }
 
   /**
-   * Whether the turn has to save the record below. Saved work has no client to tell, and its kept
-   * copy would still say "unfinished" after an older host had finished the turn.
+   * The record that a turn saves before its first plain call that may write. Should the turn be cut
+   * short, a further attempt learns from it that other objects may have been changed. It is null
+   * for saved work, which has no client to tell.
    */
-  public static boolean needsUnfinished(Request request, boolean hasNewLog) {
-    return request.isKeyed()
-        && (hasNewLog || !request.isRecordedAsUnfinished)
-        && !request.call.getOrigin().getIsSavedWork();
-  }
-
-  /**
-   * Makes the record that a turn saves before a call that may write. Should the turn be cut short,
-   * a further attempt learns from it that other objects may have been changed.
-   */
-  public static KeyRecord.Builder unfinished(KeyRecord.Builder record) {
-    return record
-        .setStatus(Status.CALLEE_TIMED_OUT)
+  public static KeyRecord unfinished(Request request, long wallMillis) {
+    if (!request.isKeyed() || request.call.getOrigin().getIsSavedWork()) {
+      return null;
+    }
+    Reply.Builder cutShort = Replies.error(Status.CALLEE_TIMED_OUT, "the turn was cut short");
+    return of(request, cutShort, wallMillis).toBuilder()
         .setIsUnfinished(true)
-        .setMayHaveChangedOthers(true);
+        .setMayHaveChangedOthers(true)
+        .build();
   }
 
   private static boolean isLater(Request request, KeyRecord first) {

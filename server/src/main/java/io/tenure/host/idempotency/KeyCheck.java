@@ -54,16 +54,24 @@ public final class KeyCheck {
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
   public FoundKey check(Request request, RecentKeys recent, long horizonMillis) {
-    FoundKey own = check(request, request.call.getKey(), request.found, recent, horizonMillis);
+    StoredKeys stored = request.storedKeys();
+    FoundKey own =
+        check(
+            request,
+            request.call.getKey(),
+            stored == null ? null : stored.own,
+            recent,
+            horizonMillis);
     String rivalKey = request.call.getRivalKey();
     if (own == null || rivalKey.isEmpty() || isAnswerTo(request, own)) {
       return own;
     }
-    FoundKey rival = check(request, rivalKey, request.foundRival, recent, horizonMillis);
+    FoundKey rival =
+        check(request, rivalKey, stored == null ? null : stored.rival, recent, horizonMillis);
     if (rival == null) {
       return null;
     }
-    CallRecords.takeOver(request, rival.getRecord());
+    request.takeOver(rival.getRecord());
     boolean wasUsed = rival.hasRecord() ? isUsedByAClient(rival.getRecord()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;
   }
@@ -75,7 +83,7 @@ public final class KeyCheck {
 
   private FoundKey check(
       Request request, String key, FoundKey stored, RecentKeys recent, long horizonMillis) {
-    long millis = request.keyMillis;
+    long millis = request.keyMillis();
     KeyRecord record = millis > newestRecentMillis ? null : recent.find(this, key);
     if (record != null) {
       return FoundKey.newBuilder().setRecord(record).build();
@@ -130,15 +138,19 @@ public final class KeyCheck {
    * Whether the call has held up the calls behind it for too long, over a shard they do not need.
    */
   public boolean isStuckAtEarlierHome(Request request, int presentShard, long nowNanos) {
-    return request.lookedUpAtBatch >= 0
+    return askedAtBatch(request) >= 0
         && KeyLookup.isUnanswered(request)
-        && nowNanos - request.queuedNanos > EARLIER_HOME_PATIENCE_NANOS
-        && !earlierHomesOf(request.keyMillis, presentShard).isEmpty();
+        && nowNanos - request.queuedNanos() > EARLIER_HOME_PATIENCE_NANOS
+        && !earlierHomesOf(request.keyMillis(), presentShard).isEmpty();
   }
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */
   public boolean hasFreshLookup(Request request) {
-    return request.lookedUpAtBatch >= lastForgottenBatch;
+    return askedAtBatch(request) >= lastForgottenBatch;
+  }
+
+  private static long askedAtBatch(Request request) {
+    return request.storedKeys() == null ? -1 : request.storedKeys().askedAtBatch;
   }
 
   void recorded(long millis, int resultBytes) {

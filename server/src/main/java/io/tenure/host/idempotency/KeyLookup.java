@@ -48,12 +48,12 @@ public final class KeyLookup implements Consumer<Answer> {
 
   /** Whether an answer is still on its way, or has brought the result that the call will get. */
   public static boolean needsRoom(Request request) {
-    return isUnanswered(request) || KeyCheck.isAnswerTo(request, request.found);
+    return isUnanswered(request) || KeyCheck.isAnswerTo(request, request.storedKeys().own);
   }
 
   static boolean isUnanswered(Request request) {
-    return request.found == null
-        || (request.foundRival == null && !request.call.getRivalKey().isEmpty());
+    return request.storedKeys().own == null
+        || (request.storedKeys().rival == null && !request.call.getRivalKey().isEmpty());
   }
 
   /** Keeps only whether the key was used, and with which status. */

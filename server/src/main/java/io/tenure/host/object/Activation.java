@@ -7,26 +7,28 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.alarms.InterruptedAlarm;
-import io.tenure.host.calls.DeadlockProbe;
-import io.tenure.host.calls.WaitingTurn;
-import io.tenure.host.calls.WriteBarrier;
+import io.tenure.host.calls.Decisions;
+import io.tenure.host.calls.Participant;
+import io.tenure.host.commit.OutputGate;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.OutboxDispatcher;
 import io.tenure.host.rooms.HostPresence;
 import io.tenure.host.rooms.PresenceHook;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.MessageId;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** One object on this host, from its claim to its release: its calls, subscribers and memory. */
 public final class Activation extends IntrusiveList.Member<Activation> {
   /** Measured: a counter with all of the host's records of it, less its name and its state. */
-  public static final int OVERHEAD_BYTES = 440;
+  public static final int OVERHEAD_BYTES = 456;
 
   /** An object that never stops loading must not keep another host waiting for ever. */
   private static final long LONGEST_WARM_UP_NANOS = SECONDS.toNanos(30);
@@ -57,6 +59,14 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** Null while its outbox is empty. */
   private OutboxDispatcher outbox;
 
+  /** The type as one jar has it, from its first use here to the release. Null until then. */
+  private ObjectType type;
+
+  /** Each is null until the object has been a transaction's callee, or its root. */
+  private Participant participant;
+
+  private Decisions decisions;
+
   private boolean hasWonClaim;
   private boolean called;
   private boolean retiring;
@@ -80,7 +90,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public boolean hasRoomFor(Request request) {
-    return runner == null || runner.waiting.hasRoomFor(request);
+    return runner == null
+        || runner.waiting.hasRoomFor(request)
+        || (request.work instanceof Work.Signalled && isGranted())
+        || runner.woundWait().passesQueue(request);
   }
 
   /** Reads a little of all that a turn needs, for the {@link Prefetcher}. The sum means nothing. */
@@ -97,7 +110,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return called;
   }
 
-  private boolean hasCalls() {
+  public boolean hasCalls() {
     return runner != null && !runner.waiting.isEmpty();
   }
 
@@ -114,12 +127,15 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public boolean isInUse() {
-    return outbox != null || !canSpareLease();
+    return outbox != null
+        || !canSpareLease()
+        || (decisions != null && decisions.awaitsConfirmations());
   }
 
   /** Whether a host that is short of memory may let it go. */
   public boolean canSpareLease() {
     return !(hasCalls()
+        || isLocked()
         || !subscribers.isEmpty()
         || (outbox != null && !outbox.onlyWaitsForReceivers())
         || (hostPresence != null && hostPresence.isAwaited()));
@@ -148,20 +164,71 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     rest();
   }
 
-  /** The object that its running turn is waiting for, or null. */
-  public String awaitedCallee() {
-    WaitingTurn turn = isBusy() && hasCalls() ? runner.waiting.first().waitingTurn : null;
-    return turn == null ? null : turn.callee();
+  /** Every call here is checked against this type, and runs on it. */
+  public ObjectType type() {
+    type = type != null ? type : presentType();
+    return type;
   }
 
-  /** The running call, if there is one, and those behind it. */
-  public List<Request> openCalls() {
-    return hasCalls() ? runner.waiting.toList() : List.of();
+  /** Whether the host's jars have been replaced since this activation first used them. */
+  public boolean hasOutdatedType() {
+    return type != null && !type.equals(presentType());
   }
 
-  /** See {@link TurnRunner#refuseQueued}. */
-  public void refuseQueued(Predicate<Request> which, Supplier<Reply.Builder> refusal) {
-    runner.refuseQueued(which, refusal);
+  private ObjectType presentType() {
+    return tenancy.shared.messaging().typeNamed(Request.typeNameOf(object));
+  }
+
+  public Participant participant() {
+    participant = participant != null ? participant : new Participant(this);
+    return participant;
+  }
+
+  public Decisions decisions() {
+    decisions = decisions != null ? decisions : new Decisions(this);
+    return decisions;
+  }
+
+  boolean isLocked() {
+    return participant != null && participant.isLocked();
+  }
+
+  boolean isPrepared() {
+    return participant != null && participant.isPrepared();
+  }
+
+  /** An id that this object has never used, under any owner. */
+  public MessageId nextId() {
+    return MessageId.newBuilder()
+        .setEpoch(epoch())
+        .setNumber(++tenancy.shared.messaging().lastCallNumber)
+        .build();
+  }
+
+  /** Sends the output once the claim and all commits so far are durable. */
+  public void onceDurable(OutputGate.Output output) {
+    tenancy.hold(live.lastBatch(), output);
+  }
+
+  public long wallMillis() {
+    return tenancy.shared.context().loop().wallMillis();
+  }
+
+  /** The time by which the shard wakes its objects. */
+  public long shardMillis() {
+    return tenancy
+        .shared
+        .messaging()
+        .shardClocks
+        .nowMillis(tenancy.shard(), tenancy.keyClock().getNowMillis());
+  }
+
+  Optional<Outcome> quarantineRefusal() {
+    return live.quarantine().refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
+  }
+
+  LiveObject live() {
+    return live;
   }
 
   public long epoch() {
@@ -220,20 +287,15 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public void offer(Request request) {
-    if (DeadlockProbe.NOT_WAITING.equals(request.plan)
-        && DeadlockProbe.answerIfWaiting(this, request)) {
-      return;
-    }
+
     called = true;
     long beforeNanos = lastUsedNanos;
     markUsed();
     lastCalledNanos = lastUsedNanos;
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
-    if (request.type.hasPresenceHook()) {
+    if (type().hasPresenceHook()) {
       hostPresence =
-          hostPresence != null
-              ? hostPresence
-              : new HostPresence(this, new PresenceHook(this, request.typeName, request.type));
+          hostPresence != null ? hostPresence : new HostPresence(this, new PresenceHook(this));
       hostPresence.tellObject();
     }
     enqueue(request);
@@ -241,9 +303,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   public void enqueue(Request request) {
     tenancy.shared.memory().woken(this);
-    runner().waiting.add(request, lastUsedNanos);
+    request.bind(type());
+    runner().add(request, lastUsedNanos);
     if (isGranted()) {
-      runner.lookUpKeyIfNeeded(request);
       advance();
     }
   }
@@ -263,14 +325,13 @@ public final class Activation extends IntrusiveList.Member<Activation> {
    */
   public void granted(ClaimResult grant, long claimBatch) {
     live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
-    if (grant.getLease().getHasLastingRows()) {
-      live.barrier = new WriteBarrier(this);
-    }
+
     // The newest key says about when the object was last written, on whichever host.
-    long wallMillis = tenancy.shared.context().loop().wallMillis();
+    long wallMillis = wallMillis();
     cameBackAfter(wallMillis - grant.getLease().getNewestKeyMillis());
     if (InterruptedAlarm.isPossibleIn(grant.getLease(), wallMillis)) {
-      Request turn = InterruptedAlarm.turnFor(object, grant.getLease(), tenancy.shared.messaging());
+      Request turn = InterruptedAlarm.turnFor(object, grant.getLease());
+      turn.bind(type());
       runner().waiting.addFirst(turn, tenancy.nanoTime());
     }
     runner().granted(live);
@@ -294,7 +355,16 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
-  public void dropInstance() {
+  /**
+   * The same jars have been loaded afresh. One that is retiring may have another jar, and keeps
+   * that.
+   */
+  public void dropOldClasses() {
+    type = retiring ? type : null;
+    discardInstance();
+  }
+
+  public void discardInstance() {
     if (isGranted()) {
       live.discardInstance();
     }
@@ -303,7 +373,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** None of the waiting calls has had any effect, so all can be sent elsewhere. */
   public void close(Reply refusal) {
     closed = true;
-    dropInstance();
+    discardInstance();
     if (outbox != null) {
       outbox.close();
       outbox = null;
@@ -324,6 +394,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   private void account() {
     int bytes = closed ? 0 : OVERHEAD_BYTES + object.length() + (isGranted() ? live.bytes() : 0);
     bytes += outbox == null ? 0 : outbox.bytes();
+    bytes += participant == null ? 0 : participant.bytes();
     tenancy.shared.memory().charge(bytes - chargedBytes);
     chargedBytes = bytes;
   }
@@ -407,8 +478,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public void shed(Request request) {
-    request.reply(
-        Replies.error(Status.OVERLOADED, "the object has too many calls waiting")
-            .setObjectPressure(runner == null ? 0 : runner.waiting.pressure()));
+    Reply.Builder refusal =
+        isLocked()
+            ? Replies.contended(Status.OVERLOADED, object)
+            : Replies.error(Status.OVERLOADED, "the object has too many calls waiting");
+    request.reply(refusal.setObjectPressure(runner == null ? 0 : runner.waiting.pressure()));
   }
 }

@@ -6,11 +6,13 @@ import io.tenure.wire.Priority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The calls that wait for one object. The first is the one that is running, if any is. */
 final class CallQueue {
@@ -37,10 +39,12 @@ final class CallQueue {
     return waiting.size() > 1;
   }
 
-  /** A join runs no code, and a room that could not make it would miss its events. */
+  /** Joins and signals run no code, and a room or a lock may be waiting for one. */
   boolean hasRoomFor(Request request) {
     return waiting.size() < MAX_WAITING
-        && (request.isJoin() || !isTooLong(request.call.getPriority(), waiting.size() + 1));
+        && (request.isJoin()
+            || request.work instanceof Work.Signalled
+            || !isTooLong(request.call.getPriority(), waiting.size() + 1));
   }
 
   private boolean isTooLong(Priority priority, int length) {
@@ -95,13 +99,13 @@ final class CallQueue {
     if (backlog != null && waiting.isEmpty() && backlog.idleNanos(nowNanos) > FORGET_AFTER_NANOS) {
       backlog = null;
     }
-    request.queuedNanos = nowNanos;
+    request.queuedAt(nowNanos);
     waiting.add(request);
   }
 
   /** Only while no call is running. */
   void addFirst(Request request, long nowNanos) {
-    request.queuedNanos = nowNanos;
+    request.queuedAt(nowNanos);
     waiting.addFirst(request);
   }
 
@@ -112,7 +116,7 @@ final class CallQueue {
   Request served(long turnNanos, long codeNanos, long nowNanos) {
     Request request = waiting.remove();
     if (backlog != null) {
-      backlog.served(request.queuedNanos, turnNanos, codeNanos, waiting.size(), nowNanos);
+      backlog.served(request.queuedNanos(), turnNanos, codeNanos, waiting.size(), nowNanos);
       backlog = waiting.isEmpty() && pressure() == 0 ? null : backlog;
     } else if (waiting.size() > SHORTEST_QUEUE) {
       backlog = new Backlog(waiting.size(), nowNanos);
@@ -120,8 +124,23 @@ final class CallQueue {
     return request;
   }
 
-  List<Request> toList() {
-    return List.copyOf(waiting);
+  Stream<Request> stream() {
+    return waiting.stream();
+  }
+
+  /** Moves these calls to the front, or to just behind the first call if that has to stay. */
+  void promote(Predicate<Request> which, boolean keepsFirst) {
+    Request first = keepsFirst ? waiting.remove() : null;
+    takeOut(which).reversed().forEach(waiting::addFirst);
+    if (first != null) {
+      waiting.addFirst(first);
+    }
+  }
+
+  /** Moves these calls to the back, in the given order. */
+  void demote(Predicate<Request> which, Comparator<Request> order, boolean keepsFirst) {
+    Request first = keepsFirst ? first() : null;
+    takeOut(it -> !it.equals(first) && which.test(it)).stream().sorted(order).forEach(waiting::add);
   }
 
   List<Request> firstFew(int most) {

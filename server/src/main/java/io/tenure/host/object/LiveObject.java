@@ -2,7 +2,6 @@ package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
-import io.tenure.host.calls.WriteBarrier;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
@@ -26,10 +25,11 @@ public final class LiveObject {
 
   final long epoch;
   final KeyCheck keys;
-  Quarantine quarantine;
 
-  /** Null while it is known that no turn is unfinished. */
-  WriteBarrier barrier;
+  /** Whether it is known what earlier owners have left of their transactions. */
+  boolean isRecovered;
+
+  private Quarantine quarantine;
 
   private StateCache cache;
   private int cacheLimitBytes = LEAST_CACHE_LIMIT_BYTES;
@@ -46,6 +46,7 @@ public final class LiveObject {
 
   public LiveObject(ClaimResult grant, long claimBatch, long nowNanos) {
     lastBatch = claimBatch;
+    isRecovered = !grant.getLease().getHasLastingRows();
     epoch = grant.getLease().getEpoch();
     keys = new KeyCheck(grant.getLease());
     quarantine = Quarantine.of(grant.getLease().getStrikes(), nowNanos);
@@ -63,6 +64,16 @@ public final class LiveObject {
   /** For the {@link Prefetcher}. */
   int touch() {
     return keys.largestResultBytes() + cache.touch();
+  }
+
+  Quarantine quarantine() {
+    return quarantine;
+  }
+
+  /** The turn saves the change. */
+  void setQuarantine(Quarantine changed, Turn turn) {
+    quarantine = changed;
+    turn.setStrikes(changed.strikes());
   }
 
   long lastEvent() {
@@ -95,12 +106,12 @@ public final class LiveObject {
   }
 
   /** The user's code for this call, to be run on whichever thread. */
-  Supplier<Outcome> code(Request request, TurnState turn) {
+  Supplier<Outcome> code(ObjectType type, Request request, TurnState turn) {
     if (instance == null) {
-      instance = request.type.newInstance(request.call.getObject());
+      instance = type.newInstance(request.call.getObject());
     }
     ObjectType.Instance target = instance;
-    return () -> target.run(request.call.getMethod(), request.arguments(), turn);
+    return () -> target.run(request.call.getMethod(), request.work.arguments(request), turn);
   }
 
   /** Its plain fields may hold something that was rolled back. */

@@ -2,6 +2,7 @@ package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
+import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
@@ -38,9 +39,8 @@ final class MessageRows {
     }
     Set<ByteString> keys = new LinkedHashSet<>();
     for (Request request : waiting.firstFew(MOST_CALLS)) {
-      if (needsRow(request)) {
-        request.isLoadedAhead = true;
-        keys.add(request.plan.rowKey());
+      if (needsRow(request) && request.work instanceof Work.Deliver(IncomingMessage message)) {
+        keys.add(message.takeRowToLoadAhead());
       }
     }
     for (ByteString key : keys) {
@@ -54,7 +54,10 @@ final class MessageRows {
 
   /** Each call is tried only once, so a cache that keeps being emptied multiplies no loads. */
   private boolean needsRow(Request request) {
-    ByteString key = request.plan == null || request.isLoadedAhead ? null : request.plan.rowKey();
+    ByteString key =
+        request.work instanceof Work.Deliver(IncomingMessage message)
+            ? message.rowToLoadAhead()
+            : null;
     return key != null && !live.isCached(key);
   }
 

@@ -2,7 +2,6 @@ package io.tenure.host.object;
 
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
-import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
@@ -114,10 +113,8 @@ final class Trial {
   private void start(Request request) {
     Optional<Outcome> refusal = trials.quarantineRefusal(object);
     if (request.isExpired(trials.context.nanoTime())) {
-      request.reply(Replies.error(Status.EXPIRED, "the call's turn did not come in time"));
-    } else if (!request.type.readOnlyMethods().contains(request.call.getMethod())) {
-      // The jar was reloaded while the directory was asked, and a write here would be lost.
-      request.reply(Status.NOT_HERE);
+      request.reply(Replies.expired());
+
     } else if (refusal.isPresent()) {
       request.reply(Replies.of(refusal.get()));
     } else {
@@ -128,8 +125,8 @@ final class Trial {
   private void run(Request request) {
     isRunning = true;
     HeldName lease = held;
-    ObjectType.Instance instance = request.type.newInstance(object);
-    Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
+    ObjectType.Instance instance = request.type().newInstance(object);
+    Turn turn = Turn.onEmptyState();
     trials.turns.run(
         request.kind(),
         new Ticket(Habits.UNKNOWN, trials.context.nanoTime(), 1, /* mayBeRefused= */ true),

@@ -7,7 +7,6 @@ import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
-import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Timeouts;
@@ -55,11 +54,11 @@ public final class Trials {
   public void run(Request request) {
     String method = request.call.getMethod();
     if (method.isEmpty()) {
-      boolean hasHooks = request.type.hasConnectHook() || request.type.hasPresenceHook();
+      boolean hasHooks = request.type().hasConnectHook() || request.type().hasPresenceHook();
       request.reply(Reply.newBuilder().setStatus(Status.NEEDS_HOME).setHasNoSocketHooks(!hasHooks));
-    } else if (Methods.isOperators(method) || request.plan != null) {
+    } else if (!request.isForMethod()) {
       request.reply(Status.NEEDS_HOME);
-    } else if (!request.readOnly || request.isKeyed()) {
+    } else if (!request.isReadOnly() || request.isKeyed()) {
       checkArguments(request);
     } else if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);
@@ -74,7 +73,7 @@ public final class Trials {
         request.kind(),
         () ->
             request
-                .type
+                .type()
                 .check(request.call.getMethod(), request.arguments())
                 .map(Outcome.class::cast)
                 .orElse(NOTHING),

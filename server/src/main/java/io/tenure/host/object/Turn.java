@@ -18,6 +18,7 @@ import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.Strikes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -57,12 +58,21 @@ public final class Turn implements TurnState {
   private CallJournal journal;
 
   private boolean deletesObject;
+
+  /** Null unless the turn changes the strikes in the lease. */
+  private Strikes strikes;
+
   private Load missing;
   private boolean calledOff;
 
   Turn(StateCache cache, long lastEventBefore) {
     this.cache = cache;
     this.lastEventBefore = lastEventBefore;
+  }
+
+  /** For a name that was never written, or for changes that need no stored state. */
+  public static Turn onEmptyState() {
+    return new Turn(StateCache.knownToBeEmpty(), 0);
   }
 
   @Override
@@ -234,6 +244,44 @@ public final class Turn implements TurnState {
     if (deletesObject || !clears.isEmpty()) {
       commit.setDeletesObject(deletesObject).addAllClears(clears);
     }
+    if (strikes != null) {
+      commit.setStrikes(strikes);
+    }
+  }
+
+  boolean needsCommit() {
+    return !writes.isEmpty()
+        || !events.isEmpty()
+        || deletesObject
+        || !clears.isEmpty()
+        || strikes != null;
+  }
+
+  boolean deletesObject() {
+    return deletesObject;
+  }
+
+  void setStrikes(Strikes strikes) {
+    this.strikes = strikes;
+  }
+
+  public Changes changes() {
+    Commit.Builder commit = Commit.newBuilder();
+    addTo(commit);
+    return new Changes(commit.build(), List.copyOf(socketOutputs), List.copyOf(posted));
+  }
+
+  /** Has a turn that has done nothing yet go on from where another ended. */
+  public void adopt(Changes changes) {
+    Commit commit = changes.commit();
+    if (commit.getDeletesObject()) {
+      deleteObject();
+    }
+    commit.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
+    commit.getWritesList().forEach(write -> writes.put(write.getKey().toByteArray(), write));
+    events.addAll(commit.getEventsList());
+    socketOutputs = new ArrayList<>(changes.socketOutputs());
+    posted = new ArrayList<>(changes.posted());
   }
 
   @Override

@@ -2,8 +2,7 @@ package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.TurnPlan;
-import io.tenure.host.calls.StoredAnswers;
-import io.tenure.host.calls.UnfinishedTurns;
+import io.tenure.host.calls.EarlierAttempts;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
@@ -11,14 +10,12 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.outgoing.Report;
-import io.tenure.wire.ChannelPosition;
-import io.tenure.wire.HookInput;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import io.tenure.wire.UnfinishedTurn;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -38,9 +35,6 @@ final class Completion implements TurnPlan {
   private final Backoff backoff;
   private CallAnswer answer;
 
-  /** It was made from a stored row, beside the one that the dispatcher has or will have. */
-  private boolean isResumed;
-
   /** Null except during an attempt. */
   private Report report;
 
@@ -56,27 +50,7 @@ final class Completion implements TurnPlan {
     this.backoff = new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
   }
 
-  /** For a single attempt at an unfinished hook. Null if its item has left the outbox. */
-  static Completion resume(OutboxDispatcher outbox, HookInput input, OutboxRows rows) {
-    long number = input.getItemNumber();
-    List<OutboxItem> found = rows.items(number - 1, number, 1);
-    if (found.isEmpty()) {
-      return null;
-    }
-    OutboxItem item = found.getFirst().toBuilder().clearPayloadBytes().build();
-    Consumer<OutboxRows> otherWrites = _ -> {};
-    if (!item.getReceiver().isEmpty()) {
-      ChannelPosition next = Channel.after(rows.sentTo(item.getReceiver()), item);
-      otherWrites = it -> it.putSentTo(item.getReceiver(), next);
-    }
-    var resumed =
-        new Completion(outbox, item, StoredAnswers.answerIn(input.getAnswer()), otherWrites);
-    resumed.isResumed = true;
-    resumed.prepareReport();
-    return resumed;
-  }
-
-  String hook() {
+  private String hook() {
     return isEffect() ? ObjectType.EFFECT_HOOK : ObjectType.UNDELIVERED_HOOK;
   }
 
@@ -118,13 +92,10 @@ final class Completion implements TurnPlan {
 
   @Override
   public Reply.Builder prepare(Turn turn) {
-    if (outbox.isFinished(item)) {
-      return Reply.newBuilder().setStatus(Status.OK);
-    }
-    UnfinishedTurn earlier = UnfinishedTurns.read(turn);
-    if (earlier != null && earlier.hasHook() && earlier.getCallKey().equals(callKey())) {
+    Optional<CallAnswer> earlier = EarlierAttempts.inputOfHook(turn, callKey());
+    if (earlier.isPresent()) {
       // An effect's second run may end otherwise, but the hook has already passed on the first's.
-      answer = StoredAnswers.answerIn(earlier.getHook().getAnswer());
+      answer = earlier.get();
       report = new Report(report.item(), answer);
     }
     // This loads the head, which the removal will need.
@@ -163,14 +134,6 @@ final class Completion implements TurnPlan {
   }
 
   @Override
-  public HookInput hookInput() {
-    return HookInput.newBuilder()
-        .setItemNumber(item.getId().getNumber())
-        .setAnswer(StoredAnswers.of(answer))
-        .build();
-  }
-
-  @Override
   public String callKey() {
     return "completion %s %s".formatted(item.getId().getEpoch(), item.getId().getNumber());
   }
@@ -183,9 +146,6 @@ final class Completion implements TurnPlan {
     var rows = new OutboxRows(turn);
     rows.remove(List.of(item));
     otherWrites.accept(rows);
-    if (isResumed) {
-      outbox.finishedAhead(item);
-    }
   }
 
   private void logIfFailure() {

@@ -37,9 +37,6 @@ final class EffectRunner {
 
   private static final int EVENT_OVERHEAD_BYTES = 256;
 
-  /** For an effect whose hook has been given an earlier run's answer. Nobody sees it. */
-  private static final CallAnswer NO_ANSWER = new CallAnswer.Returned(ByteString.EMPTY);
-
   private static final Comparator<Pending> OLDEST_FIRST =
       Comparator.comparingLong(it -> it.item.getId().getNumber());
 
@@ -85,10 +82,7 @@ final class EffectRunner {
     long nowNanos = outbox.context.nanoTime();
     leaseSeenNanos = outbox.isOwner() ? nowNanos : leaseSeenNanos;
     for (Run run : List.copyOf(running)) {
-      if (outbox.isFinished(run.pending.item)) {
-        run.stop();
-        run.pending.report(NO_ANSWER, 0);
-      } else if (nowNanos - leaseSeenNanos > SUSPENSION_LIMIT.toNanos()) {
+      if (nowNanos - leaseSeenNanos > SUSPENSION_LIMIT.toNanos()) {
         run.stop();
         run.pending.queue();
       } else if (nowNanos - run.startedNanos > TIME_LIMIT.toNanos()) {
@@ -210,10 +204,7 @@ final class EffectRunner {
         outbox.payloads.idle(item);
         return;
       }
-      if (outbox.isFinished(item)) {
-        // The next tick ends this run.
-        return;
-      }
+
       var effect =
           new Outgoing.Effect(item.getEffectKey(), item.getEffectClass(), outbox.payloads.of(item));
       outbox.messaging.runningEffects++;
@@ -251,7 +242,7 @@ final class EffectRunner {
     }
 
     private void emitted(ByteString json) {
-      if (isOver || outbox.isFinished(pending.item)) {
+      if (isOver) {
         eventBudget.release(costOf(json));
       } else {
         events.add(json);

@@ -5,7 +5,6 @@ import static java.util.Comparator.comparingLong;
 import com.google.protobuf.ByteString;
 import io.tenure.host.Messaging;
 import io.tenure.host.Replies;
-import io.tenure.host.TurnPlan;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
@@ -27,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * <p>The row has room for one failure. So after a message has failed, the next is taken only once
  * the sender says that it has dealt with that.
  */
-public final class IncomingMessage implements TurnPlan {
+public final class IncomingMessage {
   private static final Logger log = LoggerFactory.getLogger(IncomingMessage.class);
   private static final Comparator<MessageId> ORDER =
       comparingLong(MessageId::getEpoch).thenComparingLong(MessageId::getNumber);
@@ -36,24 +35,22 @@ public final class IncomingMessage implements TurnPlan {
   private final String receiver;
   private final String sender;
   private final Envelope envelope;
-  private final Reply.Builder mistake;
+  private boolean isLoadedAhead;
   private ChannelPosition position;
 
-  /**
-   * A message that names an unknown type or method comes with that mistake. Unless the message is
-   * to wait for another jar, that is recorded like any failure, or such a jar might yet apply a
-   * copy.
-   */
-  public IncomingMessage(Messaging messaging, Call call, Reply.Builder mistake) {
+  public IncomingMessage(Messaging messaging, Call call) {
     this.messaging = messaging;
     this.receiver = call.getObject();
     this.sender = call.getOrigin().getObject();
     this.envelope = call.getOrigin().getEnvelope();
-    this.mistake = mistake;
   }
 
-  @Override
-  public Reply.Builder prepare(Turn turn) {
+  /**
+   * Returns the reply, or null if the message's method is to run. A message that names an unknown
+   * type or method comes with that mistake. Unless the message is to wait for another jar, that is
+   * recorded like any failure, or such a jar might yet apply a copy.
+   */
+  public Reply.Builder prepare(Turn turn, Reply.Builder mistake) {
     position = new OutboxRows(turn).receivedFrom(sender);
     if (ORDER.compare(envelope.getId(), position.getLast()) <= 0) {
       messaging.duplicates.increment();
@@ -72,22 +69,24 @@ public final class IncomingMessage implements TurnPlan {
     return mistake;
   }
 
-  @Override
-  public ByteString rowKey() {
+  /** The key that {@link #prepare} will read, or null if it has been asked for once already. */
+  public ByteString rowToLoadAhead() {
+    return isLoadedAhead ? null : OutboxRows.keyOfReceivedFrom(sender);
+  }
+
+  public ByteString takeRowToLoadAhead() {
+    isLoadedAhead = true;
     return OutboxRows.keyOfReceivedFrom(sender);
   }
 
-  @Override
   public void record(Turn turn, Outcome outcome, Reply.Builder reply) {
     advance(turn, outcome instanceof Outcome.Returned ? reply.clearValue() : reply);
   }
 
-  @Override
   public OutboxAllowance outboxAllowance() {
     return OutboxAllowance.forMessageIn(envelope);
   }
 
-  @Override
   public String callKey() {
     return "message %s %s %s"
         .formatted(envelope.getId().getEpoch(), envelope.getId().getNumber(), sender);

@@ -9,11 +9,10 @@ import io.tenure.host.Request;
 import io.tenure.host.TurnPlan;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Turn;
+import io.tenure.host.object.Work;
 import io.tenure.runtime.ObjectType;
-import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
-import io.tenure.wire.HookInput;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.OutboxWakes;
@@ -24,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,16 +61,12 @@ public final class OutboxDispatcher {
   final Payloads payloads = new Payloads(this);
 
   private final Activation activation;
-  private final String typeName;
   private final EffectRunner effects;
   private final Map<String, Channel> channels = new HashMap<>();
   private final Set<Channel> withConfirmed = new LinkedHashSet<>();
   private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
   private final List<Runnable> awaitingBookkeeping = new ArrayList<>(0);
   private List<Runnable> awaitingSave = new ArrayList<>(0);
-
-  /** The numbers of items that are held here, although a resumed hook has removed their rows. */
-  private final Set<Long> finished = new HashSet<>(0);
 
   private int rounds;
   private boolean isBookkeepingRequested;
@@ -95,7 +89,7 @@ public final class OutboxDispatcher {
     this.activation = activation;
     this.context = activation.tenancy.shared.context();
     this.messaging = activation.tenancy.shared.messaging();
-    this.typeName = object().substring(0, object().indexOf('/'));
+
     this.effects = new EffectRunner(this);
     this.progressNanos = context.nanoTime();
     this.changedNanos = progressNanos;
@@ -112,27 +106,6 @@ public final class OutboxDispatcher {
             .append(turn.posted(), turn.stage(), type(), epoch(), sentMillis, nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();
-  }
-
-  /**
-   * An attempt at a hook that does not wait for its item to be read, run or sent again. Returns
-   * null if the item has left the outbox.
-   */
-  public Request attemptAtHook(HookInput input, TurnState state, Request.Replier replier) {
-    Completion plan = Completion.resume(this, input, new OutboxRows(state));
-    return plan == null ? null : requestFor(plan.hook(), plan, replier);
-  }
-
-  /** Such an attempt has taken effect. What is held here of the item ends in the usual way. */
-  void finishedAhead(OutboxItem row) {
-    if (row.getId().getNumber() <= readThrough) {
-      finished.add(row.getId().getNumber());
-      payloads.keepUntilForgotten(row);
-    }
-  }
-
-  boolean isFinished(OutboxItem item) {
-    return finished.contains(item.getId().getNumber());
   }
 
   /** Roughly how much memory it takes. */
@@ -170,7 +143,7 @@ public final class OutboxDispatcher {
   }
 
   ObjectType type() {
-    return messaging.typeNamed(typeName);
+    return activation.type();
   }
 
   boolean isClosed() {
@@ -203,7 +176,7 @@ public final class OutboxDispatcher {
   /** The item has left the stored outbox. */
   void forget(OutboxItem item) {
     count(item, -1);
-    finished.remove(item.getId().getNumber());
+
     payloads.drop(item);
     progressNanos = context.nanoTime();
     changedNanos = progressNanos;
@@ -292,8 +265,8 @@ public final class OutboxDispatcher {
     if (isClosed()) {
       return;
     }
-    Request.Replier replier =
-        (_, _, reply) ->
+    Consumer<Reply.Builder> replier =
+        reply ->
             context
                 .loop()
                 .execute(
@@ -303,19 +276,13 @@ public final class OutboxDispatcher {
                       }
                     });
     activation.markUsed();
-    activation.enqueue(requestFor(method, plan, replier));
-  }
-
-  private Request requestFor(String method, TurnPlan plan, Request.Replier replier) {
     Call call =
         Call.newBuilder()
             .setObject(object())
             .setMethod(method)
             .setPriority(Priority.RECOVERY)
             .build();
-    var request = new Request(null, call, typeName, type(), replier);
-    request.plan = plan;
-    return request;
+    activation.enqueue(Request.ofHost(call, new Work.Planned(plan), replier));
   }
 
   private void tick() {
@@ -347,8 +314,7 @@ public final class OutboxDispatcher {
   }
 
   long shardMillis() {
-    long keyClockMillis = activation.tenancy.keyClock().getNowMillis();
-    return messaging.shardClocks.nowMillis(activation.tenancy.shard(), keyClockMillis);
+    return activation.shardMillis();
   }
 
   /** A client chose the names, so they must not be able to start a line of the log. */

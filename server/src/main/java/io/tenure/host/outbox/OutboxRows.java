@@ -24,8 +24,8 @@ import java.util.List;
  * f2 receiver  ChannelPosition: the last message to it that has left the outbox
  * f3 sender    ChannelPosition: the last message from it that has had its turn
  * f4 key       see KeptAnswers
- * f5           see UnfinishedTurns
- * f6           see CallLogs
+ * f5, f6       see EarlierAttempts
+ * f7 to f9     see TransactionRows
  * </pre>
  *
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.

@@ -74,15 +74,8 @@ final class Payloads {
 
   /** The item is not in use for now. */
   void idle(OutboxItem item) {
-    if (!budgetOf(item).allowsIdle(0) && !outbox.isFinished(item)) {
+    if (!budgetOf(item).allowsIdle(0)) {
       drop(item);
-    }
-  }
-
-  /** The row is being removed, so its payload could not be read again. */
-  void keepUntilForgotten(OutboxItem row) {
-    if (row.getJson().size() > SMALL_BYTES) {
-      keep(row);
     }
   }
 
@@ -175,10 +168,7 @@ final class Payloads {
       }
       boolean isWhole =
           items.stream()
-              .allMatch(
-                  item ->
-                      outbox.isFinished(item)
-                          || rows.stream().anyMatch(row -> row.getId().equals(item.getId())));
+              .allMatch(item -> rows.stream().anyMatch(row -> row.getId().equals(item.getId())));
       if (isWhole) {
         rows.forEach(Payloads.this::keep);
       }

@@ -30,7 +30,7 @@ public final class ShardClocks {
     readings.put(wakeUp.getShard(), new Reading(wakeUp.getNowMillis(), loop.nanoTime()));
   }
 
-  long nowMillis(int shard, long keyClockMillis) {
+  public long nowMillis(int shard, long keyClockMillis) {
     Reading leader = readings.get(shard);
     if (leader == null) {
       return Math.min(loop.wallMillis(), keyClockMillis + TOLERANCE_MILLIS);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
 import io.tenure.host.object.Activation;
+import io.tenure.host.object.Work;
 import io.tenure.loop.Pacer;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -34,8 +35,7 @@ public final class PresenceHook {
   private static final Duration PAUSE = Duration.ofMillis(20);
 
   private final Activation activation;
-  private final String typeName;
-  private final ObjectType type;
+
   private final Pacer pacer;
   private final Map<Address, Set<String>> lanes = new HashMap<>();
 
@@ -51,10 +51,9 @@ public final class PresenceHook {
   private int count;
 
   /** The first change is due at once: whatever the object has stored of its sockets is stale. */
-  public PresenceHook(Activation activation, String typeName, ObjectType type) {
+  public PresenceHook(Activation activation) {
     this.activation = activation;
-    this.typeName = typeName;
-    this.type = type;
+
     this.pacer = new Pacer(activation.tenancy.shared.context().loop(), PAUSE, this::tell);
     this.change = nextChange(true);
   }
@@ -100,7 +99,7 @@ public final class PresenceHook {
               .setMethod(ObjectType.PRESENCE_HOOK)
               .setArguments(change)
               .build();
-      activation.enqueue(new Request(null, call, typeName, type, (_, _, reply) -> ended(reply)));
+      activation.enqueue(Request.ofHost(call, Work.INVOKE, this::ended));
     }
   }
 

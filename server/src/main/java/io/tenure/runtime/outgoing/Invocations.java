@@ -213,9 +213,12 @@ public final class Invocations {
 
   /** Returns the result, or throws what the object's code is to see. */
   public Object call(
-      GuardedState state, ObjectRef<?> callee, Invocation invocation, Duration timeout, boolean isIndependent) {
-    // What this turn has written may yet be rolled back, so no other object may store news of it.
-    boolean mayWrite = state.isWritable() && !state.hasWritten();
+      GuardedState state,
+      ObjectRef<?> callee,
+      Invocation invocation,
+      Duration timeout,
+      boolean isIndependent) {
+
     ByteString arguments = argumentsOf(invocation);
     var call =
         new ObjectCall(
@@ -223,33 +226,34 @@ public final class Invocations {
             checked(invocation.method()),
             arguments,
             MarkedSets.encode(invocation.arguments(), arguments),
-            mayWrite, isIndependent, timeout);
+            state.isWritable(),
+            state.hasWritten(),
+            isIndependent,
+            timeout);
     if (isByName(invocation)) {
       requireAllMembers(callee, call);
     }
-    CallJournal journal = state.callJournal();
+
     return switch (state.answerTo(call)) {
-      case null ->
-          journal.inventResult(
-              JsonMapping.VALUES.constructType(invocation.resultType()).getRawClass());
       case CallAnswer.Returned(var json) -> decode(json, invocation.resultType(), call);
       case CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data)) ->
-          throw journal.failedWith(
-              new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data)));
+          throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
       case CallAnswer.Failed(var code, _) when code.equals(CallAnswer.NOT_READ_ONLY) ->
           throw new Violation(
               Limits.shorten(
-                  "%s is not @ReadOnly, so %s may not call it. Call before writing, or send a message"
+                  "%s is not @ReadOnly, so %s may not call it"
                       .formatted(
                           call,
-                          state.isWritable() ? "a turn that has written" : "a @ReadOnly method")));
+                          state.isWritable()
+                              ? "until every node is upgraded, a turn that has written"
+                              : "a @ReadOnly method")));
       case CallAnswer.Failed(var code, var detail) -> {
         CallFailed failure = failureOf(call, code, detail);
         if (detail.endsWith(CallAnswer.NEEDS_OTHER_JAR)
             || (MISFITS.contains(code) && fitsOwnJar(callee, call.method(), arguments))) {
           failure.initCause(Violation.jarMismatch("the callee's host has another jar", null));
         }
-        throw journal.failedWith(failure);
+        throw failure;
       }
     };
   }

@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param callee "type/name"
  * @param markedArguments the arguments as {@link MarkedSets} writes them
  * @param mayWrite false if only a read-only method may answer it
+ * @param followsWrite the turn has already written, emitted or sent something
  * @param isIndependent it is to be saved at once, and not with the turn
  */
 public record ObjectCall(
@@ -16,7 +17,9 @@ public record ObjectCall(
     String method,
     ByteString arguments,
     ByteString markedArguments,
-    boolean mayWrite, boolean isIndependent,
+    boolean mayWrite,
+    boolean followsWrite,
+    boolean isIndependent,
     Duration timeout) {
 
   /** The timeout does not count, since code may work it out from a clock. */
@@ -24,7 +27,8 @@ public record ObjectCall(
     return callee.equals(other.callee)
         && method.equals(other.method)
         && arguments.equals(other.arguments)
-        && mayWrite == other.mayWrite && isIndependent == other.isIndependent;
+        && mayWrite == other.mayWrite
+        && isIndependent == other.isIndependent;
   }
 
   @Override

@@ -170,6 +170,7 @@ public final class MessageRules {
     return HOST.test(sender)
         && (method.equals(Methods.WAITS_FOR)
             || method.equals(Methods.RELEASE_ANSWERS)
+            || Methods.isSignal(method)
             || !(method.isEmpty() || method.contains("(")))
         && !call.hasCaller()
         && call.getSocket() == 0

@@ -13,7 +13,12 @@ import org.junit.jupiter.api.Test;
 class KeyLookupTest {
   @Test
   void twoShardsLeaveTheKeyFree_theRecordThatTellsOfACallCountsInEitherOrder() {
-    FoundKey unfinished = found(CallRecords.unfinished(KeyRecord.newBuilder()));
+    FoundKey unfinished =
+        found(
+            KeyRecord.newBuilder()
+                .setStatus(Status.CALLEE_TIMED_OUT)
+                .setIsUnfinished(true)
+                .setMayHaveChangedOthers(true));
     FoundKey refused = found(KeyRecord.newBuilder().setStatus(Status.OVERLOADED));
 
     assertThat(bestOf(refused, unfinished)).isEqualTo(unfinished);

@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.flow.Deadline;
 import io.tenure.host.Request;
-import io.tenure.quillroom.Counter;
-import io.tenure.runtime.Application;
-import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Order;
@@ -20,8 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One object's queue, with no edge that holds anything back. */
 class CallQueueTest {
   private static final long MILLI = 1_000_000;
-  private static final ObjectType COUNTER =
-      Application.of(Counter.class).type("counter").orElseThrow();
 
   private final CallQueue queue = new CallQueue();
   private final List<Long> millisBeforeRefusal = new ArrayList<>();
@@ -187,7 +182,7 @@ class CallQueueTest {
     Call built = call.setMethod("add").build();
     Deadline deadline = new Deadline.SenderClock().deadlineOf(built, 0, 0);
     return new Request(
-        Address.edgeLane("edge", 0), built, "counter", COUNTER, (_, _, _) -> {}, deadline);
+        Address.edgeLane("edge", 0), built, "counter", Work.INVOKE, (_, _, _) -> {}, deadline);
   }
 
   private void arrive(int calls) {
@@ -207,10 +202,10 @@ class CallQueueTest {
 
   private void serve(int turnMillis, long codeNanos) {
     nowNanos += turnMillis * MILLI;
-    long waitNanos = nowNanos - queue.served(turnMillis * MILLI, codeNanos, nowNanos).queuedNanos;
+    long waitNanos = nowNanos - queue.served(turnMillis * MILLI, codeNanos, nowNanos).queuedNanos();
     longestWaitMillis = Math.max(longestWaitMillis, waitNanos / MILLI);
     queue
         .takeExcess()
-        .forEach(refused -> millisBeforeRefusal.add((nowNanos - refused.queuedNanos) / MILLI));
+        .forEach(refused -> millisBeforeRefusal.add((nowNanos - refused.queuedNanos()) / MILLI));
   }
 }

@@ -3,7 +3,6 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.idempotency.CallRecords;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyRecord;
@@ -80,7 +79,12 @@ class MovedObjectsTest {
   }
 
   private static ObjectPiece.Row unfinished(byte[] key) {
-    KeyRecord record = CallRecords.unfinished(KeyRecord.newBuilder()).build();
+    KeyRecord record =
+        KeyRecord.newBuilder()
+            .setStatus(Status.CALLEE_TIMED_OUT)
+            .setIsUnfinished(true)
+            .setMayHaveChangedOthers(true)
+            .build();
     return result(key, Status.OK).toBuilder().setValue(record.toByteString()).build();
   }
 

@@ -1,0 +1,493 @@
+package io.tenure.host.calls;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tenure.cluster.Context;
+import io.tenure.host.Messaging;
+import io.tenure.host.Request;
+import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.idempotency.CallRecords;
+import io.tenure.host.object.Activation;
+import io.tenure.host.object.Turn;
+import io.tenure.host.object.Work;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.wire.Call;
+import io.tenure.wire.CallLog;
+import io.tenure.wire.CallProgress;
+import io.tenure.wire.CommitDecision;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.KeyedCall;
+import io.tenure.wire.ListedStep;
+import io.tenure.wire.Methods;
+import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Signal;
+import io.tenure.wire.Status;
+import io.tenure.wire.Transaction;
+import io.tenure.wire.TurnAge;
+import io.tenure.wire.TurnKeys;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The calls of one request's turn, over all the attempts that this activation makes at it.
+ *
+ * <p>The code is cut short at each call, and runs again once the journal has the answer. Meanwhile
+ * the turn holds no thread, but stays first in its object's queue, so the state that it saw cannot
+ * change. The turn is either the root of a transaction, or was called by one and carries it on.
+ *
+ * <p>An attempt that meets a conflict is aborted without an outcome: its code cannot catch that,
+ * and nothing records it. A root then starts afresh, and a called turn tells its caller to.
+ */
+public final class CallingTurn {
+  /** For all of an attempt's calls together, unless its own caller has less time. */
+  private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final Outcome TOO_MANY_CALLS =
+      new Outcome.Failed(
+          "a turn and its callees may make %d calls of methods that write"
+              .formatted(CallJournal.MAX_CALLS));
+  private static final Outcome AWAITS_UPGRADE =
+      new Outcome.Unavailable(
+          "this turn was left half done, and goes on once every node is upgraded",
+          /* hasCalledOut= */ true);
+
+  private final Activation activation;
+  private final Request request;
+  private final Context context;
+  private final Messaging messaging;
+  private final EarlierAttempts earlier;
+  private final ObjectOrigin origin;
+
+  /** Every attempt has the same, so the turn is the oldest in the end and cannot starve. */
+  private final TurnAge age;
+
+  /** Stands in for the key of a turn that has none. */
+  private final String spareKey;
+
+  private CallJournal journal;
+
+  /** Null unless an attempt is open. */
+  private Transaction.Builder transaction;
+
+  private boolean isAtomic;
+  private boolean isAborted;
+  private long deadlineNanos;
+  private long ballotNanos;
+
+  /** Each is null unless it is under way. */
+  private Exchange call;
+
+  private Ballot ballot;
+
+  /** Null until all callees have voted in favour. */
+  private CommitDecision decision;
+
+  private boolean hasTimedOutCall;
+  private boolean hasSavedNotice;
+  private boolean callsIndependently;
+  private boolean hasAppliedPlainCall;
+
+  private CallingTurn(
+      Activation activation, Request request, EarlierAttempts earlier, CallJournal journal) {
+    this.activation = activation;
+    this.request = request;
+    this.context = activation.tenancy.shared.context();
+    this.messaging = activation.tenancy.shared.messaging();
+    this.origin = request.call.getOrigin();
+    this.earlier = earlier;
+    this.journal = journal;
+    this.spareKey = CallKeys.fresh(context);
+    this.ballotNanos = context.layout().timeouts().tenancyNanos();
+    this.age =
+        origin.hasAge()
+            ? origin.getAge()
+            : TurnAge.newBuilder()
+                .setSinceMillis(context.loop().wallMillis())
+                .setTieBreaker(context.random().nextLong())
+                .build();
+  }
+
+  /** For a turn whose run, with this journal, has just been cut short at its first call. */
+  public static CallingTurn begun(Activation activation, Request request, CallJournal journal) {
+    return new CallingTurn(
+        activation, request, new EarlierAttempts(CallLog.getDefaultInstance(), List.of()), journal);
+  }
+
+  /**
+   * For a turn that 0af4bc01 has left half done. Returns null for any other.
+   *
+   * @throws TurnState.NotLoaded if a row has to be fetched first
+   */
+  public static CallingTurn resumed(Activation activation, Request request, TurnState state) {
+    EarlierAttempts earlier = EarlierAttempts.read(request, state);
+    return earlier == null
+        ? null
+        : new CallingTurn(activation, request, earlier, new CallJournal(earlier.startOver()));
+  }
+
+  public CallJournal journal() {
+    return journal;
+  }
+
+  public TurnAge age() {
+    return age;
+  }
+
+  public boolean isOpen() {
+    return transaction != null;
+  }
+
+  /**
+   * Whether the open attempt has met a conflict, and only waits to be {@linkplain #abandon
+   * abandoned}.
+   */
+  public boolean isAborted() {
+    return isAborted;
+  }
+
+  /** One that is gathering votes waits for no lock, so nobody needs to abort it. */
+  public boolean mayBeWounded() {
+    return isOpen() && isAtomic && ballot == null;
+  }
+
+  /** Whether some call may stay done although the turn does not take effect. */
+  public boolean mayHaveChangedOthers() {
+    return callsIndependently || hasAppliedPlainCall || (call != null && wantsPlainWrite());
+  }
+
+  public boolean callsIndependently() {
+    return callsIndependently;
+  }
+
+  private boolean isRoot() {
+    return !origin.hasTransaction();
+  }
+
+  /**
+   * A run has been cut short at a call. Returns how the turn ends if that may not be made, or null.
+   */
+  public Outcome admitWanted() {
+    if (!isOpen()) {
+      open();
+    }
+    if (hasTooManyCalls()) {
+      return TOO_MANY_CALLS;
+    }
+    ObjectCall wanted = journal.wanted();
+    callsIndependently |= wanted.isIndependent() && wanted.mayWrite();
+    boolean mayPayTwice =
+        !wanted.isIndependent()
+            && wantsPlainWrite()
+            && !messaging
+                .typeNamed(Request.typeNameOf(wanted.callee()))
+                .readOnlyMethods()
+                .contains(wanted.method())
+            && earlier.mayBeSubstitute(EarlierAttempts.idOfWanted(journal));
+    return mayPayTwice ? AWAITS_UPGRADE : null;
+  }
+
+  private void open() {
+    transaction =
+        isRoot()
+            ? Transaction.newBuilder().setId(activation.decisions().begin())
+            : origin.getTransaction().toBuilder();
+    transaction.setFollowsPlainCalls(
+        request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
+    isAtomic = messaging.areCallsAtomic();
+    long nowNanos = context.nanoTime();
+    deadlineNanos = nowNanos + Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
+  }
+
+  private boolean hasTooManyCalls() {
+    return isOpen() && transaction.getProgress().getWritingCalls() > CallJournal.MAX_CALLS;
+  }
+
+  /**
+   * A plain call must not store news of a write that may be rolled back, unless the code asks for
+   * that.
+   */
+  private boolean mayWrite(ObjectCall wanted) {
+    return wanted.mayWrite() && (isAtomic || wanted.isIndependent() || !wanted.followsWrite());
+  }
+
+  private boolean wantsPlainWrite() {
+    return mayWrite(journal.wanted()) && (journal.wanted().isIndependent() || !isAtomic);
+  }
+
+  /**
+   * Returns true once, before the first plain call that may write. The root must then save a
+   * notice, so that any later attempt uses the same keys, and knows that other objects may have
+   * changed.
+   */
+  public boolean takeNeedForNotice() {
+    boolean isNeeded = isRoot() && !hasSavedNotice && (callsIndependently || wantsPlainWrite());
+    hasSavedNotice |= isNeeded;
+    return isNeeded;
+  }
+
+  /**
+   * An alarm's notice is a key, which goes into the turn. A client's is the record that is
+   * returned.
+   */
+  public KeyRecord writeNotice(Turn turn) {
+    if (request.work instanceof Work.Ring(AlarmAttempt alarm) && alarm.callKey().isEmpty()) {
+      alarm.keyIn(turn, spareKey);
+    }
+    return CallRecords.unfinished(request, activation.wallMillis());
+  }
+
+  /**
+   * Makes the wanted call. The task runs when the turn can go on, unless the attempt is abandoned.
+   */
+  public void callOut(Runnable resume) {
+    if (hasSavedNotice) {
+      transaction.setRootKeys(orSpare(request.work.independentKeys(request)));
+    }
+    ObjectCall wanted = journal.wanted();
+    boolean isPart = isAtomic && !wanted.isIndependent();
+    long id = EarlierAttempts.idOfWanted(journal);
+    var outgoing = new OutgoingCall(activation, request, wanted, mayWrite(wanted));
+    CallAnswer ownAnswer =
+        outgoing
+            .cycleIn(transaction.getProgress())
+            .orElseGet(() -> earlier.loggedAnswerTo(id, outgoing.fingerprint, isPart));
+    messaging.calls.increment();
+    if (ownAnswer != null) {
+      journal.answer(ownAnswer);
+      resume.run();
+    } else if (wanted.isIndependent() && wanted.mayWrite() && !transaction.hasRootKeys()) {
+      transaction.getProgressBuilder().setWantsRootKeys(true);
+      isAborted = true;
+      resume.run();
+    } else {
+      address(outgoing, wanted, isPart);
+      Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
+      long timeoutNanos = NANOSECONDS.convert(Collections.min(List.of(wanted.timeout(), left)));
+      call =
+          outgoing.exchange(
+              timeoutNanos,
+              reply -> {
+                answered(outgoing, id, isPart, reply);
+                resume.run();
+              });
+      call.start();
+    }
+  }
+
+  private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
+    outgoing.setInsists(earlier.asksAfresh(isPart));
+    if (isAtomic) {
+      outgoing.setAge(age);
+    }
+    TurnKeys own = request.work.keys(request);
+    if (wanted.isIndependent()) {
+      outgoing.makeIndependentOf(transaction);
+    } else if (isPart) {
+      outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
+    } else {
+      outgoing.makePlain(orSpare(own), journal);
+    }
+  }
+
+  private TurnKeys orSpare(TurnKeys keys) {
+    return keys.getKey().isEmpty() ? TurnKeys.newBuilder().setKey(spareKey).build() : keys;
+  }
+
+  private void answered(OutgoingCall outgoing, long id, boolean isPart, Reply reply) {
+    hasAppliedPlainCall |=
+        (wantsPlainWrite() || reply.getIsRepeat()) && OutgoingCall.mayHaveApplied(reply);
+    hasAppliedPlainCall |= reply.getMayHaveChangedOthers();
+    call = null;
+    transaction.setProgress(outgoing.progressAfter(transaction.getProgress(), reply));
+    if (reply.getStatus() == Status.ABORTED) {
+      messaging.noteAtomicCalls();
+      callsIndependently |= transaction.getProgress().getWantsRootKeys();
+      isAborted = true;
+    } else if (earlier.accept(id, reply, isPart)) {
+      hasTimedOutCall |= OutgoingCall.isTimeout(reply);
+      journal.answer(outgoing.answerIn(reply));
+    } else {
+      startOver();
+    }
+  }
+
+  /** Drops the steps and answers of this turn's calls, but stays in the same attempt. */
+  private void startOver() {
+    journal = new CallJournal(earlier.startOver());
+    if (isOpen()) {
+      List<String> locked = transaction.getProgress().getLockedList();
+      transaction.setProgress(
+          origin.getTransaction().getProgress().toBuilder().clearLocked().addAllLocked(locked));
+    }
+  }
+
+  /** How the turn ends after a run that was not cut short. Null if it is to run again. */
+  public Outcome judge(Outcome ran) {
+    Outcome outcome =
+        hasTooManyCalls() && ran instanceof Outcome.Returned
+            ? TOO_MANY_CALLS
+            : earlier.checked(journal.checked(ran));
+    // A client can start afresh under another key, but saved work would fail so for ever.
+    boolean mayRecover =
+        switch (outcome) {
+          case Outcome.Failed _, Outcome.Rejected _ -> request.work.isSaved(request);
+          case Outcome.Unavailable _ -> true;
+          default -> false;
+        };
+    if (mayRecover && !hasTimedOutCall && earlier.freshenAfter(outcome)) {
+      startOver();
+      return null;
+    }
+    return outcome;
+  }
+
+  /** Whether callees have to prepare before the turn, which has returned, may commit. */
+  public boolean needsVotes() {
+    return isRoot() && isOpen() && transaction.getProgress().getStepsCount() > 0;
+  }
+
+  /** The task runs when all have voted in favour, or when the attempt {@link #isAborted}. */
+  public void gatherVotes(Runnable then) {
+    ballot =
+        new Ballot(
+            activation,
+            transaction.getId(),
+            transaction.getProgress().getStepsList(),
+            ballotNanos,
+            agreed -> {
+              decision = agreed;
+              then.run();
+            },
+            reply -> {
+              if (reply.getStatus() == Status.EXPIRED) {
+                // The callee may only be slow to save so much, and would then never be in time.
+                ballotNanos = Math.min(2 * ballotNanos, LONGEST_WAIT_NANOS);
+              }
+              isAborted = true;
+              then.run();
+            });
+    ballot.start();
+  }
+
+  /** Adds the rows that have to be saved together with the turn's outcome. */
+  public void record(Turn saved, Outcome outcome) {
+    if (hasPreparedCallees()) {
+      TransactionRows.put(saved, decision);
+    }
+    if (request.work.isOverAfter(outcome)) {
+      earlier.deleteRows(saved);
+    }
+  }
+
+  private boolean hasPreparedCallees() {
+    return decision != null && decision.getPreparedCount() > 0;
+  }
+
+  /** The commit with those rows has been sent, so the attempt can no longer be aborted. */
+  public void committed(Outcome outcome) {
+    if (!isOpen()) {
+      return;
+    }
+    if (hasPreparedCallees()) {
+      activation.decisions().announce(decision);
+      messaging.transactions.increment();
+    }
+    CallProgress progress = transaction.getProgress();
+    boolean isOver = request.work.isOverAfter(outcome);
+    boolean hasNewKeys = !request.work.independentKeys(request).equals(transaction.getRootKeys());
+    List<KeyedCall> spent =
+        progress.getKeyedCallsList().stream()
+            .filter(it -> isOver || (hasNewKeys && it.hasFingerprint()))
+            .toList();
+    if (request.work.isSaved(request) && !spent.isEmpty()) {
+      activation.onceDurable(new AnswerRelease(activation.tenancy, activation.object, spent));
+    }
+    close(decision == null ? List.of() : progress.getStepsList());
+  }
+
+  /**
+   * What a called turn tells its caller. If it has left no step, as after a throw, then the steps
+   * of its own calls are left out too.
+   */
+  public static CallProgress.Builder progressOf(Request called, ListedStep step) {
+    CallProgress before = called.call.getOrigin().getTransaction().getProgress();
+    CallProgress.Builder progress = before.toBuilder();
+    if (called.isInMidTurn()) {
+      CallingTurn calls = called.calls();
+      progress =
+          calls.transaction.getProgress().toBuilder()
+              .clearLocked()
+              .addAllLocked(calls.mayBeLocked());
+    }
+    List<ListedStep> steps = before.getStepsList();
+    if (step != null) {
+      Stream<ListedStep> others =
+          progress.getStepsList().stream().filter(it -> !it.getObject().equals(step.getObject()));
+      steps = Stream.concat(others, Stream.of(step)).toList();
+      if (!progress.getLockedList().contains(step.getObject())) {
+        progress.addLocked(step.getObject());
+      }
+    }
+    return progress
+        .clearSteps()
+        .addAllSteps(steps)
+        .setWritingCalls(progress.getWritingCalls() + (called.isReadOnly() ? 0 : 1));
+  }
+
+  /** Ends the open attempt, if there is one, without an outcome. Another may follow. */
+  public void abandon() {
+    if (!isOpen()) {
+      return;
+    }
+    hasAppliedPlainCall |= call != null && wantsPlainWrite();
+    close(List.of());
+    List<Long> logged = earlier.startOver();
+    // A plain call that has passed on a reading of the clock must be repeated with the same.
+    journal = new CallJournal(mayHaveChangedOthers() ? journal.clockReadings() : logged);
+  }
+
+  private Set<String> mayBeLocked() {
+    Set<String> locked = new LinkedHashSet<>(transaction.getProgress().getLockedList());
+    if (call != null && isAtomic && !journal.wanted().isIndependent()) {
+      locked.add(journal.wanted().callee());
+    }
+    return locked;
+  }
+
+  private void close(List<ListedStep> voters) {
+    if (isRoot()) {
+      activation.decisions().end();
+      Set<String> others = mayBeLocked();
+      voters.forEach(it -> others.remove(it.getObject()));
+      others.forEach(this::dismiss);
+    }
+    if (call != null) {
+      call.cancel();
+    }
+    if (ballot != null) {
+      ballot.cancel();
+    }
+    transaction = null;
+    call = null;
+    ballot = null;
+    decision = null;
+    isAborted = false;
+    hasTimedOutCall = false;
+  }
+
+  /** Tells an object that nothing of it commits. This only saves time, since it would also ask. */
+  private void dismiss(String object) {
+    Signal.Builder verdict = Signal.newBuilder().setTransaction(transaction.getId());
+    Call.Builder notice = Exchange.signal(activation, object, Methods.VERDICT, verdict);
+    new Exchange(activation, notice, ballotNanos, _ -> true, _ -> {}).start();
+  }
+}

@@ -1,0 +1,270 @@
+package io.tenure.host.calls;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.tenure.host.Request;
+import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.object.Work;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.wire.CallLog;
+import io.tenure.wire.Hashes;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.LoggedCall;
+import io.tenure.wire.Reply;
+import io.tenure.wire.StateKeys;
+import io.tenure.wire.Status;
+import io.tenure.wire.UnfinishedTurn;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Gets a turn past the plain calls of its earlier attempts, which cannot be rolled back. Those are
+ * its independent calls, and all calls from before {@link Formats#SECOND}. This is the only class
+ * that reads the call logs of 0af4bc01, and nothing writes them any more.
+ *
+ * <p>A callee answers a repeat from its record of the call's key. So that the turn does repeat its
+ * calls, it is first given all that led to them: the logged reads and readings of the clock, and
+ * the recorded failures. An alarm, a hook or a message might fail on those for ever, so it then
+ * runs with fresher {@link Inputs}. No run takes effect that leaves out an applied call and makes a
+ * new one, since that could pay twice.
+ *
+ * <p>A client's call has its log in its key's record. The others are in these rows, where each hash
+ * has 8 bytes:
+ *
+ * <pre>
+ * e0 hash  CallLog of an alarm. The hash is of its name
+ * f5       UnfinishedTurn, which has what a hook was told
+ * f6 hash  CallLog of any other turn. The hash is of its key
+ * </pre>
+ */
+public final class EarlierAttempts {
+  private static final ByteString UNFINISHED_TURN =
+      ByteString.copyFrom(new byte[] {StateKeys.UNFINISHED_TURN});
+
+  private static final Outcome WOULD_PAY_TWICE =
+      new Outcome.Failed(
+          "an attempt at this turn before the upgrade made a call that may have been applied. This one left that call out and made another, and so was rolled back");
+
+  private enum Inputs {
+    AS_BEFORE,
+    FRESH_ANSWERS,
+    FRESH_ANSWERS_AND_CLOCK
+  }
+
+  private final CallLog log;
+
+  /** The rows that go once the turn is over. */
+  private final List<ByteString> rows;
+
+  /** The ids of the calls that a run has to repeat if it makes a new one. */
+  private final Set<Long> owed = new HashSet<>(0);
+
+  private final Set<Long> haveSetTheClock = new HashSet<>(0);
+  private Inputs inputs = Inputs.AS_BEFORE;
+  private List<Long> clockReadings;
+
+  /** How the run with the earlier inputs ended, or null. */
+  private Outcome firstFailure;
+
+  /** How many calls that run had made up to the last one that was already applied. */
+  private int settledCalls;
+
+  /** The ids of the present run's calls, and of those among them that were already applied. */
+  private final List<Long> made = new ArrayList<>(1);
+
+  private final List<Long> repeated = new ArrayList<>(0);
+  private boolean hasOldInput;
+  private boolean hasNewStep;
+
+  EarlierAttempts(CallLog log, List<ByteString> rows) {
+    this.log = log;
+    this.rows = rows;
+    this.clockReadings = log.getClockReadingsList();
+    // Code that has thrown knew that its calls stayed done, and was free to go another way.
+    log.getAppliedList().stream()
+        .filter(it -> !it.getPrecedesThrow() && !it.getIsOptional())
+        .forEach(it -> owed.add(it.getId()));
+  }
+
+  /**
+   * What 0af4bc01 has stored of the request's turn, or null if it has stored nothing.
+   *
+   * @throws TurnState.NotLoaded if a row has to be fetched first
+   */
+  static EarlierAttempts read(Request request, TurnState state) {
+    String key = request.work.isSaved(request) ? request.work.keys(request).getKey() : "";
+    if (key.isEmpty()) {
+      KeyRecord record = request.earlierAttempt();
+      return record.hasCallLog() ? new EarlierAttempts(record.getCallLog(), List.of()) : null;
+    }
+    ByteString row =
+        request.work instanceof Work.Ring(AlarmAttempt alarm)
+            ? rowOf(StateKeys.ALARMS_CALL_LOG, alarm.name())
+            : rowOf(StateKeys.CALL_LOG, key);
+    CallLog log =
+        parse(CallLog.parser(), state.get(row))
+            .filter(it -> it.getCallKey().equals(key))
+            .orElse(null);
+    if (unfinishedTurn(state, key).isPresent()) {
+      return new EarlierAttempts(
+          log != null ? log : CallLog.getDefaultInstance(), List.of(row, UNFINISHED_TURN));
+    }
+    return log == null ? null : new EarlierAttempts(log, List.of(row));
+  }
+
+  /** What the hook with this key was told before it began its calls. */
+  public static Optional<CallAnswer> inputOfHook(TurnState state, String key) {
+    return unfinishedTurn(state, key)
+        .filter(UnfinishedTurn::hasHook)
+        .map(it -> StoredAnswers.answerIn(it.getHook().getAnswer()));
+  }
+
+  /** The caller will not repeat its call under this key. */
+  static void release(String key, TurnState state) {
+    if (state.get(rowOf(StateKeys.CALL_LOG, key)) != null) {
+      state.delete(rowOf(StateKeys.CALL_LOG, key));
+    }
+  }
+
+  /** The id by which a log knows the journal's wanted call. */
+  static long idOfWanted(CallJournal journal) {
+    ObjectCall call = journal.wanted();
+    return Hashes.of(
+        String.join(
+            "\0", call.method(), Long.toString(journal.earlierCallsLikeWanted()), call.callee()));
+  }
+
+  void deleteRows(TurnState state) {
+    rows.forEach(state::delete);
+  }
+
+  /** Forgets the calls that were made, and returns the readings of the clock to begin with. */
+  List<Long> startOver() {
+    made.clear();
+    repeated.clear();
+    hasNewStep = false;
+    hasOldInput = false;
+    return clockReadings;
+  }
+
+  /** Whether the next call is to run again if its callee has recorded a failure. */
+  boolean asksAfresh(boolean canRollBack) {
+    return inputs != Inputs.AS_BEFORE && (canRollBack || made.size() >= settledCalls);
+  }
+
+  /** Null unless the call is to be given a logged answer instead of being sent. */
+  CallAnswer loggedAnswerTo(long id, long fingerprint, boolean canRollBack) {
+    if (asksAfresh(canRollBack)
+        || log.getAppliedList().stream().allMatch(it -> made.contains(it.getId()))) {
+      return null;
+    }
+    for (LoggedCall logged : log.getAnsweredList()) {
+      if (logged.getId() == id && logged.getFingerprint() == fingerprint) {
+        made.add(id);
+        hasOldInput = true;
+        return StoredAnswers.answerIn(logged.getAnswer());
+      }
+    }
+    return null;
+  }
+
+  /** Whether the call is new, and may be taking the place of one that was applied. */
+  boolean mayBeSubstitute(long id) {
+    return !made.containsAll(owed)
+        && !owed.contains(id)
+        && made.size() >= settledCalls
+        && Stream.concat(log.getAppliedList().stream(), log.getHarmlessList().stream())
+            .noneMatch(it -> it.getId() == id);
+  }
+
+  /**
+   * Takes note of a callee's reply. Returns false if the turn has to start over, because the first
+   * call under that key passed on other readings of the clock.
+   */
+  boolean accept(long id, Reply reply, boolean canRollBack) {
+    if (reply.getFirstClockReadingsCount() > 0
+        && inputs != Inputs.FRESH_ANSWERS_AND_CLOCK
+        && haveSetTheClock.add(id)) {
+      clockReadings = reply.getFirstClockReadingsList();
+      return false;
+    }
+    made.add(id);
+    boolean isOk = reply.getStatus() == Status.OK;
+    if (reply.getIsRepeat() && isOk) {
+      repeated.add(id);
+    }
+    hasOldInput |= reply.getIsRepeat() && !isOk;
+    hasNewStep |= canRollBack && isOk && !reply.getIsRepeat() && !reply.getIsReadOnly();
+    return true;
+  }
+
+  /** For a run that has failed. Returns whether the turn is to start over with fresher inputs. */
+  boolean freshenAfter(Outcome failure) {
+    if (inputs == Inputs.AS_BEFORE && (hasOldInput || !clockReadings.isEmpty())) {
+      firstFailure = failure;
+      settledCalls = repeated.isEmpty() ? 0 : made.indexOf(repeated.getLast()) + 1;
+      owed.addAll(repeated);
+      if (hasOldInput) {
+        inputs = Inputs.FRESH_ANSWERS;
+        return true;
+      }
+    }
+    if (clockReadings.isEmpty()) {
+      return false;
+    }
+    inputs = Inputs.FRESH_ANSWERS_AND_CLOCK;
+    clockReadings = List.of();
+    return true;
+  }
+
+  /** The outcome of a run, or a failure if it must not take effect. */
+  Outcome checked(Outcome outcome) {
+    boolean mayPayTwice = hasNewStep && !made.containsAll(owed);
+    if (outcome instanceof Outcome.Returned && (mayPayTwice || reliesOnUndoneCall())) {
+      return firstFailure != null ? firstFailure : WOULD_PAY_TWICE;
+    }
+    return outcome;
+  }
+
+  /** A second call to an object may have undone the first, as a release undoes a reservation. */
+  private boolean reliesOnUndoneCall() {
+    Set<Long> reliedOn = new HashSet<>(0);
+    for (LoggedCall call : log.getAppliedList()) {
+      if (repeated.contains(call.getId())) {
+        reliedOn.add(call.getCallee());
+      } else if (reliedOn.contains(call.getCallee()) && !made.contains(call.getId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Optional<UnfinishedTurn> unfinishedTurn(TurnState state, String key) {
+    return parse(UnfinishedTurn.parser(), state.get(UNFINISHED_TURN))
+        .filter(it -> it.getCallKey().equals(key));
+  }
+
+  /** A row that cannot be read tells nothing. */
+  private static <T> Optional<T> parse(Parser<T> parser, ByteString row) {
+    try {
+      return row == null ? Optional.empty() : Optional.of(parser.parseFrom(row));
+    } catch (InvalidProtocolBufferException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static ByteString rowOf(byte kind, String name) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(1 + Long.BYTES).put(kind).putLong(Hashes.of(name)).flip());
+  }
+}

@@ -1,0 +1,190 @@
+package io.tenure.host.calls;
+
+import io.tenure.host.Replies;
+import io.tenure.host.Request;
+import io.tenure.host.idempotency.Fingerprints;
+import io.tenure.host.object.Activation;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.wire.Call;
+import io.tenure.wire.CallProgress;
+import io.tenure.wire.KeyedCall;
+import io.tenure.wire.ListedStep;
+import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.Transaction;
+import io.tenure.wire.TurnAge;
+import io.tenure.wire.TurnKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** One call of a turn as it goes to its callee, and what the reply to it means. */
+final class OutgoingCall {
+  /** Stands for the method and the arguments, in whatever order a set's elements are listed. */
+  final long fingerprint;
+
+  private final Activation caller;
+  private final ObjectCall wanted;
+  private final Call.Builder call = Call.newBuilder();
+  private final ObjectOrigin.Builder origin = ObjectOrigin.newBuilder();
+
+  OutgoingCall(Activation caller, Request request, ObjectCall wanted, boolean mayWrite) {
+    this.caller = caller;
+    this.wanted = wanted;
+    this.fingerprint = Fingerprints.unorderedOf(wanted);
+    call.setObject(wanted.callee())
+        .setMethod(wanted.method())
+        .setArguments(wanted.arguments())
+        .setQuorum(request.call.getQuorum());
+    origin
+        .setObject(caller.object)
+        .setReadOnly(!mayWrite)
+        .setCallNumber(caller.nextId())
+        .setUnorderedFingerprint(fingerprint)
+        .setIsSavedWork(request.work.isSaved(request));
+    ObjectOrigin above = request.call.getOrigin();
+    if (request.call.hasOrigin() && !above.hasEnvelope()) {
+      origin.addAllWaiting(above.getWaitingList()).addWaiting(above.getObject());
+    }
+    if (request.trace() != null) {
+      request.trace().passOn(call);
+    }
+  }
+
+  /** The failure of a call that could only wait for its own turn. */
+  Optional<CallAnswer> cycleIn(CallProgress progress) {
+    List<String> chain = new ArrayList<>(origin.getWaitingList());
+    chain.add(caller.object);
+    int start = chain.indexOf(wanted.callee());
+    boolean isLocked = wanted.isIndependent() && objectsIn(progress).contains(wanted.callee());
+    if (start < 0 && !isLocked) {
+      return Optional.empty();
+    }
+    caller.tenancy.shared.messaging().cycles.increment();
+    return Optional.of(
+        start >= 0
+            ? CallAnswer.cycle(chain.subList(start, chain.size()))
+            : new CallAnswer.Failed(
+                "cycle",
+                "this turn has locked that object, so an independent call would wait for ever"));
+  }
+
+  void setInsists(boolean insists) {
+    origin.setInsists(insists);
+  }
+
+  void setAge(TurnAge age) {
+    origin.setAge(age);
+  }
+
+  /** The callee only looks the key up, in case an earlier attempt made this call as a plain one. */
+  void makePartOf(Transaction.Builder transaction, TurnKeys turnKeys, CallJournal journal) {
+    origin.setTransaction(transaction);
+    setKeys(
+        CallKeys.ofCall(
+            turnKeys, caller.object, wanted.method(), journal.earlierCallsLikeWanted()));
+  }
+
+  /** Makes it a call of the first format. */
+  void makePlain(TurnKeys turnKeys, CallJournal journal) {
+    origin.addAllClockReadings(journal.clockReadings());
+    setKeys(
+        CallKeys.ofCall(
+            turnKeys, caller.object, wanted.method(), journal.earlierCallsLikeWanted()));
+  }
+
+  void makeIndependentOf(Transaction.Builder transaction) {
+    CallProgress progress = transaction.getProgress();
+    // The locked objects wait for this call too, so the callee's own calls must not reach them.
+    List<String> waiting =
+        Stream.concat(objectsIn(progress).stream(), origin.getWaitingList().stream())
+            .distinct()
+            .toList();
+    origin.setIsIndependent(true).clearWaiting().addAllWaiting(waiting);
+    long occurrence =
+        progress.getKeyedCallsList().stream()
+            .filter(
+                it -> it.getFingerprint() == fingerprint && it.getCallee().equals(wanted.callee()))
+            .count();
+    setKeys(
+        CallKeys.ofIndependentCall(
+            transaction.getRootKeys(),
+            transaction.getId().getRoot(),
+            wanted,
+            fingerprint,
+            occurrence));
+  }
+
+  private void setKeys(TurnKeys keys) {
+    call.setKey(keys.getKey()).setRivalKey(keys.getRivalKey()).setMarkerKey(keys.getMarkerKey());
+  }
+
+  Exchange exchange(long timeoutNanos, Consumer<Reply> then) {
+    return new Exchange(
+        caller,
+        call.setOrigin(origin),
+        timeoutNanos,
+        it -> it.getStatus() == Status.ABORTED || Replies.answerIn(it) != null,
+        then);
+  }
+
+  /** A call that got no answer adds no step to the list, and so is never applied. */
+  CallProgress.Builder progressAfter(CallProgress before, Reply reply) {
+    boolean isReported = origin.hasTransaction() && reply.hasProgress();
+    CallProgress.Builder after = (isReported ? reply.getProgress() : before).toBuilder();
+    if (origin.hasTransaction() && reply.getStatus() == Status.EXPIRED) {
+      after.addLocked(wanted.callee());
+    }
+    boolean mayBeRecorded =
+        origin.hasTransaction()
+            ? reply.getIsRepeat()
+            : !origin.getReadOnly() && !reply.getIsReadOnly();
+    if (mayBeRecorded) {
+      KeyedCall.Builder keyed =
+          KeyedCall.newBuilder()
+              .setCallee(wanted.callee())
+              .setKey(call.getKey())
+              .setAnswerBytes(reply.getValue().size());
+      after.addKeyedCalls(wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed);
+    }
+    return after;
+  }
+
+  CallAnswer answerIn(Reply reply) {
+    if (reply.getStatus() != Status.EXPIRED) {
+      return Replies.answerIn(reply);
+    }
+    String detail = "it did not answer in time";
+    if (!reply.getValue().isEmpty()) {
+      detail += " (" + reply.getValue().toStringUtf8() + ")";
+    } else if (origin.hasAge()) {
+      detail += ". Other turns may have locked it. " + Replies.CONTENTION_REMEDIES;
+    }
+    return new CallAnswer.Failed(CallAnswer.TIMEOUT, detail);
+  }
+
+  /**
+   * For a plain call. A key that has been used may have been used by an earlier attempt at this
+   * turn.
+   */
+  static boolean mayHaveApplied(Reply reply) {
+    return !reply.getIsReadOnly()
+        && switch (reply.getStatus()) {
+          case OK, KEY_EXPIRED, KEY_REUSED -> true;
+          default -> isTimeout(reply);
+        };
+  }
+
+  static boolean isTimeout(Reply reply) {
+    return reply.getStatus() == Status.EXPIRED || reply.getStatus() == Status.CALLEE_TIMED_OUT;
+  }
+
+  private static List<String> objectsIn(CallProgress progress) {
+    return progress.getStepsList().stream().map(ListedStep::getObject).toList();
+  }
+}

@@ -1,0 +1,116 @@
+package io.tenure.host.calls;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.tenure.host.object.Activation;
+import io.tenure.runtime.TurnState;
+import io.tenure.wire.CommitDecision;
+import io.tenure.wire.MessageId;
+import io.tenure.wire.PreparedCommit;
+import io.tenure.wire.StateKeys;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Where transactions lie among an object's keys. This is a stored format:
+ *
+ * <pre>
+ * f7 n             piece n of the object's one PreparedCommit. The number has 4 bytes
+ * f8 epoch number  CommitDecision of a transaction whose root this is. Each has 8 bytes
+ * f9               empty: the object has been prepared, so its cluster has Formats.SECOND
+ * </pre>
+ *
+ * <p>They outlive the object's deletion, and go with it into a move or a backup.
+ */
+public final class TransactionRows {
+  private static final Logger log = LoggerFactory.getLogger(TransactionRows.class);
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final int MOST_ROWS = Integer.MAX_VALUE / 2;
+
+  private TransactionRows() {}
+
+  /**
+   * Takes up what the object's last owner has left. No turn may run before this.
+   *
+   * @throws TurnState.NotLoaded if rows have to be fetched first
+   */
+  public static void recover(Activation activation, TurnState state) {
+    // The rows of EarlierAttempts lie just below, and come with the same load.
+    var rows =
+        state.range(
+            keyOf(StateKeys.UNFINISHED_TURN),
+            keyOf(StateKeys.WAS_PREPARED + 1),
+            MOST_ROWS,
+            /* downwards= */ false);
+    ByteString prepared = ByteString.EMPTY;
+    for (Map.Entry<ByteString, ByteString> row : rows) {
+      switch (row.getKey().byteAt(0)) {
+        case StateKeys.PREPARED -> prepared = prepared.concat(row.getValue());
+        case StateKeys.DECISION ->
+            parse(CommitDecision.parser(), row.getValue())
+                .ifPresent(activation.decisions()::announce);
+        case StateKeys.WAS_PREPARED -> activation.tenancy.shared.messaging().noteAtomicCalls();
+        default -> {}
+      }
+    }
+    if (!prepared.isEmpty()) {
+      parse(PreparedCommit.parser(), prepared).ifPresent(activation.participant()::recover);
+    }
+  }
+
+  static void put(TurnState state, PreparedCommit prepared) {
+    ByteString whole = prepared.toByteString();
+    for (int piece = 0; piece < piecesOf(prepared); piece++) {
+      int from = piece * PIECE_BYTES;
+      state.put(
+          keyOfPiece(piece), whole.substring(from, Math.min(from + PIECE_BYTES, whole.size())));
+    }
+    state.put(keyOf(StateKeys.WAS_PREPARED), ByteString.EMPTY);
+  }
+
+  static void put(TurnState state, CommitDecision decision) {
+    state.put(keyOfDecision(decision.getAttempt()), decision.toByteString());
+  }
+
+  static void delete(TurnState state, PreparedCommit prepared) {
+    for (int piece = 0; piece < piecesOf(prepared); piece++) {
+      state.delete(keyOfPiece(piece));
+    }
+  }
+
+  static void deleteDecision(TurnState state, MessageId attempt) {
+    state.delete(keyOfDecision(attempt));
+  }
+
+  private static int piecesOf(PreparedCommit prepared) {
+    return Math.ceilDiv(prepared.getSerializedSize(), PIECE_BYTES);
+  }
+
+  private static ByteString keyOf(int kind) {
+    return ByteString.copyFrom(new byte[] {(byte) kind});
+  }
+
+  private static ByteString keyOfPiece(int piece) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(1 + Integer.BYTES).put(StateKeys.PREPARED).putInt(piece).flip());
+  }
+
+  private static ByteString keyOfDecision(MessageId attempt) {
+    ByteBuffer key = ByteBuffer.allocate(1 + 2 * Long.BYTES).put(StateKeys.DECISION);
+    return ByteString.copyFrom(key.putLong(attempt.getEpoch()).putLong(attempt.getNumber()).flip());
+  }
+
+  /** Storage has checksums, so only a forged row is unreadable. It must not stop the host. */
+  private static <T> Optional<T> parse(Parser<T> parser, ByteString row) {
+    try {
+      return Optional.of(parser.parseFrom(row));
+    } catch (InvalidProtocolBufferException e) {
+      log.error("A stored row of a transaction cannot be read, and is passed over", e);
+      return Optional.empty();
+    }
+  }
+}

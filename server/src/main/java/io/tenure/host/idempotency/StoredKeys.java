@@ -1,0 +1,26 @@
+package io.tenure.host.idempotency;
+
+import io.tenure.flow.Limiter;
+import io.tenure.wire.FoundKey;
+
+/** What storage has said about the keys of one call. */
+public final class StoredKeys {
+  /** Each is null until storage has answered. */
+  FoundKey own;
+
+  FoundKey rival;
+
+  /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
+  long askedAtBatch = -1;
+
+  /** The room that is set aside for the answer, or null. */
+  Limiter.Permit permit;
+
+  public void releasePermit() {
+    Limiter.Permit held = permit;
+    permit = null;
+    if (held != null) {
+      held.release();
+    }
+  }
+}

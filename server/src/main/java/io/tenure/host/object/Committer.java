@@ -1,0 +1,106 @@
+package io.tenure.host.object;
+
+import io.tenure.host.Request;
+import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.commit.Response;
+import io.tenure.host.lease.Tenancy;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Events;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Methods;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+
+/**
+ * The last part of a {@link TurnRunner}'s work: it sends a turn's commit, and has its output wait
+ * for that.
+ */
+record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
+  /**
+   * Commits the turn, with the key's record unless that is null, and returns what it will send out.
+   */
+  Response commit(Request request, Turn turn, KeyRecord record, Reply.Builder reply) {
+    Events events = null;
+    if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
+      events =
+          Events.newBuilder()
+              .setFollowsDeletion(turn.deletesObject())
+              .setFirst(live.lastEvent() + 1)
+              .addAllData(turn.events())
+              .build();
+    }
+    int commitBytes = save(request, turn, record);
+    reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
+    return new Response(
+        request,
+        reply,
+        activation,
+        events,
+        turn.socketOutputs(),
+        activation.subscribers(),
+        commitBytes);
+  }
+
+  /** Hands the response to the output gate. */
+  void send(Response response) {
+    // A later batch that is applied proves, without any clock, that the lease was still ours.
+    // A write has such a batch already, and its events must not fall behind those of the next.
+    boolean confirms =
+        response.request().call.getQuorum()
+            && response.events() == null
+            && response.direct().isEmpty();
+    tenancy.hold(confirms ? tenancy.nextBatch() : live.lastBatch(), response);
+  }
+
+  /** Sends the commit unless it is empty, and returns its size or 0. The record may be null. */
+  int save(Request request, Turn turn, KeyRecord record) {
+    if (record != null) {
+      KeptAnswers.addTo(turn, request.call, record);
+    }
+    // A token that may only read must not be able to fill the stores with the records of keys.
+    // So its turn has one only if somebody could tell that it had run twice.
+    boolean needsRecord =
+        record != null
+            && (!request.call.getCaller().getReadOnly()
+                || !turn.socketOutputs().isEmpty()
+                || record.getMayHaveChangedOthers());
+    if (!needsRecord && !turn.needsCommit()) {
+      return 0;
+    }
+    if (record != null) {
+      leaveMarker(request, record);
+    }
+    Commit.Builder next = live.nextCommit();
+    turn.addTo(next);
+    Commit commit = (record == null ? next : next.setKey(record)).build();
+    long batch = append(request, commit);
+    if (request.trace() != null) {
+      request.trace().committing(commit.getSequence(), batch, commit.getSerializedSize());
+    }
+    return commit.getSerializedSize();
+  }
+
+  /** The marker has a commit of its own, which goes first, so the key is never used without it. */
+  private void leaveMarker(Request request, KeyRecord record) {
+    String marker = request.call.getMarkerKey();
+    Status status = record.getStatus();
+    if (!marker.isEmpty() && !Keys.leavesKeyFree(status) && status != Status.KEY_EXPIRED) {
+      KeyRecord.Builder marking =
+          record.toBuilder().setKey(marker).setStatus(Status.OK).clearValue();
+      var _ = append(request, live.nextCommit().setKey(marking).build());
+    }
+  }
+
+  private long append(Request request, Commit commit) {
+    assert !activation.isPrepared() || request.call.getMethod().equals(Methods.PREPARE)
+        : "no commit may come between a promise and its verdict";
+    long batch = tenancy.commit(activation.object, commit);
+    live.committed(commit, batch);
+    if (commit.hasKey()) {
+      tenancy.recentKeys.add(
+          live.keys, commit.getKey(), request.keyMillis(), batch, tenancy.nanoTime());
+    }
+    return batch;
+  }
+}

@@ -1,0 +1,335 @@
+package io.tenure.host.object;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.HostContext;
+import io.tenure.host.Replies;
+import io.tenure.host.Request;
+import io.tenure.host.TurnPlan;
+import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.lease.Tenancy;
+import io.tenure.host.outbox.IncomingMessage;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.wire.Call;
+import io.tenure.wire.Methods;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Signal;
+import io.tenure.wire.Status;
+import io.tenure.wire.Transaction;
+import io.tenure.wire.TurnKeys;
+import java.util.Optional;
+
+/**
+ * The kinds of work that take a turn at an object. Each reads and writes only the {@link Turn} that
+ * it is given. The {@link TurnRunner} alone loads state, runs the object's code and commits.
+ *
+ * <p>A turn has up to three parts: {@link #prepare}, the object's code, and {@link #record}. The
+ * first two are repeated, on a new {@code Turn}, whenever state had to be loaded or another object
+ * called.
+ */
+public sealed interface Work {
+  Work INVOKE = new Invoke();
+
+  /**
+   * Decides whether the object's code runs, and writes what has to come before that.
+   *
+   * @throws TurnState.NotLoaded if state has to be fetched first
+   */
+  Start prepare(Request request, Activation activation, Turn turn);
+
+  /**
+   * Adds what has to be saved with the outcome, and may change the reply. Unless the code has
+   * returned, the turn is an empty one, and cannot be read.
+   */
+  default void record(
+      Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {}
+
+  default Arguments arguments(Request request) {
+    return request.arguments();
+  }
+
+  /**
+   * Whether it is tried until it takes effect, as an alarm, a hook or a message is, or was called
+   * by such work.
+   */
+  default boolean isSaved(Request request) {
+    return request.call.getOrigin().getIsSavedWork();
+  }
+
+  /** Whether saved work that has ended so is never tried again. */
+  default boolean isOverAfter(Outcome outcome) {
+    return outcome instanceof Outcome.Returned;
+  }
+
+  /** The keys that are the same in every attempt at this turn, on any host. They may be empty. */
+  default TurnKeys keys(Request request) {
+    Call call = request.needsKeyCheck() ? request.call : Call.getDefaultInstance();
+    return TurnKeys.newBuilder()
+        .setKey(call.getKey())
+        .setRivalKey(call.getRivalKey())
+        .setMarkerKey(call.getMarkerKey())
+        .build();
+  }
+
+  /** The keys from which those of its independent calls follow. */
+  default TurnKeys independentKeys(Request request) {
+    return keys(request);
+  }
+
+  private static TurnKeys only(String key) {
+    return TurnKeys.newBuilder().setKey(key).build();
+  }
+
+  private static Outcome noResult() {
+    return new Outcome.Returned(ByteString.copyFromUtf8("null"));
+  }
+
+  private static Start runUnlessQuarantined(Activation activation) {
+    Optional<Outcome> refusal = activation.quarantineRefusal();
+    return refusal.isPresent() ? new Start.End(refusal.get()) : Start.RUN_CODE;
+  }
+
+  /** For a message or a socket, which would take a failure as final. */
+  private static Start runOrPostpone(Activation activation) {
+    return activation.quarantineRefusal().isPresent()
+        ? Start.answer(Replies.error(Status.POSTPONED, "the object is quarantined"))
+        : Start.RUN_CODE;
+  }
+
+  /** A method that a client or a plain call asks for, or a hook for sockets. */
+  record Invoke() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      Reply.Builder mistake = request.mistake();
+      if (mistake == null && isOutdated(request, activation)) {
+        return Start.answer(Replies.aborted());
+      } else if (mistake == null) {
+        return request.call.getMethod().equals(Methods.CONNECT)
+            ? runOrPostpone(activation)
+            : runUnlessQuarantined(activation);
+      }
+      // Another jar may have the method, and a socket's call must not apply behind its next one.
+      return request.call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD
+          ? Start.recorded(mistake, request, activation)
+          : Start.answer(mistake);
+    }
+
+    /**
+     * A call of the first format may arrive after a retry of its turn has made the same call
+     * atomically, and so without using its key. Its caller has to start afresh, if it still waits.
+     */
+    private static boolean isOutdated(Request request, Activation activation) {
+      return request.call.hasOrigin()
+          && !request.call.getOrigin().getIsIndependent()
+          && !request.isReadOnly()
+          && !request.isInMidTurn()
+          && activation.tenancy.shared.messaging().areCallsAtomic();
+    }
+  }
+
+  /** A call in another object's transaction. Its changes are not committed, but kept as a step. */
+  record Step() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      Transaction transaction = request.call.getOrigin().getTransaction();
+      if (request.mistake() != null) {
+        return Start.answer(request.mistake());
+      } else if (activation.participant().hasLostStepOf(transaction)) {
+        return Start.answer(Replies.aborted());
+      }
+      activation.participant().beginCall(transaction, turn, /* mayWrite= */ !request.isReadOnly());
+      return runUnlessQuarantined(activation);
+    }
+  }
+
+  /** It runs no code. An edge learns the number of the last event, and may subscribe. */
+  record Join() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      if (request.mistake() != null) {
+        return Start.answer(request.mistake());
+      }
+      Reply.Builder reply = Replies.ok().setLastEvent(turn.lastEvent());
+      reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
+      reply.setAdmitsSockets(request.type().hasConnectHook());
+      if (request.call.hasSubscribe()) {
+        if (!activation.tenancy.shared.subscriptions().start(request, activation)) {
+          return Start.answer(Replies.NO_MEMORY.toBuilder());
+        }
+        reply.setSubscribed(true).addAllReadOnlyMethods(request.type().readOnlyMethods());
+        reply.setWantsIds(request.type().hasPresenceHook());
+      }
+      return Start.answer(reply);
+    }
+  }
+
+  /** It runs no code, and so works for an object that is quarantined or cannot read its state. */
+  record Delete() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      turn.deleteObject();
+      return new Start.End(noResult());
+    }
+  }
+
+  /** It is recorded under its key, so that a delayed copy cannot end a later quarantine. */
+  record EndQuarantine() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      activation.live().setQuarantine(Quarantine.NONE, turn);
+      return new Start.End(noResult());
+    }
+  }
+
+  /** The first of the object's alarms that is due, if any is. */
+  record Ring(AlarmAttempt alarm) implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      try {
+        if (!alarm.choose(turn)) {
+          return Start.answer(Replies.ok());
+        }
+      } catch (AlarmTable.Damaged damage) {
+        return Start.answer(Replies.error(Status.OBJECT_FAILED, damage.getMessage()));
+      }
+      if (alarm.isAnotherThanBefore()) {
+        request.abandonAttempt();
+        request.setCalls(null);
+      }
+      alarm.removeIn(turn);
+      return request.type().hasAlarmHook()
+          ? runUnlessQuarantined(activation)
+          : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
+    }
+
+    @Override
+    public void record(
+        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
+      HostContext shared = activation.tenancy.shared;
+      boolean isFinal = !(outcome instanceof Outcome.Unavailable);
+      if (!isFinal && !alarm.hasRung()) {
+        alarm.holdBackIn(turn);
+      } else if (!(outcome instanceof Outcome.Returned)) {
+        // A host of 0af4bc01 would take a renewed key for another alarm's.
+        boolean mayRenewKey =
+            shared.messaging().areCallsAtomic()
+                || (request.calls() != null && request.calls().callsIndependently());
+        alarm.postponeIn(
+            turn, shared.context().random().nextDouble(), /* renewsKey= */ isFinal && mayRenewKey);
+      }
+    }
+
+    @Override
+    public Arguments arguments(Request request) {
+      return alarm.ring();
+    }
+
+    @Override
+    public boolean isSaved(Request request) {
+      return true;
+    }
+
+    @Override
+    public TurnKeys keys(Request request) {
+      return only(alarm.callKey());
+    }
+
+    @Override
+    public TurnKeys independentKeys(Request request) {
+      return only(alarm.independentCallKey());
+    }
+  }
+
+  /** A message from another object. */
+  record Deliver(IncomingMessage message) implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      Reply.Builder reply = message.prepare(turn, request.mistake());
+      turn.setOutboxAllowance(message.outboxAllowance(), activation.isOutboxAtStandstill());
+      return reply != null ? Start.answer(reply) : runOrPostpone(activation);
+    }
+
+    @Override
+    public void record(
+        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
+      if (isOverAfter(outcome)) {
+        message.record(turn, outcome, reply);
+      }
+    }
+
+    @Override
+    public boolean isSaved(Request request) {
+      return true;
+    }
+
+    @Override
+    public boolean isOverAfter(Outcome outcome) {
+      return !(outcome instanceof Outcome.Unavailable);
+    }
+
+    @Override
+    public TurnKeys keys(Request request) {
+      return only(message.callKey());
+    }
+  }
+
+  /** The host's own bookkeeping, or a hook that comes with some. */
+  record Planned(TurnPlan plan) implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      Reply.Builder reply = plan.prepare(turn);
+      turn.setOutboxAllowance(plan.outboxAllowance(), activation.isOutboxAtStandstill());
+      return reply != null ? Start.answer(reply) : runOrPostpone(activation);
+    }
+
+    @Override
+    public void record(
+        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
+      if (!(outcome instanceof Outcome.Unavailable)) {
+        plan.record(turn, outcome, reply);
+      }
+    }
+
+    @Override
+    public Arguments arguments(Request request) {
+      return plan.arguments();
+    }
+
+    @Override
+    public boolean isSaved(Request request) {
+      return true;
+    }
+
+    @Override
+    public TurnKeys keys(Request request) {
+      return only(plan.callKey());
+    }
+  }
+
+  /**
+   * A request to prepare, a verdict, or a callee's question. It needs no load, and passes the
+   * queue, locks, quarantine and shedding. Otherwise two objects could wait for each other for
+   * ever.
+   */
+  record Signalled() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      Signal signal = request.call.getOrigin().getSignal();
+      if (signal.getStep().getEpoch() > activation.epoch()) {
+        // This owner has been replaced, and cannot know whether its successor has prepared.
+        return Start.answer(Tenancy.NOT_HERE.toBuilder());
+      }
+      Reply.Builder reply = Replies.ok();
+      switch (request.call.getMethod()) {
+        case Methods.PREPARE ->
+            reply.setTransactionState(activation.participant().prepare(signal, turn));
+        case Methods.VERDICT -> activation.participant().resolve(signal, turn);
+        default ->
+            reply.setTransactionState(
+                activation.decisions().stateOf(signal.getTransaction().getAttempt()));
+      }
+      return Start.answer(reply);
+    }
+  }
+}
