@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.api.Caller;
 import io.tenure.api.Json;
 import io.tenure.flow.Deadline;
@@ -41,6 +42,9 @@ public final class Request {
   public final String typeName;
   public final Work work;
 
+ /** Null unless a client has written its key in quotes or in capitals. */
+ public final UsualSpelling usualSpelling;
+
   private final Replier replier;
   private final Deadline deadline;
 
@@ -69,7 +73,7 @@ public final class Request {
     this.edge = edge;
     this.call = call;
     this.typeName = typeName;
-    this.work = work;
+    this.work = work; this.usualSpelling = UsualSpelling.of(call);
     this.replier = replier;
   }
 

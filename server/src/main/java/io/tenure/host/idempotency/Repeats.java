@@ -108,8 +108,8 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           request,
           request.call.getRivalKey(),
           isWanted,
-          found -> noteRival(request, isWanted, found));
-    }
+          found -> noteRival(request, isWanted, found)); }
+ if (request.usualSpelling != null) { request.usualSpelling.lookUp((key, note) -> find(request, key, isWanted, note)); }
   }
 
   /** A rival whose record has expired does not count if it was an operator's: see CallerKeys. */
@@ -131,7 +131,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
 
   private void find(
       Request request, String key, BooleanSupplier isWanted, Consumer<FoundKey> note) {
-    List<EarlierHome> earlier = keys.earlierHomesOf(request.keyMillis(), tenancy.shard());
+    List<EarlierHome> earlier = keys.earlierHomesOf(Keys.timeOf(key), tenancy.shard());
     var lookup =
         new KeyLookup(
             1 + earlier.size(),

@@ -111,11 +111,14 @@ final class Trial {
   }
 
   private void start(Request request) {
-    Optional<Outcome> refusal = trials.quarantineRefusal(object);
+    request.bind(trials.types.apply(request.typeName));
+ Optional<Outcome> refusal = trials.quarantineRefusal(object);
     if (request.isExpired(trials.context.nanoTime())) {
       request.reply(Replies.expired());
 
-    } else if (refusal.isPresent()) {
+    } else if (!request.isReadOnly()) {
+ // The jar was reloaded while the directory was asked, and a write here would be lost.
+ request.reply(Status.NOT_HERE); } else if (refusal.isPresent()) {
       request.reply(Replies.of(refusal.get()));
     } else {
       run(request);

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.host.idempotency.UsualSpelling;
 import com.google.protobuf.ByteString;
 import io.tenure.host.HostContext;
 import io.tenure.host.Replies;
@@ -64,18 +65,14 @@ public sealed interface Work {
 
   /** The keys that are the same in every attempt at this turn, on any host. They may be empty. */
   default TurnKeys keys(Request request) {
-    Call call = request.needsKeyCheck() ? request.call : Call.getDefaultInstance();
-    return TurnKeys.newBuilder()
-        .setKey(call.getKey())
-        .setRivalKey(call.getRivalKey())
-        .setMarkerKey(call.getMarkerKey())
-        .build();
+    return keysIn(request.needsKeyCheck() ? request.call : Call.getDefaultInstance());
   }
 
   /** The keys from which those of its independent calls follow. */
   default TurnKeys independentKeys(Request request) {
-    return keys(request);
-  }
+    return request.usualSpelling == null ? keys(request) : keysIn(UsualSpelling.keysOf(request)); }
+
+ private static TurnKeys keysIn(Call call) { return TurnKeys.newBuilder().setKey(call.getKey()).setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey()).build(); }
 
   private static TurnKeys only(String key) {
     return TurnKeys.newBuilder().setKey(key).build();
