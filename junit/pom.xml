@@ -11,7 +11,7 @@
   <description>A JUnit extension that runs objects inside the test's own process.</description>
 
   <dependencies>
-    <!-- Only the server's runtime package is used, so most of its libraries can stay out. -->
+    <!-- Only the server's host is used, so most of its libraries can stay out. -->
     <dependency>
       <groupId>io.tenure</groupId>
       <artifactId>tenure-server</artifactId>
@@ -34,12 +34,16 @@
           <artifactId>*</artifactId>
         </exclusion>
         <exclusion>
-          <groupId>io.micrometer</groupId>
+          <groupId>io.prometheus</groupId>
           <artifactId>*</artifactId>
         </exclusion>
         <exclusion>
           <groupId>io.opentelemetry</groupId>
-          <artifactId>*</artifactId>
+          <artifactId>opentelemetry-exporter-otlp</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.opentelemetry</groupId>
+          <artifactId>opentelemetry-exporter-sender-jdk</artifactId>
         </exclusion>
         <exclusion>
           <groupId>org.slf4j</groupId>

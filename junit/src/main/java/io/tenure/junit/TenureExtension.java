@@ -1,6 +1,8 @@
 package io.tenure.junit;
 
-import static java.util.Comparator.comparingLong;
+import io.tenure.runtime.outgoing.EffectInputs;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
@@ -51,7 +53,6 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class TenureExtension implements BeforeEachCallback, AfterEachCallback {
   private static final int MAX_ALARMS_PER_ADVANCE = 1_000_000;
 
-  private static final int MAX_OUTGOING_PER_SETTLE = 1_000_000;
 
   private record Settings(
       Map<String, String> config,
@@ -64,12 +65,20 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
 
   private final Map<String, String> config = new ConcurrentHashMap<>();
   private final Map<Class<?>, Application> types = new LinkedHashMap<>();
-  private final Neighbours neighbours = new Neighbours(this::ownerOf);
+  private final Map<String, ObjectType> tested = new HashMap<>();
+
+ /** By the name of the effect's class. */
+ private final Map<String, Function<ByteString, ?>> replacements = new ConcurrentHashMap<>();
+
+ private final Queue<Runnable> closings = new ArrayDeque<>();
   private final Map<Id, TestObject<?>> objects = new LinkedHashMap<>();
   private volatile Instant now = Instant.parse("2030-01-01T00:00:00Z");
   private volatile int runsPerTurn = 2;
   private volatile Caller caller;
-  private Settings beforeTest;
+  private Settings beforeTest; private boolean isSettling;
+
+ /** Null until the test first needs it. */
+ private LocalCluster cluster;
 
   /** Returns the object of this class and name, which exists from its first use. */
   @SuppressWarnings("unchecked")
@@ -83,12 +92,7 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
                   types.computeIfAbsent(type, this::load).type(typeName).orElseThrow();
               return new TestObject<>(
                   type,
-                  new SimulatedOwner(
-                      loaded,
-                      typeName + "/" + name,
-                      () -> runsPerTurn,
-                      () -> Optional.ofNullable(caller),
-                      neighbours));
+                  new LocalClient(this, loaded, typeName + "/" + name));
             });
   }
 
@@ -96,16 +100,28 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
     return Application.of(new Environment(config, this::now), type);
   }
 
-  /** Finds a "type/name" among the classes that the test or its objects have named. */
-  private synchronized Optional<SimulatedOwner> ownerOf(String object) {
-    String[] typeAndName = object.split("/", 2);
-    return Stream.concat(
-            types.keySet().stream(),
-            types.values().stream().flatMap(it -> it.referredClasses().stream()))
-        .filter(type -> Application.typeName(type).equals(typeAndName[0]))
-        .findFirst()
-        .map(type -> object(type.asSubclass(DurableObject.class), typeAndName[1]).owner());
-  }
+  /** Finds a type among the classes that the test or its objects have named. */
+ private Optional<ObjectType> typeNamed(String name) {
+   return Optional.ofNullable(tested.computeIfAbsent(name, _ -> Stream.concat(types.keySet().stream(), types.values().stream().flatMap(it -> it.referredClasses().stream()))
+     .filter(type -> Application.typeName(type).equals(name)).findFirst()
+     .flatMap(type -> types.computeIfAbsent(type, this::load).type(name))
+     .map(type -> new TestedType(type, this)).orElse(null)));
+ }
+
+ LocalCluster cluster() { cluster = cluster != null ? cluster : new LocalCluster(this::typeNamed, this::now); return cluster; }
+
+ Optional<Caller> caller() { return Optional.ofNullable(caller); }
+
+ /** Null if the real effect is to run. */
+ Function<ByteString, ?> replacementOf(String effectClass) { return replacements.get(effectClass); }
+
+ /** A hook that keeps failing is tried again at any time, but only {@link #settle} reports that. */
+ boolean isSettling() { return isSettling; }
+
+ /** An object has closed a socket. It hears of that once the host has come to rest. */
+ void closeLater(Runnable closing) { closings.add(closing); }
+
+ void dropClosedSockets() { while (!closings.isEmpty()) { closings.remove().run(); } }
 
   /**
    * Delivers all messages and runs all effects, those that follow from them included. Until then
@@ -113,17 +129,7 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
    * hook for, or that of a hook itself, is thrown as an {@link ObjectFailedException}.
    */
   public synchronized void settle() {
-    int finished = 0;
-    for (int before = -1; finished > before; ) {
-      before = finished;
-      for (TestObject<?> object : List.copyOf(objects.values())) {
-        finished += object.owner().finishOldestOutgoing() ? 1 : 0;
-      }
-      if (finished > MAX_OUTGOING_PER_SETTLE) {
-        throw new IllegalStateException(
-            "messages or effects keep coming; does each cause another?");
-      }
-    }
+    isSettling = true; try { do { dropClosedSockets(); cluster().settle(); } while (!closings.isEmpty()); } finally { isSettling = false; }
   }
 
   // Keeps a test from reaching the outside world. Off so that the real effect is tested. Use it for
@@ -134,7 +140,8 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
    */
   public <E extends Effect> TenureExtension replaceEffect(
       Class<E> type, Function<? super E, ?> replacement) {
-    neighbours.replace(type, replacement);
+    var inputs = new EffectInputs(type.getClassLoader());
+ replacements.put(type.getName(), input -> replacement.apply(type.cast(inputs.read(input, type))));
     return this;
   }
 
@@ -157,16 +164,15 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   }
 
   /**
-   * Sets how often each turn is run. With 1, an instance lasts until a crash, or a turn that throws
-   * or deletes the object.
+   * Sets how often each turn is run. With 1, an instance lasts until a crash, or a turn that throws, calls another object, deletes the object, or has to load part of a large state.
    */
   public TenureExtension runsPerTurn(int runs) {
     if (runs < 1) {
       throw new IllegalArgumentException("a turn has to run at least once");
     }
-    runsPerTurn = runs;
-    return this;
-  }
+    runsPerTurn = runs; return this; }
+
+ int runsPerTurn() { return runsPerTurn; }
 
   /**
    * What objects get from {@code now()}. The clock starts at 2030-01-01T00:00Z and stands still.
@@ -180,7 +186,7 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
    * machine.
    */
   public synchronized TenureExtension setTime(Instant time) {
-    now = time;
+    boolean hasChanged = !time.equals(now); now = time; if (hasChanged && cluster != null) { cluster.clockHasChanged(); }
     return this;
   }
 
@@ -193,41 +199,33 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
     Instant end = now.plus(time);
     for (int rung = 0; ; rung++) {
       settle();
-      SimulatedOwner next =
-          objects.values().stream()
-              .map(TestObject::owner)
-              .filter(owner -> owner.nextAlarmMillis() <= end.toEpochMilli())
-              .min(comparingLong(SimulatedOwner::nextAlarmMillis))
-              .orElse(null);
+      String next = cluster().nextToRingBy(end.toEpochMilli()).orElse(null);
       if (next == null) {
         break;
       } else if (rung == MAX_ALARMS_PER_ADVANCE) {
         throw new IllegalStateException("alarms keep ringing; is one always set for the past?");
       }
-      now = Collections.max(List.of(now, Instant.ofEpochMilli(next.nextAlarmMillis())));
-      next.ringAlarm(now.toEpochMilli());
-    }
-    now = end;
+      setTime(Collections.max(List.of(now, Instant.ofEpochMilli(cluster.stored(next).nextAlarmMillis())))); cluster.ringAlarmsOf(next); } setTime(end);
   }
 
   @Override
   public synchronized void beforeEach(ExtensionContext context) {
     beforeTest =
         new Settings(
-            Map.copyOf(config), now, runsPerTurn, caller, Map.copyOf(neighbours.replacements));
+            Map.copyOf(config), now, runsPerTurn, caller, Map.copyOf(replacements));
   }
 
   @Override
   public synchronized void afterEach(ExtensionContext context) {
-    objects.values().forEach(TestObject::forgetEverything);
+    objects.values().forEach(TestObject::forgetEverything); cluster = null; tested.clear(); closings.clear();
     if (beforeTest != null) {
       config.clear();
       config.putAll(beforeTest.config);
       now = beforeTest.now;
       runsPerTurn = beforeTest.runsPerTurn;
       caller = beforeTest.caller;
-      neighbours.replacements.clear();
-      neighbours.replacements.putAll(beforeTest.replacements);
+      replacements.clear();
+      replacements.putAll(beforeTest.replacements);
     }
   }
 }

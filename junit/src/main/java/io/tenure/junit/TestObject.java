@@ -1,5 +1,9 @@
 package io.tenure.junit;
 
+import io.tenure.host.Replies;
+import io.tenure.wire.Reply;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.wire.Status;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
@@ -24,11 +28,11 @@ import java.util.function.Supplier;
 @SuppressWarnings({"FunctionalInterfaceClash", "TypeParameterUnusedInFormals"})
 public final class TestObject<T extends DurableObject> {
   private final Class<T> type;
-  private final SimulatedOwner owner;
+  private final LocalClient client;
 
-  TestObject(Class<T> type, SimulatedOwner owner) {
+  TestObject(Class<T> type, LocalClient client) {
     this.type = type;
-    this.owner = owner;
+    this.client = client;
   }
 
   /** Calls a method by its name, as a client does. It suits any number of arguments. */
@@ -71,7 +75,7 @@ public final class TestObject<T extends DurableObject> {
 
   /** All the events that the object has emitted, oldest first. */
   public <E> List<E> events(Class<E> eventType) {
-    return owner.events().stream().map(json -> this.<E>decode(json, eventType)).toList();
+    return client.events().stream().map(json -> this.<E>decode(json, eventType)).toList();
   }
 
   /** Opens a socket on the object, tells its {@code onPresence}, and returns the socket's id. */
@@ -83,17 +87,17 @@ public final class TestObject<T extends DurableObject> {
    * The same, with parameters for {@code onConnect}, which may refuse it with a {@link Rejected}.
    */
   public String connect(Map<String, String> parameters) {
-    return valueOf(owner.connect(parameters)).toStringUtf8();
+    return valueOf(client.connect(parameters)).toStringUtf8();
   }
 
   /** Makes a call on a socket, as in {@code callOn(socket, () -> room.call(Room::leave))}. */
   public <R> R callOn(String socketId, Supplier<R> call) {
-    return owner.callOn(socketId, call);
+    return client.callOn(socketId, call);
   }
 
   /** The same, for a call that returns nothing. */
   public void callOn(String socketId, Runnable call) {
-    owner.callOn(
+    client.callOn(
         socketId,
         () -> {
           call.run();
@@ -103,19 +107,19 @@ public final class TestObject<T extends DurableObject> {
 
   /** All that the object has sent to this socket with {@code sendTo}, oldest first. */
   public <M> List<M> messages(String socketId, Class<M> messageType) {
-    return owner.messagesTo(socketId).stream()
+    return client.messagesTo(socketId).stream()
         .map(json -> this.<M>decode(json, messageType))
         .toList();
   }
 
   /** False once the test or the object has closed the socket. */
   public boolean isOpen(String socketId) {
-    return owner.isOpen(socketId);
+    return client.isOpen(socketId);
   }
 
   /** Closes the socket, and tells the object's {@code onPresence}. */
   public void disconnect(String socketId) {
-    owner.disconnect(socketId);
+    client.disconnect(socketId);
   }
 
   /**
@@ -123,7 +127,7 @@ public final class TestObject<T extends DurableObject> {
    * again of the sockets that are open. Static fields survive here, though not on a cluster.
    */
   public void crashOwner() {
-    owner.crash();
+    client.crashOwner();
   }
 
   /**
@@ -144,24 +148,21 @@ public final class TestObject<T extends DurableObject> {
    * calls that the test makes from now on. See {@link FrozenOwner#thaw} for what happens next.
    */
   public <R> FrozenOwner<R> freezeOwnerDuring(Supplier<R> call) {
-    return owner.freezeDuring(call);
+    return client.freezeOwnerDuring(call);
   }
 
   /** The same, for a call that returns nothing. */
   public FrozenOwner<Void> freezeOwnerDuring(Runnable call) {
-    return owner.freezeDuring(
+    return client.freezeOwnerDuring(
         () -> {
           call.run();
           return null;
         });
   }
 
-  SimulatedOwner owner() {
-    return owner;
-  }
 
   void forgetEverything() {
-    owner.forgetEverything();
+    client.forgetEverything();
   }
 
   private <R> R invoke(Serializable reference, Object... values) {
@@ -177,20 +178,14 @@ public final class TestObject<T extends DurableObject> {
   }
 
   private ByteString run(String method, Map<String, ?> arguments) {
-    return valueOf(owner.call(method, SimulatedOwner.jsonOf(arguments)));
+    return valueOf(client.call(method, arguments));
   }
 
-  private static ByteString valueOf(Outcome outcome) {
-    return switch (outcome) {
-      case Outcome.Returned returned -> returned.json();
-      case Outcome.Rejected(String detail, String code, String data) ->
-          throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
-      case Outcome.BadArguments bad -> throw new IllegalArgumentException(bad.detail());
-      case Outcome.Failed failed -> throw new ObjectFailedException(failed.detail());
-      case Outcome.Unavailable later -> throw new ObjectFailedException(later.detail());
-      case Outcome.Harmed harmed -> throw new ObjectFailedException(harmed.detail());
-    };
-  }
+  private static ByteString valueOf(Reply reply) {
+ if (reply.getStatus() == Status.OK) { return reply.getValue(); }
+ else if (Replies.answerIn(reply) instanceof CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data))) { throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data)); }
+ String detail = reply.getValue().toStringUtf8();
+ throw reply.getStatus() == Status.BAD_REQUEST ? new IllegalArgumentException(detail) : new ObjectFailedException(detail); }
 
   private <R> R decode(ByteString json, Type as) {
     return JsonMapping.VALUES.readValue(json.toStringUtf8(), JsonMapping.VALUES.constructType(as));

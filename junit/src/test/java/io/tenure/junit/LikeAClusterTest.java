@@ -51,7 +51,17 @@ class LikeAClusterTest {
       isBilled.set(true);
     }
 
-    public void billAndRefund() {
+    public void chargeBothAndRefuse() {
+ object(Lodge.class, "guest").call(Lodge::charge);
+ object(Lodge.class, "register").independently().call(Lodge::charge);
+ object(Lodge.class, "register").independently().call(Lodge::charge);
+ throw new Rejected("full"); }
+
+ public void chargeAndTryTheAgent() {
+ object(Lodge.class, "guest").call(Lodge::charge);
+ try { object(Lodge.class, "agent").call(Lodge::chargeGuestFrom, now().plusSeconds(1)); } catch (Rejected _) { isBilled.set(true); } }
+
+ public void billAndRefund() {
       setAlarm("refund", now());
     }
 
@@ -118,16 +128,27 @@ class LikeAClusterTest {
     assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne();
   }
 
-  /** Expected to fail: see journal/bugs/test-kit-answers-otherwise-than-a-cluster.md. */
   @Test
-  void alarmLeavesOutTheRefundThatItHasMade_itDoesNotTakeEffect_expectedToFail() {
-    var lodge = tenure.object(Lodge.class, "x");
-    lodge.call(Lodge::billAndRefund);
-    tenure.advance(Duration.ofMinutes(1));
+ void alarmRefundsAndThrowsTwice_onlyTheAttemptThatReturnsCounts() {
+ var lodge = tenure.object(Lodge.class, "x"); lodge.call(Lodge::billAndRefund); tenure.advance(Duration.ofMinutes(1));
 
-    assertThatThrownBy(() -> assertThat(lodge.call(Lodge::isBilled)).isFalse())
-        .isInstanceOf(AssertionError.class);
-  }
+ assertThat(lodge.call(Lodge::isBilled)).isTrue();
+ assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne(); }
+
+ @Test
+ void turnThrowsAfterItsCalls_onlyTheIndependentOnesStayDone() {
+ var lodge = tenure.object(Lodge.class, "x");
+
+ assertThatThrownBy(() -> lodge.call(Lodge::chargeBothAndRefuse)).isInstanceOf(Rejected.class);
+
+ assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isZero();
+ assertThat(tenure.object(Lodge.class, "register").call(Lodge::charges)).isEqualTo(2); }
+
+ @Test
+ void turnCatchesItsCalleesRejection_theCallsOfThatCalleeAreRolledBack() {
+ tenure.object(Lodge.class, "x").call(Lodge::chargeAndTryTheAgent);
+
+ assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne(); }
 
   @Test
   void argumentIsHalfAnEmoji_itArrivesAsItIs() {

@@ -1,0 +1,202 @@
+package io.tenure.junit;
+
+import io.tenure.runtime.ObjectType;
+import io.tenure.host.object.Turn;
+import io.tenure.host.Replies;
+import io.tenure.wire.Reply;
+import io.tenure.wire.SocketIds;
+import io.tenure.wire.PresenceReport;
+import java.util.function.Supplier;
+import io.tenure.wire.DirectMessage;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.List;
+import com.google.protobuf.ByteString;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.Connection;
+import io.tenure.wire.Methods;
+import java.util.TreeSet;
+import java.util.ArrayList;
+import io.tenure.runtime.Arguments;
+import java.util.HexFormat;
+import io.tenure.wire.Call;
+import io.tenure.wire.Status;
+/** The test's calls and sockets to one object, as an edge would pass them on. The extension is its lock. */
+final class LocalClient {
+  private final TenureExtension test;
+  private final ObjectType type;
+  private final String object;
+  private final List<String> sockets = new ArrayList<>();
+  private final List<DirectMessage> received = new ArrayList<>();
+  private long socketCount;
+
+  /** 0 until a socket needs one from the present owner. */
+  private long subscription;
+
+  /** 0 unless the test is making calls on a socket. */
+  private long callingSocket;
+
+  /** What a frozen owner has in memory. It is null except while that is about to run its turn. */
+  private Turn waking;
+
+  LocalClient(TenureExtension test, ObjectType type, String object) {
+    this.test = test;
+    this.type = type;
+    this.object = object;
+  }
+
+  Reply call(String method, Map<String, ?> arguments) {
+    synchronized (test) {
+      if (!type.methods().contains(method)) {
+        throw new IllegalArgumentException("there is no method '%s'; there are %s".formatted(method, new TreeSet<>(type.methods())));
+      }
+      ByteString json = jsonOf(arguments);
+      if (waking != null) {
+        type.newInstance(object).run(method, new Arguments(json, /* fromQuery= */ false, test::caller, callingSocket), waking);
+        waking = null;
+      }
+      Reply reply = send(method, json, callingSocket);
+      test.dropClosedSockets();
+      return reply;
+    }
+  }
+
+  private Reply send(String method, ByteString json, long socket) {
+    Call.Builder call = Call.newBuilder().setObject(object).setMethod(method).setArguments(json).setSocket(socket);
+    test.caller().ifPresent(it -> call.getCallerBuilder().setSubject(it.subject()).setClaims(ByteString.copyFromUtf8(it.claims().toString())));
+    return test.cluster().call(call);
+  }
+
+  /** Bytes keep half an emoji, which a string would lose on its way to UTF-8. */
+  private static ByteString jsonOf(Object value) {
+    return ByteString.copyFrom(JsonMapping.VALUES.writeValueAsBytes(value));
+  }
+
+  List<ByteString> events() {
+    synchronized (test) {
+      return List.copyOf(test.cluster().stored(object).events);
+    }
+  }
+
+  /** Returns the socket's id as the reply's value, if it is admitted. */
+  Reply connect(Map<String, String> parameters) {
+    synchronized (test) {
+      subscribe();
+      long socket = SocketIds.create(LocalCluster.EDGE, ++socketCount << Short.SIZE);
+      String id = SocketIds.format(socket);
+      if (type.hasConnectHook()) {
+        Reply reply = send(Methods.CONNECT, jsonOf(Map.of("connection", new Connection(id, parameters))), socket);
+        if (reply.getStatus() != Status.OK) {
+          return reply;
+        }
+      }
+      sockets.add(id);
+      report(PresenceReport.newBuilder().addJoined(id));
+      test.dropClosedSockets();
+      return Replies.ok().setValue(ByteString.copyFromUtf8(id)).build();
+    }
+  }
+
+  boolean isOpen(String socket) {
+    synchronized (test) {
+      return sockets.contains(socket);
+    }
+  }
+
+  <R> R callOn(String socket, Supplier<R> call) {
+    synchronized (test) {
+      requireOpen(socket);
+      callingSocket = HexFormat.fromHexDigitsToLong(socket);
+      try {
+        return call.get();
+      } finally {
+        callingSocket = 0;
+      }
+    }
+  }
+
+  List<ByteString> messagesTo(String socket) {
+    synchronized (test) {
+      return received.stream().filter(it -> it.getSocketsList().contains(socket)).takeWhile(it -> !it.getCloses()).map(DirectMessage::getPayload).toList();
+    }
+  }
+
+  void disconnect(String socket) {
+    synchronized (test) {
+      requireOpen(socket);
+      sockets.remove(socket);
+      report(PresenceReport.newBuilder().addLeft(socket));
+      test.dropClosedSockets();
+    }
+  }
+
+  private void requireOpen(String socket) {
+    if (!isOpen(socket)) {
+      throw new IllegalArgumentException("no socket with the id " + socket + " is open");
+    }
+  }
+
+  private void subscribe() {
+    if (subscription == 0) {
+      subscription = test.cluster().subscribe(object, events -> events.getDirectList().forEach(this::receive));
+      report(PresenceReport.newBuilder().setWhole(true).addAllJoined(sockets));
+    }
+  }
+
+  private void receive(DirectMessage message) {
+    received.add(message);
+    if (message.getCloses()) {
+      test.closeLater(() -> message.getSocketsList().stream().filter(this::isOpen).forEach(this::disconnect));
+    }
+  }
+
+  private void report(PresenceReport.Builder change) {
+    test.cluster().report(change.setSubscription(subscription));
+  }
+
+  void crashOwner() {
+    synchronized (test) {
+      test.cluster().replaceOwnerOf(object);
+      subscription = 0;
+      if (!sockets.isEmpty()) {
+        subscribe();
+        test.dropClosedSockets();
+      }
+    }
+  }
+
+  <R> FrozenOwner<R> freezeOwnerDuring(Supplier<R> call) {
+    synchronized (test) {
+      Turn stale = test.cluster().stored(object).snapshot();
+      var isThawed = new AtomicBoolean();
+      crashOwner();
+      return () -> {
+        if (isThawed.getAndSet(true)) {
+          throw new IllegalStateException("this owner has been thawed already");
+        }
+        return wake(stale, call);
+      };
+    }
+  }
+
+  private <R> R wake(Turn stale, Supplier<R> call) {
+    synchronized (test) {
+      waking = stale;
+      try {
+        R result = call.get();
+        if (waking != null) {
+          throw new IllegalStateException("the code that was given made no call to this object");
+        }
+        return result;
+      } finally {
+        waking = null;
+      }
+    }
+  }
+
+  void forgetEverything() {
+    subscription = 0;
+    sockets.clear();
+    received.clear();
+  }
+}
