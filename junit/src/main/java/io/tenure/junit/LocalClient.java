@@ -1,27 +1,31 @@
 package io.tenure.junit;
 
-import io.tenure.runtime.ObjectType;
-import io.tenure.host.object.Turn;
+import com.google.protobuf.ByteString;
+import io.tenure.api.Connection;
+import io.tenure.api.spi.JsonMapping;
 import io.tenure.host.Replies;
+import io.tenure.host.object.Turn;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
+import io.tenure.wire.Call;
+import io.tenure.wire.DirectMessage;
+import io.tenure.wire.Methods;
+import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Reply;
 import io.tenure.wire.SocketIds;
-import io.tenure.wire.PresenceReport;
-import java.util.function.Supplier;
-import io.tenure.wire.DirectMessage;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.List;
-import com.google.protobuf.ByteString;
-import io.tenure.api.spi.JsonMapping;
-import io.tenure.api.Connection;
-import io.tenure.wire.Methods;
-import java.util.TreeSet;
-import java.util.ArrayList;
-import io.tenure.runtime.Arguments;
-import java.util.HexFormat;
-import io.tenure.wire.Call;
 import io.tenure.wire.Status;
-/** The test's calls and sockets to one object, as an edge would pass them on. The extension is its lock. */
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/**
+ * The test's calls and sockets to one object, as an edge would pass them on. The extension is its
+ * lock.
+ */
 final class LocalClient {
   private final TenureExtension test;
   private final ObjectType type;
@@ -48,11 +52,17 @@ final class LocalClient {
   Reply call(String method, Map<String, ?> arguments) {
     synchronized (test) {
       if (!type.methods().contains(method)) {
-        throw new IllegalArgumentException("there is no method '%s'; there are %s".formatted(method, new TreeSet<>(type.methods())));
+        throw new IllegalArgumentException(
+            "there is no method '%s'; there are %s"
+                .formatted(method, new TreeSet<>(type.methods())));
       }
       ByteString json = jsonOf(arguments);
       if (waking != null) {
-        type.newInstance(object).run(method, new Arguments(json, /* fromQuery= */ false, test::caller, callingSocket), waking);
+        type.newInstance(object)
+            .run(
+                method,
+                new Arguments(json, /* fromQuery= */ false, test::caller, callingSocket),
+                waking);
         waking = null;
       }
       Reply reply = send(method, json, callingSocket);
@@ -62,8 +72,14 @@ final class LocalClient {
   }
 
   private Reply send(String method, ByteString json, long socket) {
-    Call.Builder call = Call.newBuilder().setObject(object).setMethod(method).setArguments(json).setSocket(socket);
-    test.caller().ifPresent(it -> call.getCallerBuilder().setSubject(it.subject()).setClaims(ByteString.copyFromUtf8(it.claims().toString())));
+    Call.Builder call =
+        Call.newBuilder().setObject(object).setMethod(method).setArguments(json).setSocket(socket);
+    test.caller()
+        .ifPresent(
+            it ->
+                call.getCallerBuilder()
+                    .setSubject(it.subject())
+                    .setClaims(ByteString.copyFromUtf8(it.claims().toString())));
     return test.cluster().call(call);
   }
 
@@ -85,7 +101,11 @@ final class LocalClient {
       long socket = SocketIds.create(LocalCluster.EDGE, ++socketCount << Short.SIZE);
       String id = SocketIds.format(socket);
       if (type.hasConnectHook()) {
-        Reply reply = send(Methods.CONNECT, jsonOf(Map.of("connection", new Connection(id, parameters))), socket);
+        Reply reply =
+            send(
+                Methods.CONNECT,
+                jsonOf(Map.of("connection", new Connection(id, parameters))),
+                socket);
         if (reply.getStatus() != Status.OK) {
           return reply;
         }
@@ -117,7 +137,11 @@ final class LocalClient {
 
   List<ByteString> messagesTo(String socket) {
     synchronized (test) {
-      return received.stream().filter(it -> it.getSocketsList().contains(socket)).takeWhile(it -> !it.getCloses()).map(DirectMessage::getPayload).toList();
+      return received.stream()
+          .filter(it -> it.getSocketsList().contains(socket))
+          .takeWhile(it -> !it.getCloses())
+          .map(DirectMessage::getPayload)
+          .toList();
     }
   }
 
@@ -138,7 +162,8 @@ final class LocalClient {
 
   private void subscribe() {
     if (subscription == 0) {
-      subscription = test.cluster().subscribe(object, events -> events.getDirectList().forEach(this::receive));
+      subscription =
+          test.cluster().subscribe(object, events -> events.getDirectList().forEach(this::receive));
       report(PresenceReport.newBuilder().setWhole(true).addAllJoined(sockets));
     }
   }
@@ -146,7 +171,8 @@ final class LocalClient {
   private void receive(DirectMessage message) {
     received.add(message);
     if (message.getCloses()) {
-      test.closeLater(() -> message.getSocketsList().stream().filter(this::isOpen).forEach(this::disconnect));
+      test.closeLater(
+          () -> message.getSocketsList().stream().filter(this::isOpen).forEach(this::disconnect));
     }
   }
 

@@ -1,59 +1,62 @@
 package io.tenure.junit;
 
+import static java.util.Comparator.comparingLong;
+
+import com.google.protobuf.Message;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.host.Host;
+import io.tenure.host.Replies;
+import io.tenure.host.Request;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.state.MemoryBudget;
+import io.tenure.runtime.ObjectType;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Contested;
+import io.tenure.wire.Echo;
 import io.tenure.wire.Events;
-import java.util.SplittableRandom;
-import io.tenure.wire.Reply;
+import io.tenure.wire.Formats;
+import io.tenure.wire.Group;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Operation;
 import io.tenure.wire.PresenceReport;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.time.InstantSource;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import io.tenure.wire.Subscribe;
+import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
-import com.google.protobuf.Message;
-import io.tenure.host.Host;
-import io.tenure.wire.Status;
-import java.util.random.RandomGenerator;
-import io.tenure.wire.Operation;
-import io.tenure.wire.ClaimAhead;
-import java.util.Optional;
-import io.tenure.wire.Question;
-import io.tenure.host.Request;
-import java.util.function.BooleanSupplier;
-import io.tenure.wire.Group;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import io.tenure.cluster.Layout;
-import io.tenure.runtime.ObjectType;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import io.tenure.wire.Answer;
-import io.tenure.host.Replies;
-import java.util.function.Function;
-import io.tenure.wire.Address;
 import java.util.LinkedHashMap;
-import io.tenure.wire.Batch;
-import io.tenure.cluster.Context;
-import static java.util.Comparator.comparingLong;
-import java.util.ArrayDeque;
-import io.tenure.wire.BatchResult;
-import java.util.Queue;
-import io.tenure.wire.Formats;
-import io.tenure.host.lease.IdleRelease;
-import java.util.SequencedMap;
-import io.tenure.wire.Subscribe;
+import java.util.LinkedHashSet;
 import java.util.List;
-import io.tenure.wire.Echo;
-import io.tenure.wire.Timeouts;
-import io.tenure.host.state.MemoryBudget;
-import io.tenure.wire.Call;
-import io.tenure.wire.ClusterMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
 /**
- * A real {@link Host} on the test's thread, so that turns, calls, messages and alarms are run by the
- * same code as on a cluster. This class stands in for the rest: the edge, the network and the shard.
+ * A real {@link Host} on the test's thread, so that turns, calls, messages and alarms are run by
+ * the same code as on a cluster. This class stands in for the rest: the edge, the network and the
+ * shard.
  */
 final class LocalCluster {
   static final Address EDGE = Address.edgeLane("test", 0);
@@ -81,7 +84,10 @@ final class LocalCluster {
 
   private final Set<String> withOutbox = new LinkedHashSet<>();
 
-  /** By object and hook, how its last run has failed. A cluster only logs that, but a test must hear of it. */
+  /**
+   * By object and hook, how its last run has failed. A cluster only logs that, but a test must hear
+   * of it.
+   */
   private final SequencedMap<String, String> hookFailures = new LinkedHashMap<>();
 
   private long lastCallId;
@@ -89,20 +95,34 @@ final class LocalCluster {
   LocalCluster(Function<String, Optional<ObjectType>> types, InstantSource clock) {
     this.types = types;
     this.loop = new TestLoop(clock);
-    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1).setFormat(Formats.NEWEST).addNodes(SELF);
-    map.addGroupsBuilder().setId(SHARD).setKind(Group.Kind.SHARD).setHome(NODE).addMembers(NODE).addHosts(NODE);
+    ClusterMap.Builder map =
+        ClusterMap.newBuilder().setVersion(1).setFormat(Formats.NEWEST).addNodes(SELF);
+    map.addGroupsBuilder()
+        .setId(SHARD)
+        .setKind(Group.Kind.SHARD)
+        .setHome(NODE)
+        .addMembers(NODE)
+        .addHosts(NODE);
     var layout = new Layout(map.build());
-    this.host = new Host(
-        new Context(SELF, Address.host(NODE), loop, this::sent, new WithoutJitter(new SplittableRandom(1)), () -> layout, new CompositeMeterRegistry()),
-        types,
-        (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
-        IdleRelease.after(Duration.ofDays(3650)),
-        MemoryBudget.of(Runtime.getRuntime()::maxMemory),
-        this::route,
-        effect -> {
-          outgoing.add(effect);
-          return () -> {};
-        });
+    this.host =
+        new Host(
+            new Context(
+                SELF,
+                Address.host(NODE),
+                loop,
+                this::sent,
+                new WithoutJitter(new SplittableRandom(1)),
+                () -> layout,
+                new CompositeMeterRegistry()),
+            types,
+            (_, code, finished, _) -> loop.execute(() -> finished.accept(code.get())),
+            IdleRelease.after(Duration.ofDays(3650)),
+            MemoryBudget.of(Runtime.getRuntime()::maxMemory),
+            this::route,
+            effect -> {
+              outgoing.add(effect);
+              return () -> {};
+            });
   }
 
   /** Retries then come at times that a test can count on. */
@@ -122,7 +142,9 @@ final class LocalCluster {
     return stored.computeIfAbsent(object, _ -> new StoredObject());
   }
 
-  /** Makes a client's call, and returns once it and all that follows from it at once has been saved. */
+  /**
+   * Makes a client's call, and returns once it and all that follows from it at once has been saved.
+   */
   Reply call(Call.Builder call) {
     List<Reply> replies = new ArrayList<>(1);
     send(call, replies::add);
@@ -133,7 +155,9 @@ final class LocalCluster {
 
   /** Returns the number of the subscription. */
   long subscribe(String object, Consumer<Events> listener) {
-    long number = call(Call.newBuilder().setObject(object).setSubscribe(Subscribe.getDefaultInstance())).getId();
+    long number =
+        call(Call.newBuilder().setObject(object).setSubscribe(Subscribe.getDefaultInstance()))
+            .getId();
     subscriptions.put(number, listener);
     return number;
   }
@@ -145,7 +169,8 @@ final class LocalCluster {
 
   /** The object's next turn is that of a new owner, which has only what was saved. */
   void replaceOwnerOf(String object) {
-    host.receive(LEADER, Contested.newBuilder().setShard(SHARD).setObject(object).setIsMoving(true).build());
+    host.receive(
+        LEADER, Contested.newBuilder().setShard(SHARD).setObject(object).setIsMoving(true).build());
     loop.runUntilIdle();
     if (withOutbox.contains(object)) {
       host.receive(EDGE, ClaimAhead.newBuilder().setShard(SHARD).setObject(object).build());
@@ -161,11 +186,19 @@ final class LocalCluster {
 
   /** The object whose alarm is due first, if any is by then. */
   Optional<String> nextToRingBy(long millis) {
-    return stored.keySet().stream().filter(it -> stored(it).nextAlarmMillis() <= millis).min(comparingLong(it -> stored(it).nextAlarmMillis()));
+    return stored.keySet().stream()
+        .filter(it -> stored(it).nextAlarmMillis() <= millis)
+        .min(comparingLong(it -> stored(it).nextAlarmMillis()));
   }
 
   void ringAlarmsOf(String object) {
-    host.receive(LEADER, WakeUp.newBuilder().setShard(SHARD).setObject(object).setNowMillis(loop.wallMillis()).build());
+    host.receive(
+        LEADER,
+        WakeUp.newBuilder()
+            .setShard(SHARD)
+            .setObject(object)
+            .setNowMillis(loop.wallMillis())
+            .build());
     catchUp();
   }
 
@@ -173,7 +206,8 @@ final class LocalCluster {
   void settle() {
     for (int finished = 0; !withOutbox.isEmpty(); finished++) {
       if (finished > MAX_OUTGOING_PER_SETTLE) {
-        throw new IllegalStateException("messages or effects keep coming; does each cause another?");
+        throw new IllegalStateException(
+            "messages or effects keep coming; does each cause another?");
       }
       await(() -> !outgoing.isEmpty() || withOutbox.isEmpty() || !hookFailures.isEmpty());
       if (!outgoing.isEmpty()) {
@@ -201,29 +235,35 @@ final class LocalCluster {
     long sinceNanos = loop.nanoTime();
     while (!condition.getAsBoolean()) {
       if (loop.nanoTime() - sinceNanos > PATIENCE_NANOS) {
-        throw new IllegalStateException("the objects make no progress; these have unfinished messages or effects: " + withOutbox);
+        throw new IllegalStateException(
+            "the objects make no progress; these have unfinished messages or effects: "
+                + withOutbox);
       }
       loop.runNext();
     }
   }
 
   private void send(Call.Builder call, Consumer<Reply> then) {
-    Call addressed = call.setId(++lastCallId).setShard(SHARD).setChosen(true).clearTimeLeftMillis().build();
+    Call addressed =
+        call.setId(++lastCallId).setShard(SHARD).setChosen(true).clearTimeLeftMillis().build();
     awaitingReply.put(addressed.getId(), then);
     loop.execute(() -> host.receive(EDGE, addressed));
   }
 
   private void route(Call call, BooleanSupplier maySend, Consumer<Reply> then) {
-    Runnable delivery = () -> {
-      if (!maySend.getAsBoolean()) {
-        then.accept(Reply.newBuilder().setStatus(Status.INTERRUPTED).build());
-      } else if (types.apply(Request.typeNameOf(call.getObject())).isEmpty()) {
-        String advice = "the test knows no class for %s; get any object of that class from it first".formatted(call.getObject());
-        then.accept(Replies.error(Status.UNKNOWN_TYPE, advice).build());
-      } else {
-        send(call.toBuilder(), then);
-      }
-    };
+    Runnable delivery =
+        () -> {
+          if (!maySend.getAsBoolean()) {
+            then.accept(Reply.newBuilder().setStatus(Status.INTERRUPTED).build());
+          } else if (types.apply(Request.typeNameOf(call.getObject())).isEmpty()) {
+            String advice =
+                "the test knows no class for %s; get any object of that class from it first"
+                    .formatted(call.getObject());
+            then.accept(Replies.error(Status.UNKNOWN_TYPE, advice).build());
+          } else {
+            send(call.toBuilder(), then);
+          }
+        };
     if (call.getOrigin().hasEnvelope()) {
       outgoing.add(delivery);
     } else {
@@ -232,20 +272,23 @@ final class LocalCluster {
   }
 
   private void sent(Address to, Message message) {
-    loop.execute(() -> {
-      switch (message) {
-        case Reply reply -> awaitingReply.remove(reply.getId()).accept(reply);
-        case Events events -> subscriptions.getOrDefault(events.getSubscription(), _ -> {}).accept(events);
-        case Batch batch -> host.receive(to, apply(batch));
-        case Question question -> host.receive(to, answer(question));
-        case Echo echo -> host.receive(to, echo);
-        default -> {}
-      }
-    });
+    loop.execute(
+        () -> {
+          switch (message) {
+            case Reply reply -> awaitingReply.remove(reply.getId()).accept(reply);
+            case Events events ->
+                subscriptions.getOrDefault(events.getSubscription(), _ -> {}).accept(events);
+            case Batch batch -> host.receive(to, apply(batch));
+            case Question question -> host.receive(to, answer(question));
+            case Echo echo -> host.receive(to, echo);
+            default -> {}
+          }
+        });
   }
 
   private BatchResult apply(Batch batch) {
-    BatchResult.Builder result = BatchResult.newBuilder().setShard(SHARD).setTenancy(TENANCY).setNumber(batch.getNumber());
+    BatchResult.Builder result =
+        BatchResult.newBuilder().setShard(SHARD).setTenancy(TENANCY).setNumber(batch.getNumber());
     for (Operation operation : batch.getOperationsList()) {
       String object = operation.getObject();
       if (operation.hasClaim()) {
@@ -259,11 +302,17 @@ final class LocalCluster {
         }
       }
     }
-    return result.setVerdict(BatchResult.Verdict.APPLIED).setKeyClock(KeyClock.newBuilder().setNowMillis(loop.wallMillis())).build();
+    return result
+        .setVerdict(BatchResult.Verdict.APPLIED)
+        .setKeyClock(KeyClock.newBuilder().setNowMillis(loop.wallMillis()))
+        .build();
   }
 
   private Answer answer(Question question) {
     Answer.Builder answer = Answer.newBuilder().setId(question.getId());
-    return (question.hasLoad() ? answer.setPage(stored(question.getObject()).wholeState()) : answer.setTenancy(TENANCY)).build();
+    return (question.hasLoad()
+            ? answer.setPage(stored(question.getObject()).wholeState())
+            : answer.setTenancy(TENANCY))
+        .build();
   }
 }

@@ -1,33 +1,37 @@
 package io.tenure.junit;
 
-import java.util.List;
-import io.tenure.host.object.Turn;
-import io.tenure.runtime.alarms.AlarmTable;
-import io.tenure.wire.StateKeys;
-import io.tenure.wire.Commit;
-import io.tenure.wire.Page;
-import io.tenure.wire.Lease;
 import com.google.protobuf.ByteString;
+import io.tenure.host.object.Turn;
 import io.tenure.host.outbox.OutboxRows;
-import java.util.NavigableMap;
+import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.ClaimResult;
-import java.util.TreeMap;
-import java.util.ArrayList;
+import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Lease;
 import io.tenure.wire.OutboxHead;
+import io.tenure.wire.Page;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 /** What a shard would have on disk of one object. */
 final class StoredObject {
   /** A deletion leaves them, since a test asks for all that were ever emitted. */
   final List<ByteString> events = new ArrayList<>();
 
-  private final NavigableMap<ByteString, Entry> rows = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private final NavigableMap<ByteString, Entry> rows =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   private final Lease.Builder lease = Lease.newBuilder();
 
   /** The grant has the whole state, so that no turn is run again merely to load some. */
   ClaimResult.Builder claim(long tenancy) {
     lease.setTenancy(tenancy).setEpoch(lease.getEpoch() + 1).setLastEvent(events.size());
-    lease.setOutboxMillis(outbox().getWakeMillis()).setHasLastingRows(rows.ceilingKey(StateKeys.LASTING) != null);
+    lease
+        .setOutboxMillis(outbox().getWakeMillis())
+        .setHasLastingRows(rows.ceilingKey(StateKeys.LASTING) != null);
     return ClaimResult.newBuilder().setLease(lease).setState(wholeState());
   }
 
@@ -41,18 +45,24 @@ final class StoredObject {
       rows.headMap(StateKeys.LASTING).clear();
     }
     commit.getClearsList().forEach(keys -> rows.subMap(keys.getFrom(), keys.getTo()).clear());
-    commit.getWritesList().forEach(write -> rows.compute(write.getKey(), (_, _) -> write.hasValue() ? write : null));
+    commit
+        .getWritesList()
+        .forEach(write -> rows.compute(write.getKey(), (_, _) -> write.hasValue() ? write : null));
     events.addAll(commit.getEventsList());
   }
 
   OutboxHead outbox() {
-    return new OutboxRows(viewOf(rows.subMap(StateKeys.OUTBOX_HEAD, true, StateKeys.OUTBOX_HEAD, true))).head();
+    return new OutboxRows(
+            viewOf(rows.subMap(StateKeys.OUTBOX_HEAD, true, StateKeys.OUTBOX_HEAD, true)))
+        .head();
   }
 
   /** The time of the next attempt at any of the object's alarms. */
   long nextAlarmMillis() {
     Entry table = rows.get(AlarmTable.KEY);
-    return table == null ? Long.MAX_VALUE : AlarmTable.decode(table.getValue()).dueAt(Long.MAX_VALUE).getFirst().nextMillis();
+    return table == null
+        ? Long.MAX_VALUE
+        : AlarmTable.decode(table.getValue()).dueAt(Long.MAX_VALUE).getFirst().nextMillis();
   }
 
   /** A turn on the present state, which nothing will commit. */

@@ -1,9 +1,5 @@
 package io.tenure.junit;
 
-import io.tenure.runtime.outgoing.EffectInputs;
-import java.util.ArrayDeque;
-import java.util.Queue;
-
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.DurableObject;
@@ -12,14 +8,17 @@ import io.tenure.api.Json;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.outgoing.EffectInputs;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -53,7 +52,6 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 public final class TenureExtension implements BeforeEachCallback, AfterEachCallback {
   private static final int MAX_ALARMS_PER_ADVANCE = 1_000_000;
 
-
   private record Settings(
       Map<String, String> config,
       Instant now,
@@ -67,18 +65,19 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   private final Map<Class<?>, Application> types = new LinkedHashMap<>();
   private final Map<String, ObjectType> tested = new HashMap<>();
 
- /** By the name of the effect's class. */
- private final Map<String, Function<ByteString, ?>> replacements = new ConcurrentHashMap<>();
+  /** By the name of the effect's class. */
+  private final Map<String, Function<ByteString, ?>> replacements = new ConcurrentHashMap<>();
 
- private final Queue<Runnable> closings = new ArrayDeque<>();
+  private final Queue<Runnable> closings = new ArrayDeque<>();
   private final Map<Id, TestObject<?>> objects = new LinkedHashMap<>();
   private volatile Instant now = Instant.parse("2030-01-01T00:00:00Z");
   private volatile int runsPerTurn = 2;
   private volatile Caller caller;
-  private Settings beforeTest; private boolean isSettling;
+  private Settings beforeTest;
+  private boolean isSettling;
 
- /** Null until the test first needs it. */
- private LocalCluster cluster;
+  /** Null until the test first needs it. */
+  private LocalCluster cluster;
 
   /** Returns the object of this class and name, which exists from its first use. */
   @SuppressWarnings("unchecked")
@@ -90,9 +89,7 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
               String typeName = Application.typeName(type);
               ObjectType loaded =
                   types.computeIfAbsent(type, this::load).type(typeName).orElseThrow();
-              return new TestObject<>(
-                  type,
-                  new LocalClient(this, loaded, typeName + "/" + name));
+              return new TestObject<>(type, new LocalClient(this, loaded, typeName + "/" + name));
             });
   }
 
@@ -101,27 +98,52 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   }
 
   /** Finds a type among the classes that the test or its objects have named. */
- private Optional<ObjectType> typeNamed(String name) {
-   return Optional.ofNullable(tested.computeIfAbsent(name, _ -> Stream.concat(types.keySet().stream(), types.values().stream().flatMap(it -> it.referredClasses().stream()))
-     .filter(type -> Application.typeName(type).equals(name)).findFirst()
-     .flatMap(type -> types.computeIfAbsent(type, this::load).type(name))
-     .map(type -> new TestedType(type, this)).orElse(null)));
- }
+  private Optional<ObjectType> typeNamed(String name) {
+    return Optional.ofNullable(
+        tested.computeIfAbsent(
+            name,
+            _ ->
+                Stream.concat(
+                        types.keySet().stream(),
+                        types.values().stream().flatMap(it -> it.referredClasses().stream()))
+                    .filter(type -> Application.typeName(type).equals(name))
+                    .findFirst()
+                    .flatMap(type -> types.computeIfAbsent(type, this::load).type(name))
+                    .map(type -> new TestedType(type, this))
+                    .orElse(null)));
+  }
 
- LocalCluster cluster() { cluster = cluster != null ? cluster : new LocalCluster(this::typeNamed, this::now); return cluster; }
+  LocalCluster cluster() {
+    cluster = cluster != null ? cluster : new LocalCluster(this::typeNamed, this::now);
+    return cluster;
+  }
 
- Optional<Caller> caller() { return Optional.ofNullable(caller); }
+  Optional<Caller> caller() {
+    return Optional.ofNullable(caller);
+  }
 
- /** Null if the real effect is to run. */
- Function<ByteString, ?> replacementOf(String effectClass) { return replacements.get(effectClass); }
+  /** Null if the real effect is to run. */
+  Function<ByteString, ?> replacementOf(String effectClass) {
+    return replacements.get(effectClass);
+  }
 
- /** A hook that keeps failing is tried again at any time, but only {@link #settle} reports that. */
- boolean isSettling() { return isSettling; }
+  /**
+   * A hook that keeps failing is tried again at any time, but only {@link #settle} reports that.
+   */
+  boolean isSettling() {
+    return isSettling;
+  }
 
- /** An object has closed a socket. It hears of that once the host has come to rest. */
- void closeLater(Runnable closing) { closings.add(closing); }
+  /** An object has closed a socket. It hears of that once the host has come to rest. */
+  void closeLater(Runnable closing) {
+    closings.add(closing);
+  }
 
- void dropClosedSockets() { while (!closings.isEmpty()) { closings.remove().run(); } }
+  void dropClosedSockets() {
+    while (!closings.isEmpty()) {
+      closings.remove().run();
+    }
+  }
 
   /**
    * Delivers all messages and runs all effects, those that follow from them included. Until then
@@ -129,7 +151,15 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
    * hook for, or that of a hook itself, is thrown as an {@link ObjectFailedException}.
    */
   public synchronized void settle() {
-    isSettling = true; try { do { dropClosedSockets(); cluster().settle(); } while (!closings.isEmpty()); } finally { isSettling = false; }
+    isSettling = true;
+    try {
+      do {
+        dropClosedSockets();
+        cluster().settle();
+      } while (!closings.isEmpty());
+    } finally {
+      isSettling = false;
+    }
   }
 
   // Keeps a test from reaching the outside world. Off so that the real effect is tested. Use it for
@@ -141,7 +171,8 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   public <E extends Effect> TenureExtension replaceEffect(
       Class<E> type, Function<? super E, ?> replacement) {
     var inputs = new EffectInputs(type.getClassLoader());
- replacements.put(type.getName(), input -> replacement.apply(type.cast(inputs.read(input, type))));
+    replacements.put(
+        type.getName(), input -> replacement.apply(type.cast(inputs.read(input, type))));
     return this;
   }
 
@@ -164,15 +195,20 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
   }
 
   /**
-   * Sets how often each turn is run. With 1, an instance lasts until a crash, or a turn that throws, calls another object, deletes the object, or has to load part of a large state.
+   * Sets how often each turn is run. With 1, an instance lasts until a crash, or a turn that
+   * throws, calls another object, deletes the object, or has to load part of a large state.
    */
   public TenureExtension runsPerTurn(int runs) {
     if (runs < 1) {
       throw new IllegalArgumentException("a turn has to run at least once");
     }
-    runsPerTurn = runs; return this; }
+    runsPerTurn = runs;
+    return this;
+  }
 
- int runsPerTurn() { return runsPerTurn; }
+  int runsPerTurn() {
+    return runsPerTurn;
+  }
 
   /**
    * What objects get from {@code now()}. The clock starts at 2030-01-01T00:00Z and stands still.
@@ -186,7 +222,11 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
    * machine.
    */
   public synchronized TenureExtension setTime(Instant time) {
-    boolean hasChanged = !time.equals(now); now = time; if (hasChanged && cluster != null) { cluster.clockHasChanged(); }
+    boolean hasChanged = !time.equals(now);
+    now = time;
+    if (hasChanged && cluster != null) {
+      cluster.clockHasChanged();
+    }
     return this;
   }
 
@@ -205,19 +245,26 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
       } else if (rung == MAX_ALARMS_PER_ADVANCE) {
         throw new IllegalStateException("alarms keep ringing; is one always set for the past?");
       }
-      setTime(Collections.max(List.of(now, Instant.ofEpochMilli(cluster.stored(next).nextAlarmMillis())))); cluster.ringAlarmsOf(next); } setTime(end);
+      setTime(
+          Collections.max(
+              List.of(now, Instant.ofEpochMilli(cluster.stored(next).nextAlarmMillis()))));
+      cluster.ringAlarmsOf(next);
+    }
+    setTime(end);
   }
 
   @Override
   public synchronized void beforeEach(ExtensionContext context) {
     beforeTest =
-        new Settings(
-            Map.copyOf(config), now, runsPerTurn, caller, Map.copyOf(replacements));
+        new Settings(Map.copyOf(config), now, runsPerTurn, caller, Map.copyOf(replacements));
   }
 
   @Override
   public synchronized void afterEach(ExtensionContext context) {
-    objects.values().forEach(TestObject::forgetEverything); cluster = null; tested.clear(); closings.clear();
+    objects.values().forEach(TestObject::forgetEverything);
+    cluster = null;
+    tested.clear();
+    closings.clear();
     if (beforeTest != null) {
       config.clear();
       config.putAll(beforeTest.config);

@@ -1,18 +1,26 @@
 package io.tenure.junit;
 
-import java.time.InstantSource;
+import static java.util.Comparator.comparingLong;
+
 import io.tenure.loop.Loop;
 import java.time.Duration;
-import static java.util.Comparator.comparingLong;
+import java.time.InstantSource;
 import java.util.PriorityQueue;
-/** A host's loop that runs on the test's thread. Its time passes only when there is nothing else to do. */
+
+/**
+ * A host's loop that runs on the test's thread. Its time passes only when there is nothing else to
+ * do.
+ */
 final class TestLoop implements Loop {
-  /** A host waits for less than this to batch its work, and for more before it tries anything again. */
+  /**
+   * A host waits for less than this to batch its work, and for more before it tries anything again.
+   */
   private static final long BRIEF_NANOS = Duration.ofMillis(25).toNanos();
 
   private record Task(long dueNanos, long number, boolean isBrief, Runnable code) {}
 
-  private final PriorityQueue<Task> tasks = new PriorityQueue<>(comparingLong(Task::dueNanos).thenComparingLong(Task::number));
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(comparingLong(Task::dueNanos).thenComparingLong(Task::number));
   private final InstantSource clock;
   private long nowNanos;
   private long lastNumber;

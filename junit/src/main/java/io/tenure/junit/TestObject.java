@@ -1,16 +1,16 @@
 package io.tenure.junit;
 
-import io.tenure.host.Replies;
-import io.tenure.wire.Reply;
-import io.tenure.runtime.outgoing.CallAnswer;
-import io.tenure.wire.Status;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
+import io.tenure.host.Replies;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import java.io.Serializable;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
@@ -160,7 +160,6 @@ public final class TestObject<T extends DurableObject> {
         });
   }
 
-
   void forgetEverything() {
     client.forgetEverything();
   }
@@ -182,10 +181,17 @@ public final class TestObject<T extends DurableObject> {
   }
 
   private static ByteString valueOf(Reply reply) {
- if (reply.getStatus() == Status.OK) { return reply.getValue(); }
- else if (Replies.answerIn(reply) instanceof CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data))) { throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data)); }
- String detail = reply.getValue().toStringUtf8();
- throw reply.getStatus() == Status.BAD_REQUEST ? new IllegalArgumentException(detail) : new ObjectFailedException(detail); }
+    if (reply.getStatus() == Status.OK) {
+      return reply.getValue();
+    } else if (Replies.answerIn(reply)
+        instanceof CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data))) {
+      throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
+    }
+    String detail = reply.getValue().toStringUtf8();
+    throw reply.getStatus() == Status.BAD_REQUEST
+        ? new IllegalArgumentException(detail)
+        : new ObjectFailedException(detail);
+  }
 
   private <R> R decode(ByteString json, Type as) {
     return JsonMapping.VALUES.readValue(json.toStringUtf8(), JsonMapping.VALUES.constructType(as));

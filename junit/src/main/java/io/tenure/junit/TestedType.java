@@ -1,30 +1,34 @@
 package io.tenure.junit;
 
-import io.tenure.runtime.ObjectType;
-import java.util.Set;
-import io.tenure.host.object.Turn;
-import java.util.function.Function;
+import com.google.protobuf.ByteString;
 import io.tenure.api.Failure;
-import io.tenure.runtime.TurnState;
 import io.tenure.api.Json;
-import java.util.Map;
+import io.tenure.api.Rejected;
+import io.tenure.host.object.Turn;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.EffectRun;
-import io.tenure.runtime.Outcome;
-import com.google.protobuf.ByteString;
-import io.tenure.api.Rejected;
-import java.util.Optional;
 import io.tenure.runtime.outgoing.Outgoing;
-import io.tenure.runtime.Arguments;
 import java.util.HashMap;
 import java.util.HashSet;
-/** A user's type as the extension gives it to the host. It repeats turns and effects, and reports failed hooks. */
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * A user's type as the extension gives it to the host. It repeats turns and effects, and reports
+ * failed hooks.
+ */
 final class TestedType implements ObjectType {
   private final ObjectType type;
   private final TenureExtension test;
 
   /** The keys of the effects that have been run, and the outcomes of those that have a stand-in. */
- private final Set<String> begun = new HashSet<>();
+  private final Set<String> begun = new HashSet<>();
 
   private final Map<String, Outcome> replaced = new HashMap<>();
 
@@ -37,29 +41,45 @@ final class TestedType implements ObjectType {
   }
 
   @Override
-  public Set<String> methods() { return type.methods(); }
+  public Set<String> methods() {
+    return type.methods();
+  }
 
   @Override
-  public Set<String> readOnlyMethods() { return type.readOnlyMethods(); }
+  public Set<String> readOnlyMethods() {
+    return type.readOnlyMethods();
+  }
 
   @Override
-  public boolean hasPresenceHook() { return type.hasPresenceHook(); }
+  public boolean hasPresenceHook() {
+    return type.hasPresenceHook();
+  }
 
   @Override
-  public boolean hasConnectHook() { return type.hasConnectHook(); }
+  public boolean hasConnectHook() {
+    return type.hasConnectHook();
+  }
 
   @Override
-  public boolean hasAlarmHook() { return type.hasAlarmHook(); }
+  public boolean hasAlarmHook() {
+    return type.hasAlarmHook();
+  }
 
   /** If the object has no hook for a failure, the test hears of it instead. */
   @Override
-  public boolean hasUndeliveredHook() { return true; }
+  public boolean hasUndeliveredHook() {
+    return true;
+  }
 
   @Override
-  public boolean hasEffectHook() { return true; }
+  public boolean hasEffectHook() {
+    return true;
+  }
 
   @Override
-  public Optional<Outcome.BadArguments> check(String method, Arguments arguments) { return type.check(method, arguments); }
+  public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
+    return type.check(method, arguments);
+  }
 
   /** All runs but the last are by owners that are lost before they can save anything of them. */
   @Override
@@ -75,18 +95,28 @@ final class TestedType implements ObjectType {
       var _ = type.runEffect(new EffectRun(run.object(), effect, epoch - lost, _ -> {}));
     }
     TestLoop loop = test.cluster().loop;
-    return type.runEffect(new EffectRun(run.object(), effect, epoch, event -> {
-      run.progress().emit(event);
-      // An effect waits while too many of its events are unsaved, and no other thread would save them.
-      loop.runUntilIdle();
-    }));
+    return type.runEffect(
+        new EffectRun(
+            run.object(),
+            effect,
+            epoch,
+            event -> {
+              run.progress().emit(event);
+              // An effect waits while too many of its events are unsaved, and no other thread would
+              // save them.
+              loop.runUntilIdle();
+            }));
   }
 
   private static Outcome outcomeOf(Function<ByteString, ?> standIn, ByteString input) {
     try {
-      return new Outcome.Returned(ByteString.copyFromUtf8(String.valueOf(Json.of(standIn.apply(input)))));
+      return new Outcome.Returned(
+          ByteString.copyFromUtf8(String.valueOf(Json.of(standIn.apply(input)))));
     } catch (Rejected rejected) {
-      return new Outcome.Rejected(rejected.getMessage(), rejected.code().orElse(""), rejected.data().map(Json::toString).orElse("null"));
+      return new Outcome.Rejected(
+          rejected.getMessage(),
+          rejected.code().orElse(""),
+          rejected.data().map(Json::toString).orElse("null"));
     } catch (RuntimeException e) {
       return new Outcome.Failed(e.toString());
     }
@@ -108,7 +138,8 @@ final class TestedType implements ObjectType {
 
     @Override
     public Outcome run(String method, Arguments arguments, TurnState state) {
-      if (arguments.report() != null && !(method.equals(EFFECT_HOOK) ? type.hasEffectHook() : type.hasUndeliveredHook())) {
+      if (arguments.report() != null
+          && !(method.equals(EFFECT_HOOK) ? type.hasEffectHook() : type.hasUndeliveredHook())) {
         return standInForHook(method, arguments.report().answer().failure());
       }
       var turn = (Turn) state;
@@ -130,7 +161,11 @@ final class TestedType implements ObjectType {
 
     private Outcome standInForHook(String hook, Failure failure) {
       if (failure != null) {
-        test.cluster().hookRan(object, hook, "%s has no %s to hear of this: %s".formatted(object, hook, failure.detail()));
+        test.cluster()
+            .hookRan(
+                object,
+                hook,
+                "%s has no %s to hear of this: %s".formatted(object, hook, failure.detail()));
       }
       return new Outcome.Returned(ByteString.EMPTY);
     }
@@ -138,9 +173,14 @@ final class TestedType implements ObjectType {
     private void noteIfHook(String method, Arguments arguments, Outcome outcome) {
       if (arguments.report() != null && test.isSettling()) {
         String failure = "%s of %s must not fail: %s".formatted(method, object, outcome);
-        test.cluster().hookRan(object, method, outcome instanceof Outcome.Returned ? null : failure);
+        test.cluster()
+            .hookRan(object, method, outcome instanceof Outcome.Returned ? null : failure);
       } else if (method.equals(ALARM_HOOK) || method.equals(PRESENCE_HOOK)) {
-        test.cluster().hookRan(object, method + arguments.json().toStringUtf8(), outcome instanceof Outcome.Failed(String detail) ? detail : null);
+        test.cluster()
+            .hookRan(
+                object,
+                method + arguments.json().toStringUtf8(),
+                outcome instanceof Outcome.Failed(String detail) ? detail : null);
       }
     }
   }

@@ -52,16 +52,22 @@ class LikeAClusterTest {
     }
 
     public void chargeBothAndRefuse() {
- object(Lodge.class, "guest").call(Lodge::charge);
- object(Lodge.class, "register").independently().call(Lodge::charge);
- object(Lodge.class, "register").independently().call(Lodge::charge);
- throw new Rejected("full"); }
+      object(Lodge.class, "guest").call(Lodge::charge);
+      object(Lodge.class, "register").independently().call(Lodge::charge);
+      object(Lodge.class, "register").independently().call(Lodge::charge);
+      throw new Rejected("full");
+    }
 
- public void chargeAndTryTheAgent() {
- object(Lodge.class, "guest").call(Lodge::charge);
- try { object(Lodge.class, "agent").call(Lodge::chargeGuestFrom, now().plusSeconds(1)); } catch (Rejected _) { isBilled.set(true); } }
+    public void chargeAndTryTheAgent() {
+      object(Lodge.class, "guest").call(Lodge::charge);
+      try {
+        object(Lodge.class, "agent").call(Lodge::chargeGuestFrom, now().plusSeconds(1));
+      } catch (Rejected _) {
+        isBilled.set(true);
+      }
+    }
 
- public void billAndRefund() {
+    public void billAndRefund() {
       setAlarm("refund", now());
     }
 
@@ -129,26 +135,31 @@ class LikeAClusterTest {
   }
 
   @Test
- void alarmRefundsAndThrowsTwice_onlyTheAttemptThatReturnsCounts() {
- var lodge = tenure.object(Lodge.class, "x"); lodge.call(Lodge::billAndRefund); tenure.advance(Duration.ofMinutes(1));
+  void alarmRefundsAndThrowsTwice_onlyTheAttemptThatReturnsCounts() {
+    var lodge = tenure.object(Lodge.class, "x");
+    lodge.call(Lodge::billAndRefund);
+    tenure.advance(Duration.ofMinutes(1));
 
- assertThat(lodge.call(Lodge::isBilled)).isTrue();
- assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne(); }
+    assertThat(lodge.call(Lodge::isBilled)).isTrue();
+    assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne();
+  }
 
- @Test
- void turnThrowsAfterItsCalls_onlyTheIndependentOnesStayDone() {
- var lodge = tenure.object(Lodge.class, "x");
+  @Test
+  void turnThrowsAfterItsCalls_onlyTheIndependentOnesStayDone() {
+    var lodge = tenure.object(Lodge.class, "x");
 
- assertThatThrownBy(() -> lodge.call(Lodge::chargeBothAndRefuse)).isInstanceOf(Rejected.class);
+    assertThatThrownBy(() -> lodge.call(Lodge::chargeBothAndRefuse)).isInstanceOf(Rejected.class);
 
- assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isZero();
- assertThat(tenure.object(Lodge.class, "register").call(Lodge::charges)).isEqualTo(2); }
+    assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isZero();
+    assertThat(tenure.object(Lodge.class, "register").call(Lodge::charges)).isEqualTo(2);
+  }
 
- @Test
- void turnCatchesItsCalleesRejection_theCallsOfThatCalleeAreRolledBack() {
- tenure.object(Lodge.class, "x").call(Lodge::chargeAndTryTheAgent);
+  @Test
+  void turnCatchesItsCalleesRejection_theCallsOfThatCalleeAreRolledBack() {
+    tenure.object(Lodge.class, "x").call(Lodge::chargeAndTryTheAgent);
 
- assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne(); }
+    assertThat(tenure.object(Lodge.class, "guest").call(Lodge::charges)).isOne();
+  }
 
   @Test
   void argumentIsHalfAnEmoji_itArrivesAsItIs() {

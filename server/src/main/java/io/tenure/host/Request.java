@@ -1,12 +1,12 @@
 package io.tenure.host;
 
-import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.api.Caller;
 import io.tenure.api.Json;
 import io.tenure.flow.Deadline;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.StoredKeys;
+import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.object.Work;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.usage.CallTrace;
@@ -42,8 +42,8 @@ public final class Request {
   public final String typeName;
   public final Work work;
 
- /** Null unless a client has written its key in quotes or in capitals. */
- public final UsualSpelling usualSpelling;
+  /** Null unless a client has written its key in quotes or in capitals. */
+  public final UsualSpelling usualSpelling;
 
   private final Replier replier;
   private final Deadline deadline;
@@ -73,7 +73,8 @@ public final class Request {
     this.edge = edge;
     this.call = call;
     this.typeName = typeName;
-    this.work = work; this.usualSpelling = UsualSpelling.of(call);
+    this.work = work;
+    this.usualSpelling = UsualSpelling.of(call);
     this.replier = replier;
   }
 

@@ -97,6 +97,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
       return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
     }
 
+    noteEnding(turnState, thrown);
     Throwable failure = guarded.fault() == null ? thrown : guarded.fault();
     // The sender's jar has bound the same arguments, so only this jar can be at fault if they do
     // not
@@ -107,6 +108,14 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     return waitsForJar
         ? method.failures().waitForJar(failure, name())
         : method.failures().outcomeOf(failure, name());
+  }
+
+  private static void noteEnding(TurnState turnState, Throwable thrown) {
+    try {
+      turnState.callJournal().runEndedWith(thrown);
+    } catch (Throwable _) {
+      // The exception's own getCause has thrown, so it names no call as its cause.
+    }
   }
 
   private Object argumentFor(Report report) {

@@ -1,7 +1,7 @@
 package io.tenure.wire;
 
-import java.util.UUID;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /**

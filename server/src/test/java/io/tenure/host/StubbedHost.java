@@ -138,6 +138,12 @@ public final class StubbedHost {
     this.host = new Host(context, name -> types.apply(name), turns, idleRelease, memory);
   }
 
+  /** Changes the jar, as a reload does. */
+  public void deploy(Function<String, Optional<ObjectType>> next) {
+    types = next;
+    host.releaseObjects();
+  }
+
   public void take(Call call) {
     host.receive(EDGE, call);
   }

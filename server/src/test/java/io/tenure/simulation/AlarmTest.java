@@ -158,7 +158,9 @@ class AlarmTest {
   @Test
   void typeIsMissingForAWhile_theAlarmIsKept() {
     set(X, "wake", 1000, 0);
-    bench.cluster.deploy(_ -> Optional.empty()); world.runFor(10_000); bench.cluster.deploy(bench.types::type);
+    bench.cluster.deploy(_ -> Optional.empty());
+    world.runFor(10_000);
+    bench.cluster.deploy(bench.types::type);
     world.runFor(30_000);
 
     assertThat(fatesOf(bench, X).get("wake").rings()).isOne();

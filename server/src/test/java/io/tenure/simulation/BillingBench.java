@@ -21,10 +21,13 @@ final class BillingBench {
   final World world;
   final SimNetwork network;
 
-  BillingBench(Duration keyWindow) {
+  int lostAnswers;
+
+  BillingBench(Duration keyWindow, int format) {
     bench = new Workbench(1, keyWindow, Biller.class);
     world = bench.world;
     network = bench.cluster.network;
+    bench.cluster.setFormat(format, network.nodes.values());
     setMood("payer", "");
     bench.home = "c";
     setMood("account", "");
@@ -60,13 +63,15 @@ final class BillingBench {
         message -> {
           if (message instanceof Call call && call.getMethod().equals("charge")) {
             keys.add(call.getKey());
-            if (keys.size() >= number) {
+            int earlier = call.getOrigin().getTransaction().getProgress().getWritingCalls();
+            if (Math.max(keys.size(), earlier + 1) >= number) {
               ids.add(call.getId());
             }
           }
           return message instanceof Reply reply
               && reply.getStatus() == Status.OK
-              && ids.contains(reply.getId());
+              && ids.contains(reply.getId())
+              && ++lostAnswers > 0;
         };
   }
 

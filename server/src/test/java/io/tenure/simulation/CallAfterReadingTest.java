@@ -6,10 +6,15 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.edge.Code;
+import io.tenure.wire.Formats;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A turn may call a method that writes for as long as its own code has only read. */
+/**
+ * Until calls are atomic, a turn may call a method that writes for as long as its own code has only
+ * read.
+ */
 class CallAfterReadingTest {
   public static final class Basket extends DurableObject {
     private final DurableMap<String> items = map("items", String.class);
@@ -34,6 +39,11 @@ class CallAfterReadingTest {
   }
 
   private final Workbench bench = new Workbench(1, Basket.class);
+
+  @BeforeEach
+  void stayAtTheFirstFormat() {
+    bench.cluster.setFormat(Formats.FIRST, bench.cluster.network.nodes.values());
+  }
 
   @Test
   void turnAsksForTheSizeOfAMapThatKeptNoCount_itMayCall() {

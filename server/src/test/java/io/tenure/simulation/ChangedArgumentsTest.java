@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
-import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
-import io.tenure.wire.Entry;
 import io.tenure.wire.Methods;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
-import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +16,6 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +30,8 @@ class ChangedArgumentsTest {
   private final Workbench bench = new Workbench(1, Tally.class);
   private final SimNetwork network = bench.cluster.network;
 
+  private int lostAnswers;
+
   @BeforeEach
   void collectFive() {
     add(PART, 5);
@@ -43,39 +41,34 @@ class ChangedArgumentsTest {
 
   @ParameterizedTest
   @FieldSource("TURNS")
-  void callTimesOutForMinutesWhileAClientWrites_theWriteWaitsAndNothingIsLost(String turn) {
+  void callTimesOutForMinutesWhileAClientWrites_theWriteIsTakenAndNothingIsLost(String turn) {
     beginAndLoseTheAnswer(turn);
     keepAdding(PART, 3);
     bench.world.runFor(120_000);
-    assertThat(read(PART, "sum")).isEqualTo(5);
+    assertThat(read(PART, "sum")).isEqualTo(8);
     network.loses = _ -> false;
-    bench.world.runFor(10_000);
+    bench.world.runFor(200_000);
 
-    assertSums(3, 5);
+    assertSums(0, 8);
     assertThatTheNextTurnTakesEffect(turn);
   }
 
   @ParameterizedTest
   @FieldSource("TURNS")
-  void ownerCrashesInMidCallWhileAClientWaits_theTurnEndsFirstAndNothingIsLost(String turn) {
-    SimNode owner = ownerOfPart();
-    beginAndLoseTheAnswer(turn);
+  void ownerCrashesInMidCallWhileAClientWaits_nothingIsLost(String turn) {
+    SimNode owner = beginAndLoseTheAnswer(turn);
     keepAdding(PART, 3);
     crash(owner);
     bench.world.runFor(10_000);
 
-    assertSums(3, 5);
+    assertFlushedOnceOf(8);
     assertThatTheNextTurnTakesEffect(turn);
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, true"})
-  void ownerRestartsOrIsOfAnOlderVersion_itsAlarmEndsBeforeAWaitingCall(
-      boolean restarts, boolean isOlder) {
-    SimNode owner = ownerOfPart();
-    network.forger =
-        (_, _, message) -> isOlder && message instanceof Batch it ? withoutTheRow(it) : message;
-    beginAndLoseTheAnswer("alarm");
+  @ValueSource(booleans = {true, false})
+  void ownerCrashesInItsAlarmsCall_nothingIsLostWhetherOrNotItRestarts(boolean restarts) {
+    SimNode owner = beginAndLoseTheAnswer("alarm");
     bench.send(PART, "add", Map.of("amount", 3), "three", _ -> {});
     crash(owner);
     if (restarts) {
@@ -83,22 +76,7 @@ class ChangedArgumentsTest {
     }
     bench.world.runFor(30_000);
 
-    assertSums(3, 5);
-  }
-
-  /** Hosts of version d105f5d5 save no row for an unfinished turn. */
-  private static Batch withoutTheRow(Batch batch) {
-    Batch.Builder older = batch.toBuilder();
-    for (Operation.Builder operation : older.getOperationsBuilderList()) {
-      if (operation.hasCommit()) {
-        List<Entry> others =
-            operation.getCommit().getWritesList().stream()
-                .filter(it -> it.getKey().byteAt(0) != StateKeys.UNFINISHED_TURN)
-                .toList();
-        operation.getCommitBuilder().clearWrites().addAllWrites(others);
-      }
-    }
-    return older.build();
+    assertFlushedOnceOf(8);
   }
 
   private void assertThatTheNextTurnTakesEffect(String turn) {
@@ -111,10 +89,9 @@ class ChangedArgumentsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void hookPassesAnEffectsValueAndItsOwnerCrashes_itIsGivenTheSameValueAgain(boolean isCalled) {
+  void hookPassesAnEffectsValueAndItsOwnerCrashes_onlyOneValueIsPassed(boolean isCalled) {
     setStyle(PART, "drawn");
-    SimNode owner = ownerOfPart();
-    beginAndLoseTheAnswer("effect");
+    SimNode owner = beginAndLoseTheAnswer("effect");
     crash(owner);
     if (isCalled) {
       keepAdding(PART, 0);
@@ -127,28 +104,27 @@ class ChangedArgumentsTest {
 
   @ParameterizedTest
   @FieldSource("TURNS")
-  void turnPassesWhatItReadFromAnotherObject_aFurtherAttemptReadsTheSame(String turn) {
+  void turnPassesWhatItReadFromAnotherObject_onlyTheLastReadingIsPassed(String turn) {
     add("tally/price", 5);
     setStyle(PART, "quoted");
-    SimNode owner = ownerOfPart();
-    beginAndLoseTheAnswer(turn);
+    SimNode owner = beginAndLoseTheAnswer(turn);
     add("tally/price", 2);
     crash(owner);
     bench.world.runFor(40_000);
 
-    assertSums(0, 5);
+    assertSums(-2, 7);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"alarm", "effect", "undelivered"})
-  void secondCalleeFailsForSeconds_theWriteWaitsAndNothingIsLost(String turn) {
+  void secondCalleeFailsForSeconds_theWriteIsTakenAndNothingIsLost(String turn) {
     beginWithABrokenAuditor(turn);
     keepAdding(PART, 3);
     bench.world.runFor(15_000);
     setStyle(AUDITOR, "");
-    bench.world.runFor(5000);
+    bench.world.runFor(30_000);
 
-    assertSums(3, 5);
+    assertSums(0, 8);
   }
 
   @Test
@@ -163,36 +139,32 @@ class ChangedArgumentsTest {
   }
 
   @Test
-  void alarmThrowsOnceAfterItsCall_itRunsAgainBeforeTheNextWrite() {
+  void alarmThrowsOnceAfterItsCall_thatCallIsRolledBack() {
     setStyle(PART, "throws once");
     bench.call(PART, "begin", Map.of("turn", "alarm"));
     bench.world.runFor(700);
-    assertSums(5, 5);
+    assertSums(5, 0);
     add(PART, 3);
     bench.world.runFor(5000);
 
-    assertSums(3, 5);
+    assertFlushedOnceOf(8);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"alarm", "effect", "undelivered"})
-  void turnThrowsUntilAWriteChangesItsArguments_itIsToldSoAndNeverThatItSucceeded(String turn) {
+  void turnThrowsUntilAWriteChangesItsArguments_onlyTheNewOnesAreApplied(String turn) {
     setStyle(PART, "broken");
     bench.call(PART, "begin", Map.of("turn", turn));
     bench.world.runFor(5000);
     add(PART, 3);
     setStyle(PART, "");
     bench.world.runFor(30_000);
-    assertSums(8, 5);
 
-    setStyle(PART, "catches");
-    bench.world.runFor(60_000);
-    assertThat(bench.call(PART, "style", Map.of()).asString()).isEqualTo("key_reused");
-    assertSums(8, 5);
+    assertSums(0, 8);
   }
 
   @Test
-  void clientRetriesAfterAnotherHasChangedTheArguments_itIsToldThatTheOutcomeIsUnknown() {
+  void clientRetriesAfterAnotherHasChangedTheArguments_onlyTheNewOnesAreApplied() {
     loseAnswersOfTotal();
     assertThat(bench.await(PART, "flush", Map.of(), "key").code()).isEqualTo(Code.TIMEOUT);
     network.loses = _ -> false;
@@ -200,14 +172,12 @@ class ChangedArgumentsTest {
 
     Result retry = bench.await(PART, "flush", Map.of(), "key");
 
-    assertThat(retry.code()).isEqualTo(Code.OBJECT_FAILED);
-    assertThat(retry.mayHaveApplied()).isTrue();
-    assertThat(retry.value().toStringUtf8()).contains("other arguments");
-    assertSums(8, 5);
+    assertThat(retry.code()).isEqualTo(Code.OK);
+    assertSums(0, 8);
   }
 
   @Test
-  void objectThatRefusesWritesIsDeleted_itTakesWritesAgain() {
+  void objectWhoseAlarmIsStuckIsDeleted_itTakesWrites() {
     beginAndLoseTheAnswer("alarm");
     bench.call(PART, Methods.DELETE, Map.of());
 
@@ -233,14 +203,24 @@ class ChangedArgumentsTest {
     setStyle(PART, "audited");
     bench.call(PART, "begin", Map.of("turn", turn));
     bench.world.runFor(5000);
-    assertSums(5, 5);
+    assertSums(5, 0);
   }
 
-  private void beginAndLoseTheAnswer(String turn) {
+  /** Returns the host that runs the turn. */
+  private SimNode beginAndLoseTheAnswer(String turn) {
+    List<String> callers = new ArrayList<>();
+    network.forger =
+        (from, _, message) -> {
+          if (message instanceof Call call && call.getOrigin().getObject().equals(PART)) {
+            callers.add(from.node());
+          }
+          return message;
+        };
     loseAnswersOfTotal();
     bench.call(PART, "begin", Map.of("turn", turn));
     bench.world.runFor(2500);
-    assertThat(read(TOTAL, "sum")).isPositive();
+    assertThat(lostAnswers).isPositive();
+    return network.nodes.get(callers.getLast());
   }
 
   private void loseAnswersOfTotal() {
@@ -252,12 +232,9 @@ class ChangedArgumentsTest {
           }
           return message instanceof Reply reply
               && reply.getStatus() == Status.OK
-              && ids.contains(reply.getId());
+              && ids.contains(reply.getId())
+              && ++lostAnswers > 0;
         };
-  }
-
-  private SimNode ownerOfPart() {
-    return network.nodes.get(bench.await(PART, "add", Map.of("amount", 0), "").owner());
   }
 
   private void crash(SimNode owner) {
@@ -291,6 +268,12 @@ class ChangedArgumentsTest {
 
   private long read(String object, String method) {
     return bench.call(object, method, Map.of()).asLong();
+  }
+
+  /** A waiting write may come before the next attempt or after it. */
+  private void assertFlushedOnceOf(long all) {
+    assertThat(read(PART, "flushes")).isOne();
+    assertThat(read(TOTAL, "sum")).isIn(5L, all).isEqualTo(all - read(PART, "sum"));
   }
 
   private void assertSums(long part, long total) {

@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.api.CallFailed;
 import io.tenure.api.Cell;
@@ -271,16 +270,14 @@ class ChangedJarMessagesTest {
     assertThat(notesOf("agent/x")).isEqualTo("a;");
   }
 
-  /** Expected to fail: see journal/bugs/added-member-drops-messages.md. */
   @Test
-  void messageRepeatsAnAppliedCallWithAnAddedMember_itTakesEffect_expectedToFail() {
+  void messageRepeatsItsCallWithAnAddedMember_itTakesEffect() {
     jars.put("agent", oldJar);
     order("shop/x", "quote");
 
     changeJar("agent", bench.types);
     assertThat(notesOf("depot/x")).containsOnlyOnce("Line");
-    String notes = notesOf("agent/x");
-    assertThatThrownBy(() -> assertThat(notes).isEqualTo("a;")).isInstanceOf(AssertionError.class);
+    assertThat(notesOf("agent/x")).isEqualTo("a;");
   }
 
   @Test

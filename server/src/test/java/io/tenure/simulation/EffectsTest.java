@@ -1,15 +1,15 @@
 package io.tenure.simulation;
 
-import io.tenure.runtime.ObjectType;
-import io.tenure.runtime.Outcome;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import static io.tenure.simulation.TradingStorm.diaryOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
 import io.tenure.simulation.Trader.Note;
 import io.tenure.simulation.Trader.Visit;
 import io.tenure.wire.WakeUp;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -129,19 +129,27 @@ class EffectsTest {
   @Test
   void hookCannotRunForAWhile_itIsRetried_andTheEffectIsNotRunAgain() {
     boolean[] isBroken = {true};
- // Another jar would mean another activation, which runs the effect again. So this type fails at will.
- InvocationHandler type = (_, method, arguments) -> {
-   Object result = method.invoke(bench.types.type("trader").orElseThrow(), arguments);
-   return result instanceof ObjectType.Instance sound
-       ? (ObjectType.Instance) (name, input, state) -> isBroken[0] && name.equals(ObjectType.EFFECT_HOOK) ? new Outcome.Failed("broken") : sound.run(name, input, state)
-       : result;
- };
- Object failing = Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ObjectType.class}, type);
- bench.cluster.otherTypes = _ -> Optional.of((ObjectType) failing);
- start("ok");
- finish(threads.getFirst());
- world.runFor(10_000);
- isBroken[0] = false;
+    // Another jar would mean another activation, which runs the effect again. So this type fails at
+    // will.
+    InvocationHandler type =
+        (_, method, arguments) -> {
+          Object result = method.invoke(bench.types.type("trader").orElseThrow(), arguments);
+          return result instanceof ObjectType.Instance sound
+              ? (ObjectType.Instance)
+                  (name, input, state) ->
+                      isBroken[0] && name.equals(ObjectType.EFFECT_HOOK)
+                          ? new Outcome.Failed("broken")
+                          : sound.run(name, input, state)
+              : result;
+        };
+    Object failing =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {ObjectType.class}, type);
+    bench.cluster.otherTypes = _ -> Optional.of((ObjectType) failing);
+    start("ok");
+    finish(threads.getFirst());
+    world.runFor(10_000);
+    isBroken[0] = false;
     assertThat(outcomes()).isEmpty();
     world.runFor(20_000);
 

@@ -1,11 +1,11 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.edge.Code;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -38,23 +38,19 @@ class FreshReadsTest {
 
     setReadyAndWait("wallet", true);
 
-    long seats = count("seat");
-    assertThat(count("wallet")).isEqualTo(seats);
-    assertThat(seats).isEqualTo(status().equals("new") ? 0 : 1);
+    assertBookedWithCharges(way.endsWith("nothing") ? 0 : 1);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"goes by its own state", "goes by its own state, and charges nothing"})
-  void alarmGaveItsSeatBackAndItsStateChanges_itDoesNotBelieveInTheSeat(String way) {
+  void alarmGaveItsSeatBackAndItsStateChanges_itTakesASeatAfresh(String way) {
     bench.call(ORDER, "setReady", Map.of("to", false));
     bench.call(ORDER, "begin", Map.of("way", way));
     bench.world.runFor(2500);
 
     setReadyAndWait("order", true);
 
-    assertThat(count("seat")).isZero();
-    assertThat(count("wallet")).isZero();
-    assertThat(status()).isEqualTo("new");
+    assertBookedWithCharges(way.endsWith("nothing") ? 0 : 1);
   }
 
   @ParameterizedTest
@@ -77,7 +73,7 @@ class FreshReadsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"does not wait for the desk", "reports a slow desk"})
-  void deskGaveTheSeatBackAndItsAnswerWasLost_theAlarmDoesNotBelieveInTheSeat(String way) {
+  void deskGaveTheSeatBackAndItsAnswerWasLost_theAlarmTakesASeatAfresh(String way) {
     bench.call(ORDER, "setReady", Map.of("to", false));
     loseTheDesksAnswers();
     bench.call(ORDER, "begin", Map.of("way", way));
@@ -89,11 +85,11 @@ class FreshReadsTest {
     }
     bench.world.runFor(700_000);
 
-    assertThat(status()).isEqualTo("new");
+    assertBookedWithCharges(0);
   }
 
   @Test
-  void deskGaveTheSeatBackUnheardAndTheWalletIsFilled_nothingIsCharged() {
+  void deskGaveTheSeatBackUnheardAndTheWalletIsFilled_itChargesWithASeat() {
     bench.call("checkout/wallet", "setReady", Map.of("to", false));
     bench.call(ORDER, "setReady", Map.of("to", true));
     loseTheDesksAnswers();
@@ -103,33 +99,35 @@ class FreshReadsTest {
 
     setReadyAndWait("wallet", true);
 
-    assertThat(count("wallet")).isZero();
-    assertThat(status()).isEqualTo("new");
+    assertBookedWithCharges(1);
   }
 
-  /** Expected to fail: see journal/bugs/alarm-believes-in-a-call-that-it-took-back.md. */
   @Test
-  void alarmCalledAnObjectTwiceAndTheWalletIsFilled_itTakesEffect_expectedToFail() {
+  void alarmCalledAnObjectTwiceAndTheWalletIsFilled_itTakesEffect() {
     beginWithAnEmptyWallet("tells the desk twice");
-
     setReadyAndWait("wallet", true);
 
-    String status = status();
-    assertThatThrownBy(() -> assertThat(status).isEqualTo("booked"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(status()).isEqualTo("booked");
+    assertThat(count("wallet")).isOne();
   }
 
-  /** Expected to fail: see journal/bugs/alarm-never-sees-its-callee-change.md. */
   @Test
-  void calleeIsCancelledWhileTheAlarmFails_nothingIsCharged_expectedToFail() {
+  void calleeIsCancelledWhileTheAlarmFails_nothingIsCharged() {
     beginWithAnEmptyWallet("unless cancelled");
-    assertThat(count("seat")).isOne();
+    assertThat(count("seat")).isZero();
 
     setReadyAndWait("seat", false);
     setReadyAndWait("wallet", true);
 
-    long charges = count("wallet");
-    assertThatThrownBy(() -> assertThat(charges).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(count("wallet")).isZero();
+    assertThat(count("seat")).isZero();
+    assertThat(status()).isEqualTo("cancelled");
+  }
+
+  private void assertBookedWithCharges(long charges) {
+    assertThat(status()).startsWith("booked");
+    assertThat(count("seat")).isOne();
+    assertThat(count("wallet")).isEqualTo(charges);
   }
 
   private void loseTheDesksAnswers() {
@@ -142,7 +140,7 @@ class FreshReadsTest {
             ids.add(call.getId());
           }
           return message instanceof Reply reply
-              && reply.getFirstClockReadingsCount() > 0
+              && reply.getStatus() == Status.OK
               && ids.contains(reply.getId());
         };
   }

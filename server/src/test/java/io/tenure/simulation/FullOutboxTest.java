@@ -8,6 +8,7 @@ import io.tenure.api.Effect;
 import io.tenure.api.EffectResult;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
+import io.tenure.cluster.Context;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
@@ -109,16 +110,16 @@ class FullOutboxTest {
   }
 
   @Test
-  void turnFindsTheOutboxFullAfterACall_theClientIsNotToldThatNothingHappened() {
+  void turnFindsTheOutboxFullAfterACall_thatCallIsRolledBack() {
     holdBackQuestions();
     order("a", "ask", "b");
     bench.world.runFor(10_000);
 
     Result result = bench.await("worker/a", "callAndAsk", Map.of("peer", "b"), "key");
 
-    assertThat(countOf("tally")).isOne();
-    assertThat(result.code()).isEqualTo(Code.TIMEOUT);
-    assertThat(result.mayHaveApplied()).isTrue();
+    assertThat(countOf("tally")).isZero();
+    assertThat(result.code()).isEqualTo(Code.OVERLOADED);
+    assertThat(result.mayHaveApplied()).isFalse();
   }
 
   private void holdBackQuestions() {

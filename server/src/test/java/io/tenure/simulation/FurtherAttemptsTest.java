@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.edge.Code;
 import io.tenure.wire.Call;
@@ -18,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The log of a turn's earlier calls does not keep a sound further attempt from finishing. */
+/** A turn that needs several attempts finishes, and only the last attempt's calls are applied. */
 class FurtherAttemptsTest {
   private static final String PAYER = "payroll/payer";
   private static final List<String> ACCOUNTS = List.of("ann", "bob", "cy");
@@ -36,21 +35,21 @@ class FurtherAttemptsTest {
   }
 
   @Test
-  void alarmGivesUpAfterRejections_itMayTakeBackAndTellSomebody() {
+  void alarmGivesUpAfterRejections_itTakesBackWhatWasNeverPaid() {
     setReady("bob", false);
     begin("gives up");
 
-    assertFinishesWithPayments(0, 0, 1);
+    assertFinishesWithPayments(-1, 0, 1);
   }
 
   @Test
-  void alarmGivesUpAfterTimeouts_itMayTakeBackAndTellSomebody() {
+  void alarmGivesUpAfterTimeouts_itTakesBackWhatWasNeverPaid() {
     loseAnswersOf("bob");
     begin("gives up");
     bench.world.runFor(60_000);
     network.loses = _ -> false;
 
-    assertFinishesWithPayments(0, 1, 1);
+    assertFinishesWithPayments(-1, 0, 1);
   }
 
   @Test
@@ -58,7 +57,7 @@ class FurtherAttemptsTest {
     loseAnswersOf("bob");
     begin("gives up on the second");
 
-    assertFinishesWithPayments(1, 1, 1);
+    assertFinishesWithPayments(1, 0, 1);
   }
 
   @Test
@@ -66,7 +65,7 @@ class FurtherAttemptsTest {
     loseAnswersOf("bob");
     begin("rewords the timeout");
 
-    assertFinishesWithPayments(1, 1, 0);
+    assertFinishesWithPayments(1, 0, 0);
   }
 
   @ParameterizedTest
@@ -79,7 +78,7 @@ class FurtherAttemptsTest {
     loseAnswersOf("bob");
     begin(way);
 
-    assertFinishesWithPayments(1, 1, toldCy);
+    assertFinishesWithPayments(1, 0, toldCy);
   }
 
   @ParameterizedTest
@@ -94,14 +93,14 @@ class FurtherAttemptsTest {
         "pays cy unless ann has enough",
         "pays cy unless ann's statement has enough"
       })
-  void fallbackWasPaidAndTheFirstChoiceRecovers_onlyTheFallbackIsPaid(String way) {
+  void turnFellBackAndThrewAndTheFirstChoiceRecovers_onlyThatIsPaid(String way) {
     List.of("ann", "bob").forEach(it -> setReady(it, false));
     begin(way);
     setReady("ann", true);
     bench.world.runFor(20_000);
     setReady("bob", true);
 
-    assertFinishesWithPayments(0, 0, 1);
+    assertFinishesWithPayments(1, 0, 0);
   }
 
   @ParameterizedTest
@@ -110,32 +109,26 @@ class FurtherAttemptsTest {
         "asks first, and pays cy unless ann accepts",
         "pays cy unless ann's first part is large"
       })
-  void onlyTheFirstChoiceWouldLetItFinish_thatIsNotPaidBesideTheFallback(String way) {
+  void onlyTheFirstChoiceWouldLetItFinish_onlyThatIsPaid(String way) {
     rejectTwoAndRecover(way);
-    bench.world.runFor(60_000);
 
-    assertThat(bench.call("payroll/ann", "payments", Map.of()).asLong()).isZero();
+    assertFinishesWithPayments(1, 0, 0);
   }
 
-  /** Expected to fail: see journal/bugs/fresh-read-pays-beside-the-fallback.md. */
   @Test
-  void fallbackDependsOnAWordAndTheObstacleOnAnOldRead_theFirstChoiceIsNotPaid_expectedToFail() {
+  void fallbackDependsOnAWordAndTheObstacleOnARead_onlyTheFirstChoiceIsPaid() {
     rejectTwoAndRecover("asks first, and pays cy unless ann thanks");
-    bench.world.runFor(60_000);
 
-    long payments = bench.call("payroll/ann", "payments", Map.of()).asLong();
-    assertThatThrownBy(() -> assertThat(payments).isZero()).isInstanceOf(AssertionError.class);
+    assertFinishesWithPayments(1, 0, 0);
   }
 
-  /** Expected to fail: see journal/bugs/fresh-read-pays-beside-the-fallback.md. */
   @Test
-  void freshReadAddsACallThatHasToAnswerWithAWord_itIsMade_expectedToFail() {
+  void freshReadAddsACallThatHasToAnswerWithAWord_itIsMade() {
     setReady("ann", false);
     begin("demands ann's thanks");
     setReady("ann", true);
 
-    assertThatThrownBy(() -> assertFinishesWithPayments(1, 1, 0))
-        .isInstanceOf(AssertionError.class);
+    assertFinishesWithPayments(1, 1, 0);
   }
 
   @ParameterizedTest
@@ -148,39 +141,34 @@ class FurtherAttemptsTest {
   }
 
   @Test
-  void onlyOneOfTwoRejectionsMadeItThrow_theOtherKeepsItsFallback() {
+  void onlyOneOfTwoRejectionsMadeItThrow_theOthersFallbackIsRolledBack() {
     rejectTwoAndRecover("notes one rejection and checks another");
 
-    assertFinishesWithPayments(1, 0, 1);
+    assertFinishesWithPayments(1, 1, 0);
   }
 
-  /** Expected to fail: see journal/bugs/alarm-that-collects-two-failures-never-ends.md. */
   @Test
-  void alarmCollectsTwoRejections_itGetsOverThem_expectedToFail() {
+  void alarmCollectsTwoRejections_itGetsOverThem() {
     rejectTwoAndRecover("collects two rejections");
 
-    assertThatThrownBy(() -> assertFinishesWithPayments(1, 1, 1))
-        .isInstanceOf(AssertionError.class);
+    assertFinishesWithPayments(1, 1, 1);
   }
 
-  /** Expected to fail: see journal/bugs/alarm-that-stumbles-in-rehearsals-never-ends.md. */
   @ParameterizedTest
   @ValueSource(strings = {"reads each balance", "takes the first receipt"})
-  void alarmStumblesOverEveryInventedResult_itGoesOn_expectedToFail(String way) {
+  void alarmReliesOnTheShapeOfItsResults_itGoesOn(String way) {
     setReady("ann", false);
     begin(way);
     setReady("ann", true);
 
-    assertThatThrownBy(() -> assertFinishesWithPayments(1, 1, 0))
-        .isInstanceOf(AssertionError.class);
+    assertFinishesWithPayments(1, 1, 0);
   }
 
   @Test
-  void alarmNotesTwoRejectionsAndFallsBackByAWord_itsFirstChoiceIsNotPaid() {
+  void alarmNotesTwoRejectionsAndFallsBackByAWord_itsFallbackIsNotPaid() {
     rejectTwoAndRecover("collects two rejections beside a fallback");
-    bench.world.runFor(60_000);
 
-    assertThat(bench.call("payroll/bob", "payments", Map.of()).asLong()).isZero();
+    assertFinishesWithPayments(1, 1, 0);
   }
 
   private void rejectTwoAndRecover(String way) {
@@ -199,7 +187,7 @@ class FurtherAttemptsTest {
     isPastDeadline = true;
     bench.world.runFor(120_000);
 
-    assertFinishesWithPayments(0, 1, 1);
+    assertFinishesWithPayments(0, 0, 1);
   }
 
   @Test
@@ -209,7 +197,7 @@ class FurtherAttemptsTest {
     begin("gives up by the machine's clock");
     isPastDeadline = true;
 
-    assertFinishesWithPayments(0, 1, 1);
+    assertFinishesWithPayments(0, 0, 1);
   }
 
   @Test
@@ -217,7 +205,7 @@ class FurtherAttemptsTest {
     setReady("bob", false);
     begin("expires");
 
-    assertFinishesWithPayments(1, 0, 0);
+    assertFinishesWithPayments(0, 0, 0);
   }
 
   @ParameterizedTest
@@ -239,14 +227,14 @@ class FurtherAttemptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"chooses", "unless paid"})
-  void freshInputsWouldMisleadATurnThatWaitsForACallee_itKeepsTheOldOnes(String way) {
+  @CsvSource({"chooses, 0, 1", "unless paid, 1, 0"})
+  void turnWaitsForACalleeWhileItsInputsChange_itGoesByTheLastOnes(String way, long ann, long cy) {
     setReady("bob", false);
     begin(way);
     bench.world.runFor(20_000);
     setReady("bob", true);
 
-    assertFinishesWithPayments(1, 1, 0);
+    assertFinishesWithPayments(ann, 1, cy);
   }
 
   @Test
@@ -272,12 +260,11 @@ class FurtherAttemptsTest {
     assertFinishesWithPayments(1, 1, 0);
   }
 
-  /** Expected to fail: see journal/bugs/invented-result-refuses-a-sound-turn.md. */
   @Test
-  void retryBeginsWithAnotherMemberAndWantsOneWord_itSucceeds_expectedToFail() {
-    assertThatThrownBy(() -> retryWithMembers("until one does not thank", "ann", "bob,ann"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("OBJECT_FAILED");
+  void retryBeginsWithAnotherMemberAndWantsOneWord_eachIsPaidOnce() {
+    retryWithMembers("until one does not thank", "ann", "bob,ann");
+
+    assertFinishesWithPayments(1, 1, 0);
   }
 
   @ParameterizedTest
@@ -292,7 +279,7 @@ class FurtherAttemptsTest {
     bench.world.runFor(20_000);
     setReady(late, true);
 
-    assertFinishesWithPayments(1, 0, 0);
+    assertFinishesWithPayments(0, 0, 1);
   }
 
   @ParameterizedTest
@@ -306,10 +293,10 @@ class FurtherAttemptsTest {
   }
 
   @Test
-  void memberThatWasPaidLeavesBeforeTheRetry_theRetrySucceeds() {
+  void memberLeavesBeforeTheRetry_itIsNotPaid() {
     retryWithMembers("each", "bob", "bob,cy");
 
-    assertFinishesWithPayments(1, 1, 1);
+    assertFinishesWithPayments(0, 1, 1);
   }
 
   private void retryWithMembers(String way, String late, String members) {

@@ -17,9 +17,8 @@ import org.junit.jupiter.api.Test;
 class LateRetryTest {
   private final Workbench bench = new Workbench(1, Duration.ofSeconds(60), Till.class);
 
-  /** Expected to fail: see journal/bugs/late-retry-of-a-half-done-call-is-a-500.md. */
   @Test
-  void itIsToldThatItsKeyHasExpired_expectedToFail() {
+  void noAttemptIsAppliedUntilOneHearsFromItsCallee() {
     bench.call("till/x", "add", Map.of());
     bench.home = "c";
     bench.call("till/y", "add", Map.of());
@@ -31,9 +30,12 @@ class LateRetryTest {
       last = forward();
     }
 
+    assertThat(last.code()).isEqualTo(Code.TIMEOUT);
+    assertThat(bench.call("till/y", "total", Map.of()).asInt()).isOne();
+
+    bench.cluster.network.loses = _ -> false;
+    assertThat(forward().code()).isEqualTo(Code.OK);
     assertThat(bench.call("till/y", "total", Map.of()).asInt()).isEqualTo(2);
-    assertThat(last.mayHaveApplied()).isTrue();
-    assertThat(last.code()).as("it should be KEY_EXPIRED").isEqualTo(Code.OBJECT_FAILED);
   }
 
   private Result forward() {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
-import io.tenure.wire.Methods;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Reply;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,12 +42,19 @@ class ObjectCallsTest {
     assertThat(failureOf("addAtRandom", Map.of("to", "c"))).contains("must repeat its calls");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"writeThenCall", "readThenCall"})
-  void turnHasWrittenOrIsReadOnly_itMayCallOnlyReadOnlyMethods(String method) {
+  @Test
+  void turnIsReadOnly_itMayCallOnlyReadOnlyMethods() {
+    String method = "readThenCall";
     assertThat(bench.call(A, method, Map.of("to", "b", "writes", false)).asLong()).isZero();
     assertThat(failureOf(method, Map.of("to", "b", "writes", true))).contains("is not @ReadOnly");
     assertThat(total("b")).isZero();
+  }
+
+  @Test
+  void turnHasWritten_itMayCallAMethodThatWrites() {
+    bench.call(A, "writeThenCall", Map.of("to", "b", "writes", true));
+
+    assertThat(List.of(total("a"), total("b"))).containsExactly(7L, 1L);
   }
 
   @Test
@@ -77,7 +84,7 @@ class ObjectCallsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 5})
-  void separateRequestsFormARing_theDeadlockIsBrokenLongBeforeTheDeadline(int size) {
+  void separateRequestsFormARing_allSucceedLongBeforeTheDeadline(int size) {
     List<String> outcomes = new ArrayList<>();
     for (int i = 0; i < size; i++) {
       bench.call("dialer/" + i, "add", Map.of("by", 1));
@@ -94,14 +101,11 @@ class ObjectCallsTest {
     }
     world.runFor(2000);
 
-    assertThat(outcomes)
-        .hasSize(size)
-        .anyMatch(it -> it.startsWith("\"cycle"))
-        .noneMatch(it -> it.contains("timeout"));
+    assertThat(outcomes).hasSize(size).containsOnly("\"ok\"");
   }
 
   @Test
-  void calleeCannotBeReached_theCallTimesOutWithoutAStrike_andARetryCarriesOn() {
+  void calleeCannotBeReached_theCallTimesOutWithoutAStrike_andARetryStartsAfresh() {
     bench.call("dialer/far", "add", Map.of("by", 0));
     loseAnswersToObjects();
     long startMillis = bench.nowMillis();
@@ -113,7 +117,7 @@ class ObjectCallsTest {
     Result first = bench.await(A, "addTwice", arguments, "key");
     assertThat(first.code()).isEqualTo(Code.TIMEOUT);
     assertThat(first.mayHaveApplied()).isTrue();
-    assertThat(total("far")).isEqualTo(5);
+    assertThat(total("far")).isZero();
 
     bench.cluster.network.loses = _ -> false;
     assertThat(bench.await(A, "addTwice", arguments, "key").value().toStringUtf8())
@@ -122,18 +126,13 @@ class ObjectCallsTest {
   }
 
   @Test
-  void retryOfACallThatWasAppliedClosesACycle_itGetsItsFirstAnswer() {
+  void retryOfATimedOutCallCrossesAnother_bothSucceed() {
     bench.call("dialer/b", "add", Map.of("by", 0));
     loseAnswersToObjects();
     Map<String, ?> arguments = Map.of("to", "b", "by", 5);
     assertThat(bench.await(A, "addOnce", arguments, "key").code()).isEqualTo(Code.TIMEOUT);
 
-    // Only the callee finds the cycle, so it is the retried call that has to give way.
-    bench.cluster.network.loses =
-        it ->
-            it instanceof Call call
-                && call.getMethod().equals(Methods.WAITS_FOR)
-                && call.getObject().equals("dialer/b");
+    bench.cluster.network.loses = _ -> false;
     bench.cluster.edges.getLast().freeze();
     List<String> outcomes = new ArrayList<>();
     // These writes keep both calls behind the output gate until both objects are waiting.
@@ -148,12 +147,13 @@ class ObjectCallsTest {
         it -> outcomes.add(it.value().toStringUtf8()));
     world.runFor(3000);
 
-    assertThat(outcomes).containsExactly("5", "\"ok\"");
+    assertThat(outcomes).containsExactlyInAnyOrder("5", "\"ok\"");
     assertThat(total("b")).isEqualTo(5);
   }
 
   @Test
   void clientUsesTheKeyOfAnObjectsCall_itIsNotGivenTheAnswerThatTheObjectGot() {
+    bench.cluster.setFormat(Formats.FIRST, bench.cluster.network.nodes.values());
     List<String> keys = new ArrayList<>();
     bench.cluster.network.tap =
         message -> {
@@ -168,7 +168,7 @@ class ObjectCallsTest {
     assertThat(replay.code()).isEqualTo(Code.KEY_REUSED);
   }
 
-  /** The calls arrive and are applied, but their answers do not come back. */
+  /** The calls arrive and run, but their answers do not come back. */
   private void loseAnswersToObjects() {
     Set<Long> ids = new HashSet<>();
     bench.cluster.network.loses =

@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.Call;
+import io.tenure.wire.Formats;
 import io.tenure.wire.ObjectOrigin;
 import java.time.Duration;
 import java.util.Map;
@@ -14,6 +15,7 @@ class OlderHostsAnswerTest {
 
   @Test
   void alarmGoesOnFailingBeyondTheKeyWindow_itStillGetsThatAnswer() {
+    bench.cluster.setFormat(Formats.FIRST, bench.cluster.network.nodes.values());
     bench.call("payroll/bob", "setReady", Map.of("to", false));
     bench.cluster.network.forger =
         (_, _, message) ->
@@ -25,6 +27,7 @@ class OlderHostsAnswerTest {
     bench.call("payroll/payer", "begin", Map.of("way", "each"));
     bench.world.runFor(2500);
     bench.cluster.network.forger = (_, _, message) -> message;
+    bench.cluster.setFormat(Formats.SECOND, bench.cluster.network.nodes.values());
     bench.world.runFor(60_000);
 
     bench.call("payroll/bob", "setReady", Map.of("to", true));

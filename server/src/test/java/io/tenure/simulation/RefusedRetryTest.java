@@ -13,7 +13,9 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A client's call is half done, and its retry is refused because an alarm is half done too. */
+/**
+ * A client's call has timed out, and its retry comes while an alarm of that object keeps failing.
+ */
 class RefusedRetryTest {
   private static final String ORDER = "checkout/order";
   private static final String KEY = "key";
@@ -36,7 +38,7 @@ class RefusedRetryTest {
 
   @Test
   void retryCameOverHttp_anotherCallCannotTakeTheKey() {
-    assertThat(bench.await(ORDER, "ship", Map.of(), KEY).code()).isEqualTo(Code.OVERLOADED);
+    assertThat(bench.await(ORDER, "ship", Map.of(), KEY).code()).isEqualTo(Code.OK);
 
     assertThat(useTheKeyForAnotherCall()).isEqualTo(Code.KEY_REUSED);
   }
@@ -50,7 +52,7 @@ class RefusedRetryTest {
     List<Result> answers = new ArrayList<>();
     socket.seat.call("ship", ByteString.copyFromUtf8("{}"), KEY, socket.caller, answers::add);
     bench.world.runFor(3000);
-    assertThat(answers).map(Result::code).containsExactly(Code.OVERLOADED);
+    assertThat(answers).map(Result::code).containsExactly(Code.OK);
 
     assertThat(useTheKeyForAnotherCall()).isEqualTo(Code.KEY_REUSED);
     assertThat(bench.await(ORDER, "ship", Map.of(), KEY).code()).isEqualTo(Code.OK);

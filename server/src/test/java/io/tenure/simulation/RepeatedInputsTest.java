@@ -2,33 +2,29 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Hashes;
-import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
-import io.tenure.wire.StoredAnswer;
-import io.tenure.wire.UnfinishedTurn;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A further attempt at a turn makes the calls that the first one made, or is told that it has not.
+ * A further attempt at a turn may choose other calls than the first, and only its own are applied.
  */
 class RepeatedInputsTest {
   static final List<String> TURNS =
@@ -48,123 +44,105 @@ class RepeatedInputsTest {
   @BeforeEach
   void placeTheObjects() {
     isAnotherProcess = false;
+    network.tap =
+        message -> {
+          if (message instanceof Batch batch) {
+            Set<Byte> logs =
+                Set.of(StateKeys.CALL_LOG, StateKeys.ALARMS_CALL_LOG, StateKeys.UNFINISHED_TURN);
+            batch.getOperationsList().stream()
+                .flatMap(it -> it.getCommit().getWritesList().stream())
+                .filter(row -> logs.contains(row.getKey().byteAt(0)))
+                .forEach(logRows::add);
+          }
+        };
     setValue("payer", 0);
     bench.home = "c";
     List.of("first", "second", "third", "rates", "mailer", "boss").forEach(it -> setValue(it, 0));
   }
 
+  private final List<Entry> logRows = new ArrayList<>();
+  private int lostAnswers;
+
+  @AfterEach
+  void noCallLogWasWritten() {
+    assertThat(logRows).isEmpty();
+  }
+
+  /**
+   * The way, whose answers are lost, whose value is then set, and the charges of the three
+   * accounts.
+   */
+  static Stream<Arguments> interruptions() {
+    return Stream.concat(
+        forEach(
+            TURNS,
+            "set|first||1 0 0",
+            "list|first||1 0 0",
+            "clock|first||0 1 0",
+            "clock after a call|first||0 1 1",
+            "read|first|rates|0 1 0",
+            "read with a map|first|rates|0 1 0",
+            "fallback|third first||0 0 1",
+            "rethrows|first||1 0 0",
+            "cancels|first second||1 0 0",
+            "cancels and rethrows|first||1 0 0",
+            "each|first||1 1 0",
+            "each that is open|first||1 1 0",
+            "rethrows at the end|third|rates|0 1 1",
+            "any|first||0 1 0",
+            "any, uncaught|first||0 1 0",
+            "reports retries, uncaught|first||0 1 0",
+            "state|first|payer|0 1 0",
+            "state, using the result|first|payer|0 1 0",
+            "cancels by state|second|payer|1 0 0"),
+        forEach(RETRIED_TURNS, "notes failures|first||1 1 0"));
+  }
+
   @ParameterizedTest
-  @FieldSource("TURNS")
-  void nextOwnerListsASetInAnotherOrder_itIsTheSameCall(String turn) {
-    beginAndLoseTheAnswerOf("first", turn, "set");
+  @MethodSource("interruptions")
+  void answerIsLostAndTheOwnerCrashes_onlyTheNextOwnersCallsAreApplied(
+      String turn, String way, String lost, String changed, String charges) {
+    loseAnswersOf(lost.split(" ", -1));
+    beginAndWait(turn, way);
+    assertThat(lostAnswers).isPositive();
+    setValuesOf(changed);
     failOver(turn);
 
-    assertFinishedWithCharges(1, 0);
+    assertFinishedWithCharges(charges);
+  }
+
+  static Stream<Arguments> throwingTurns() {
+    return forEach(
+        RETRIED_TURNS,
+        "undoes|rates|1 1 0",
+        "finally|rates|1 1 0",
+        "rate|rates|1 0 0",
+        "clock|payer|0 1 0",
+        "checks at the end|rates|1 0 0",
+        "looks up in between|rates third|1 1 0",
+        "complains|rates|0 1 0",
+        "state|payer|0 1 0",
+        "one more|payer|1 1 0");
+  }
+
+  @ParameterizedTest
+  @MethodSource("throwingTurns")
+  void turnThrowsWhileItsInputsChange_onlyTheAttemptThatReturnsIsApplied(
+      String turn, String way, String changed, String charges) {
+    setValue("mailer", 1);
+    beginAndWait(turn, way);
+    assertThat(charges()).isEqualTo("0 0 0");
+    setValuesOf(changed);
+    bench.world.runFor(10_000);
+    assertThat(charges()).isEqualTo("0 0 0");
+    setValue("mailer", 0);
+    bench.world.runFor(60_000);
+
+    assertFinishedWithCharges(charges);
   }
 
   @Test
-  void nextOwnerPassesAListInAnotherOrder_itIsAnotherCall() {
-    beginAndLoseTheAnswerOf("first", "alarm", "list");
-    failOver("alarm");
-
-    assertToldOfOtherCall();
-  }
-
-  @Test
-  void firstCallCameFromAnOlderHost_aRepeatInTheSameOrderStillMatchesIt() {
-    network.forger =
-        (_, _, message) ->
-            message instanceof Call call && call.hasOrigin()
-                ? call.toBuilder()
-                    .setOrigin(call.getOrigin().toBuilder().clearUnorderedFingerprint())
-                    .build()
-                : message;
-    beginAndLoseTheAnswerOf("first", "alarm", "set");
-    network.forger = (_, _, message) -> message;
-    network.loses = _ -> false;
-    bench.world.runFor(30_000);
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  @ParameterizedTest
-  @FieldSource("TURNS")
-  void turnChoosesItsCalleeByTheClock_theNextOwnerChoosesTheSame(String turn) {
-    beginAndLoseTheAnswerOf("first", turn, "clock");
-    failOver(turn);
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  @ParameterizedTest
-  @FieldSource("TURNS")
-  void turnReadsTheClockAfterItsFirstCall_theNextOwnerSeesThatReadingToo(String turn) {
-    beginAndLoseTheAnswerOf("first", turn, "clock after a call");
-    failOver(turn);
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  @ParameterizedTest
-  @FieldSource("TURNS")
-  void turnChoosesItsCalleeByARead_theNextOwnerChoosesTheSame(String turn) {
-    beginAndLoseTheAnswerOf("first", turn, "read");
-    setValue("rates", 1);
-    failOver(turn);
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  @ParameterizedTest
-  @FieldSource("TURNS")
-  void turnFallsBackAfterATimeout_theNextOwnerFallsBackToo(String turn) {
-    loseAnswersOf("third", "first");
-    beginAndWait(turn, "fallback");
-    failOver(turn);
-
-    assertFinishedWithCharges(1, 1);
-  }
-
-  @ParameterizedTest
-  @FieldSource("TURNS")
-  void turnMakesACallAfterATimeoutAndRethrowsIt_itGetsOverTheTimeout(String turn) {
-    beginAndLoseTheAnswerOf("first", turn, "rethrows");
-    failOver(turn);
-
-    assertFinishedWithCharges(1, 1);
-  }
-
-  @ParameterizedTest
-  @FieldSource("TURNS")
-  void turnCancelsAfterATimeout_theNextOwnerIsNotToldThatTheCallSucceeded(String turn) {
-    loseAnswersOf("first", "second");
-    beginAndWait(turn, "cancels");
-    failOver(turn);
-
-    assertFinishedWithCharges(0, 1);
-    assertThat(bench.call(PAYER, "failure", Map.of()).asString()).isEqualTo("timeout");
-  }
-
-  @ParameterizedTest
-  @FieldSource("TURNS")
-  void turnCancelsAndRethrowsTheTimeout_itNeverTakesEffect(String turn) {
-    loseAnswersOf("first");
-    beginAndWait(turn, "cancels and rethrows");
-    network.loses = _ -> false;
-    bench.world.runFor(30_000);
-    if (turn.equals("client")) {
-      Result retry = billAsClient();
-      assertThat(retry.code()).isEqualTo(Code.OBJECT_FAILED);
-      assertThat(retry.mayHaveApplied()).isTrue();
-    }
-
-    assertThat(charges()).containsExactly(0L, 0L);
-    assertThat(count("payer", "finished")).isZero();
-    setValue("payer", 1);
-  }
-
-  @Test
-  void cancelledCallNeverArrivedAndTheTurnThrowsForAWhile_itIsNotSentAgain() {
+  void callNeverArrivedAndTheTurnThrowsForAWhile_itsCancellationIsRolledBack() {
     network.loses =
         it ->
             it instanceof Call call
@@ -177,294 +155,31 @@ class RepeatedInputsTest {
     setValue("mailer", 0);
     bench.world.runFor(60_000);
 
-    assertFinishedWithCharges(0, 1);
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void turnUndoesItsFirstCallAndRethrowsARejection_itNeverTakesEffect(String turn) {
-    beginAndWait(turn, "undoes");
-    setValue("rates", 1);
-    bench.world.runFor(60_000);
-
-    assertThat(charges()).containsExactly(0L, 0L);
-    assertThat(count("payer", "finished")).isZero();
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void turnMakesItsLastCallEitherWay_itGetsOverARejection(String turn) {
-    beginAndWait(turn, "finally");
-    setValue("rates", 1);
-    bench.world.runFor(60_000);
-
-    assertFinishedWithCharges(1, 1);
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void turnNotesATimeoutAndThrowsAfterItsOtherCalls_itGetsOverTheTimeout(String turn) {
-    beginAndLoseTheAnswerOf("first", turn, "notes failures");
-    failOver(turn);
-
-    assertFinishedWithCharges(1, 1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "client, each",
-    "alarm, each",
-    "client, each that is open",
-    "message, each that is open"
-  })
-  void nextOwnerCallsTheMembersOfASetInAnotherOrder_eachIsCalledOnce(String turn, String way) {
-    beginAndLoseTheAnswerOf("first", turn, way);
-    failOver(turn);
-
-    assertFinishedWithCharges(1, 1);
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void turnPassesWhatItReadAndThenThrowsForAWhile_itKeepsThatAnswer(String turn) {
-    throwUntil(turn, "rate", () -> setValue("rates", 1));
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void turnThrowsWhileAWriteIsLetThrough_itKeepsItsReadingOfTheClock(String turn) {
-    throwUntil(turn, "clock", () -> setValue("payer", 1));
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void turnThrowsBecauseOfWhatItReadBeforeItsCall_freshInputsLetItFinish(String turn) {
-    throwUntil(turn, "checks at the end", () -> setValue("rates", 1));
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void inputsLedOnlyToARejectedCall_theyAreReadAfreshWhileEarlierOnesAreKept(String turn) {
-    throwUntil(
-        turn,
-        "looks up in between",
-        () -> List.of("rates", "third").forEach(it -> setValue(it, 1)));
-
-    assertFinishedWithCharges(1, 1);
+    assertFinishedWithCharges("1 0 0");
   }
 
   @Test
-  void writeMakesAClientsRetryLeaveOutItsCancellation_theClientIsNotToldThatItSucceeded() {
-    beginAndLoseTheAnswerOf("second", "client", "cancels by state");
-    setValue("payer", 1);
-    network.loses = _ -> false;
-
-    Result retry = billAsClient();
-
-    assertThat(retry.code()).isEqualTo(Code.OBJECT_FAILED);
-    assertThat(retry.mayHaveApplied()).isTrue();
-  }
-
-  @Test
-  void olderHostHasLeftItsReadsInTheRow_theNextOwnerIsGivenThem() {
-    Map<Long, StoredAnswer> reads = new HashMap<>();
-    network.forger =
-        (_, _, message) -> {
-          if (message instanceof Call call
-              && call.hasOrigin()
-              && call.getObject().endsWith("rates")) {
-            reads.put(
-                Hashes.of(String.join("\0", call.getKey(), call.getObject(), "{}")),
-                StoredAnswer.newBuilder().setValue(ByteString.copyFromUtf8("0")).build());
-          }
-          return message instanceof Batch batch ? asFromAnOlderHost(batch, reads) : message;
-        };
-    beginAndLoseTheAnswerOf("first", "alarm", "read");
-    setValue("rates", 1);
-    owner.kill();
-    bench.world.runFor(1000);
-    network.forger = (_, _, message) -> message;
-    failOver("alarm");
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  private static Batch asFromAnOlderHost(Batch batch, Map<Long, StoredAnswer> reads) {
-    Batch.Builder older = batch.toBuilder();
-    for (Operation.Builder operation : older.getOperationsBuilderList()) {
-      if (operation.hasCommit()) {
-        for (Entry.Builder row : operation.getCommitBuilder().getWritesBuilderList()) {
-          if (isLogRow(row.getKey())) {
-            row.clearValue();
-          } else if (row.getKey().byteAt(0) == StateKeys.UNFINISHED_TURN) {
-            // To join two encoded messages is to merge them.
-            row.setValue(
-                row.getValue()
-                    .concat(UnfinishedTurn.newBuilder().putAllReads(reads).build().toByteString()));
-          }
-        }
-      }
-    }
-    return older.build();
-  }
-
-  @ParameterizedTest
-  @FieldSource("TURNS")
-  void turnGetsOverATimeout_itsLaterCallsKeepTheirInputs(String turn) {
-    loseAnswersOf("third");
-    beginAndWait(turn, "rethrows at the end");
-    setValue("rates", 1);
-    failOver(turn);
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  @Test
-  void nextOwnerListsAMapInAnotherOrder_itIsTheSameRead() {
-    beginAndLoseTheAnswerOf("first", "alarm", "read with a map");
-    setValue("rates", 1);
-    failOver("alarm");
-
-    assertFinishedWithCharges(1, 0);
-  }
-
-  /** It cannot be fixed: see journal/bugs/alarm-forgets-what-it-read.md. */
-  @Test
-  void freshInputsWouldLeadToAnotherCall_theTurnKeepsFailingAndMakesNone() {
-    throwUntil("alarm", "complains", () -> setValue("rates", 1));
-
-    assertThat(charges()).containsExactly(1L, 0L);
-    assertThat(count("payer", "finished")).isZero();
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void writeMakesATurnThatHasThrownChooseAnotherCallee_thatCallIsMade(String turn) {
-    throwUntil(turn, "state", () -> setValue("payer", 1));
-
-    assertFinishedWithCharges(1, 1);
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void nextOwnerChoosesAnotherCallee_thatCallIsRefused(String turn) {
-    beginAndLoseTheAnswerOf("first", turn, "any");
-    failOver(turn);
-
-    assertToldOfOtherCall();
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void nextOwnerChoosesAnotherCalleeAndCatchesNothing_onlyOneIsCharged(String turn) {
-    beginAndLoseTheAnswerOf("first", turn, "any, uncaught");
-    failOver(turn);
-
-    assertThat(charges()).containsExactly(1L, 0L);
-    setValue("payer", 1);
-    bench.world.runFor(120_000);
-    assertThat(charges()).containsExactly(1L, 0L);
-  }
-
-  @Test
-  void nextOwnerChoosesAnotherCalleeAndTheAttemptsNumberAddsACall_onlyOneIsCharged() {
-    beginAndLoseTheAnswerOf("first", "alarm", "reports retries, uncaught");
-    failOver("alarm");
-
-    assertThat(charges()).containsExactly(1L, 0L);
-  }
-
-  @Test
-  void writeMakesAClientsRetryChooseAnotherCallee_thatCallIsRefused() {
-    beginAndLoseTheAnswerOf("first", "client", "state");
-    setValue("payer", 1);
-    failOver("client");
-
-    assertToldOfOtherCall();
-  }
-
-  @Test
-  void writeAddsACalleeBeforeTheEarlierOne_bothAreCalledOnce() {
-    throwUntil("alarm", "one more", () -> setValue("payer", 1));
-
-    assertFinishedWithCharges(1, 1);
-  }
-
-  @Test
-  void rehearsalCannotShowThatACallIsASubstitute_theClientIsToldAfterwards() {
-    beginAndLoseTheAnswerOf("first", "client", "state, using the result");
-    setValue("payer", 1);
-    network.loses = _ -> false;
-
-    Result retry = billAsClient();
-
-    assertThat(retry.code()).isEqualTo(Code.OBJECT_FAILED);
-    assertThat(retry.mayHaveApplied()).isTrue();
-    assertThat(retry.value().toStringUtf8()).contains("may have been applied");
-  }
-
-  @ParameterizedTest
-  @FieldSource("RETRIED_TURNS")
-  void turnHasTakenEffect_noLogOfItIsLeft(String turn) {
-    Map<ByteString, Boolean> isStored = watchLogRows();
-    throwUntil(turn, "clock", () -> {});
-
-    assertThat(isStored.values()).containsOnly(false);
-  }
-
-  @Test
-  void objectIsDeletedWhileItsAlarmIsHalfDone_noLogOfItIsLeft() {
-    Map<ByteString, Boolean> isStored = watchLogRows();
-    throwUntil("alarm", "rate", () -> bench.call(PAYER, "discard", Map.of()));
-
-    assertThat(isStored).hasSize(1);
-    assertThat(isStored.values()).containsOnly(false);
-  }
-
-  /** Tells of each log's row that is written from now on whether it is still stored. */
-  private Map<ByteString, Boolean> watchLogRows() {
-    Map<ByteString, Boolean> isStored = new HashMap<>();
-    network.tap =
-        message -> {
-          if (message instanceof Batch batch) {
-            for (Operation operation : batch.getOperationsList()) {
-              if (operation.getCommit().getDeletesObject()) {
-                isStored.replaceAll((key, is) -> is && StateKeys.isLasting(key));
-              }
-              operation.getCommit().getWritesList().stream()
-                  .filter(row -> isLogRow(row.getKey()))
-                  .forEach(row -> isStored.put(row.getKey(), row.hasValue()));
-            }
-          }
-        };
-    return isStored;
-  }
-
-  private static boolean isLogRow(ByteString key) {
-    return key.byteAt(0) == StateKeys.CALL_LOG || key.byteAt(0) == StateKeys.ALARMS_CALL_LOG;
-  }
-
-  /** The turn throws after its calls, until the change has been made. */
-  private void throwUntil(String turn, String way, Runnable change) {
+  void objectIsDeletedWhileItsAlarmKeepsThrowing_nothingOfTheAlarmIsLeft() {
     setValue("mailer", 1);
-    beginAndWait(turn, way);
-    assertThat(count("first", "charges")).isOne();
-    change.run();
-    bench.world.runFor(10_000);
+    beginAndWait("alarm", "rate");
+    bench.call(PAYER, "discard", Map.of());
     setValue("mailer", 0);
     bench.world.runFor(60_000);
+
+    assertThat(charges()).isEqualTo("0 0 0");
   }
 
-  private void beginAndLoseTheAnswerOf(String callee, String turn, String way) {
-    loseAnswersOf(callee);
-    beginAndWait(turn, way);
-    assertThat(count(callee, "charges")).isOne();
+  /** Each row once for each kind of turn, which becomes its first column. */
+  static Stream<Arguments> forEach(List<String> turns, String... rows) {
+    return turns.stream()
+        .flatMap(
+            turn ->
+                Stream.of(rows)
+                    .map(row -> Arguments.of((Object[]) (turn + "|" + row).split("\\|", -1))));
+  }
+
+  private void setValuesOf(String names) {
+    Stream.of(names.split(" ", -1)).filter(it -> !it.isEmpty()).forEach(it -> setValue(it, 1));
   }
 
   private void loseAnswersOf(String... callees) {
@@ -479,7 +194,8 @@ class RepeatedInputsTest {
           }
           return message instanceof Reply reply
               && reply.getStatus() == Status.OK
-              && ids.contains(reply.getId());
+              && ids.contains(reply.getId())
+              && ++lostAnswers > 0;
         };
   }
 
@@ -507,18 +223,17 @@ class RepeatedInputsTest {
     return bench.await(PAYER, "bill", Map.of(), "key");
   }
 
-  private void assertFinishedWithCharges(long first, long second) {
-    assertThat(charges()).containsExactly(first, second);
+  private void assertFinishedWithCharges(String charges) {
+    assertThat(charges()).isEqualTo(charges);
     assertThat(count("payer", "finished")).isOne();
   }
 
-  private void assertToldOfOtherCall() {
-    assertThat(charges()).containsExactly(1L, 0L);
-    assertThat(bench.call(PAYER, "failure", Map.of()).asString()).isEqualTo("key_reused");
-  }
-
-  private List<Long> charges() {
-    return List.of(count("first", "charges"), count("second", "charges"));
+  private String charges() {
+    return count("first", "charges")
+        + " "
+        + count("second", "charges")
+        + " "
+        + count("third", "charges");
   }
 
   private void setValue(String name, long value) {

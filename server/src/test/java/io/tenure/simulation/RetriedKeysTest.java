@@ -18,6 +18,7 @@ import io.tenure.testkit.Keys;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
@@ -319,7 +320,9 @@ class RetriedKeysTest {
     assertThat(bench.cluster.regionOf("till/unused")).isEmpty();
   }
 
+  /** The turn makes a plain call, and calls are atomic by the time of its retry. */
   private void forwardInATurnThatIsLost(CallerInfo caller) {
+    bench.cluster.setFormat(Formats.FIRST, bench.cluster.network.nodes.values());
     bench.call(X, "add", Map.of());
     bench.home = "c";
     bench.call("till/callee", "add", Map.of());
@@ -329,6 +332,7 @@ class RetriedKeysTest {
     doomed.call(new Client(), forward(caller), _ -> {});
     bench.world.runFor(900);
     edge.kill();
+    bench.cluster.setFormat(Formats.SECOND, bench.cluster.network.nodes.values());
     restartHosts();
     bench.cluster.network.loses = _ -> false;
     bench.world.runFor(10_000);

@@ -7,12 +7,15 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Question;
 import io.tenure.wire.SnapshotOrder;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,19 +23,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * An alarm, a hook or a message that calls another object takes effect, and its calls apply once.
  */
+@ParameterizedClass
+@ValueSource(ints = {Formats.FIRST, Formats.SECOND})
 class SavedWorkTest {
   private static final Duration HOUR = Duration.ofHours(1);
   private static final Duration SHORT_WINDOW = Duration.ofSeconds(6);
 
+  private final int format;
+
+  SavedWorkTest(int format) {
+    this.format = format;
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"alarm", "effect", "undelivered", "message"})
-  void turnPassesTheTimeAndItsOwnerCrashes_theNextOwnerSeesTheSameTimes(String turn) {
-    var billing = new BillingBench(HOUR);
+  void turnPassesTheTimeAndItsOwnerCrashes_bothObjectsHaveTheSameTimes(String turn) {
+    var billing = new BillingBench(HOUR, format);
     SimNode owner = billing.ownerOf("payer");
     billing.loseAnswersFromCharge(2);
     billing.begin(turn, "dated");
     billing.world.runFor(3000);
-    assertThat(billing.notesOf("account")).hasSize(2);
+    assertThat(billing.lostAnswers).isPositive();
     owner.kill();
     billing.mendNetwork();
     billing.world.runFor(40_000);
@@ -42,7 +53,7 @@ class SavedWorkTest {
 
   @Test
   void clientsCallPassesTheTimeAndIsRetried_itSeesTheSameTimes() {
-    var billing = new BillingBench(HOUR);
+    var billing = new BillingBench(HOUR, format);
     billing.loseAnswersFromCharge(2);
     assertThat(billing.bill("dated", "key").code()).isEqualTo(Code.TIMEOUT);
     billing.mendNetwork();
@@ -53,7 +64,7 @@ class SavedWorkTest {
 
   @Test
   void alarmPassesTheTimeToOneMethodOfTwoObjects_aFurtherAttemptSeesBothTimes() {
-    var billing = new BillingBench(HOUR);
+    var billing = new BillingBench(HOUR, format);
     billing.setMood("payer", "throws");
     billing.begin("alarm", "dated twice");
     billing.world.runFor(3000);
@@ -64,30 +75,34 @@ class SavedWorkTest {
   }
 
   @Test
-  void clientUsesTheKeyOfAnUnfinishedCallForAnother_itIsNotGivenTheCalleesFirstAnswer() {
-    var billing = new BillingBench(HOUR);
+  void clientUsesTheKeyOfATimedOutCallForAnother_onlyOneOfThemIsApplied() {
+    var billing = new BillingBench(HOUR, format);
     billing.loseAnswersFromCharge(1);
     assertThat(billing.bill("one", "key").code()).isEqualTo(Code.TIMEOUT);
     billing.mendNetwork();
 
-    assertThat(billing.bill("another", "key").code()).isEqualTo(Code.KEY_REUSED);
-    assertThat(billing.bill("one", "key").code()).isEqualTo(Code.OK);
-    assertThat(billing.notesOf("account")).containsExactly("one");
+    String winner = isAtomic() ? "another" : "one";
+    for (String style : List.of("another", "one")) {
+      assertThat(billing.bill(style, "key").code())
+          .isEqualTo(style.equals(winner) ? Code.OK : Code.KEY_REUSED);
+    }
+    assertThat(billing.notesOf("account")).containsExactly(winner);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"alarm", "effect", "undelivered"})
-  void argumentComesFromStateThatChangesBetweenAttempts_theTurnIsNotToldThatItWasApplied(
+  void argumentComesFromStateThatChangesBetweenAttempts_theTurnNotesOnlyWhatWasApplied(
       String turn) {
-    var billing = new BillingBench(HOUR);
+    var billing = new BillingBench(HOUR, format);
     billing.setMood("payer", "throws");
     billing.begin(turn, "by mood");
     billing.world.runFor(3000);
     billing.setMood("payer", "calm");
     billing.world.runFor(20_000);
 
-    assertThat(billing.notesOf("payer")).isEmpty();
-    assertThat(billing.notesOf("account")).containsExactly("mood throws");
+    assertThat(billing.notesOf("payer")).isEqualTo(isAtomic() ? List.of("mood calm") : List.of());
+    assertThat(billing.notesOf("account"))
+        .containsExactly(isAtomic() ? "mood calm" : "mood throws");
   }
 
   @ParameterizedTest
@@ -105,12 +120,13 @@ class SavedWorkTest {
   })
   void oneObjectFailsForLongerThanTheKeyWindow_theTurnTakesEffectAfterwards(
       String turn, String style, String failing, String mood) {
-    var billing = new BillingBench(SHORT_WINDOW);
+    var billing = new BillingBench(SHORT_WINDOW, format);
     billing.setMood(failing, mood);
     billing.begin(turn, style);
     billing.world.runFor(40_000);
     assertThat(billing.notesOf("payer")).isEmpty();
     billing.setMood(failing, "");
+
     billing.world.runFor(90_000);
 
     assertThat(billing.notesOf("account")).hasSize(style.equals("dated") ? 2 : 1);
@@ -120,11 +136,11 @@ class SavedWorkTest {
   @ParameterizedTest
   @ValueSource(strings = {"alarm", "effect", "undelivered", "message"})
   void callerIsAwayInMidCallForLongerThanTheKeyWindow_itStillGetsTheResult(String turn) {
-    var billing = new BillingBench(SHORT_WINDOW);
+    var billing = new BillingBench(SHORT_WINDOW, format);
     billing.loseAnswersFromCharge(1);
     billing.begin(turn, "plain");
     billing.world.runFor(3000);
-    assertThat(billing.notesOf("account")).containsExactly("plain");
+    assertThat(billing.lostAnswers).isPositive();
     billing.bench.cluster.hosts.forEach(SimNode::kill);
     billing.world.runFor(90_000);
     billing.mendNetwork();
@@ -137,7 +153,7 @@ class SavedWorkTest {
 
   @Test
   void turnCaughtARejectionAndChargedAnotherInstead_aFurtherAttemptDoesNotChargeBoth() {
-    var billing = new BillingBench(HOUR);
+    var billing = new BillingBench(HOUR, format);
     billing.setMood("account", "rejects");
     billing.setMood("payer", "throws");
     billing.begin("alarm", "with fallback");
@@ -148,13 +164,13 @@ class SavedWorkTest {
     billing.world.runFor(60_000);
 
     assertThat(billing.notesOf("payer")).hasSize(1);
-    assertThat(billing.notesOf("fallback")).hasSize(1);
-    assertThat(billing.notesOf("account")).isEmpty();
+    assertThat(billing.notesOf(isAtomic() ? "account" : "fallback")).hasSize(1);
+    assertThat(billing.notesOf(isAtomic() ? "fallback" : "account")).isEmpty();
   }
 
   @Test
   void calleeAndFallbackBothRejectAndOnlyTheCalleeRecovers_theTurnTakesEffect() {
-    var billing = new BillingBench(HOUR);
+    var billing = new BillingBench(HOUR, format);
     billing.setMood("account", "rejects");
     billing.setMood("fallback", "rejects");
     billing.begin("alarm", "with fallback");
@@ -170,7 +186,7 @@ class SavedWorkTest {
   @ParameterizedTest
   @CsvSource({"through broker, 2", "large, 3"})
   void turnHasTakenEffect_itsCalleesKeepNoAnswerOfIt(String style, int rows) {
-    var billing = new BillingBench(HOUR);
+    var billing = new BillingBench(HOUR, format);
     Set<Object> kept = new HashSet<>();
     Set<Object> dropped = new HashSet<>();
     billing.network.tap =
@@ -185,12 +201,12 @@ class SavedWorkTest {
     billing.begin("alarm", style);
     billing.world.runFor(5000);
 
-    assertThat(dropped).hasSize(rows).isEqualTo(kept);
+    assertThat(dropped).hasSize(isAtomic() ? 0 : rows).isEqualTo(kept);
   }
 
   @Test
   void olderHostFinishesACallThatIsRepeatedAfterTheWindow_itAppliesOnce() {
-    var billing = new BillingBench(SHORT_WINDOW);
+    var billing = new BillingBench(SHORT_WINDOW, Formats.FIRST);
     billing.setMood("payer", "throws");
     billing.network.loses = it -> it instanceof Call call && call.getObject().endsWith("checker");
     billing.begin("alarm", "with check");
@@ -209,6 +225,7 @@ class SavedWorkTest {
     billing.world.runFor(40_000);
     assertThat(billing.notesOf("account")).hasSize(1);
     billing.network.forger = (_, _, message) -> message;
+    billing.bench.cluster.setFormat(format, billing.network.nodes.values());
     billing.world.runFor(90_000);
 
     assertThat(billing.notesOf("account")).hasSize(1);
@@ -216,7 +233,7 @@ class SavedWorkTest {
 
   @Test
   void callersShardHasTakenItsSnapshot_noCallLeavesUntilTheHoldEnds() {
-    var billing = new BillingBench(HOUR);
+    var billing = new BillingBench(HOUR, format);
     Question takeSnapshot =
         Question.newBuilder()
             .setSnapshot(SnapshotOrder.newBuilder().setAction(SnapshotOrder.Action.TAKE))
@@ -235,6 +252,10 @@ class SavedWorkTest {
 
     assertThat(billing.notesOf("account")).containsExactly("plain");
     assertThat(billing.notesOf("payer")).containsExactly("plain");
+  }
+
+  private boolean isAtomic() {
+    return format >= Formats.SECOND;
   }
 
   private static boolean isKeptAnswer(Entry row) {

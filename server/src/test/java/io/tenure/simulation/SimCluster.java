@@ -1,6 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.raft.api.StampedMachine;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -18,6 +17,7 @@ import io.tenure.host.state.MemoryBudget;
 import io.tenure.node.MappedGroups;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
+import io.tenure.raft.api.StampedMachine;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
@@ -142,9 +142,12 @@ final class SimCluster {
   }
 
   /** Changes every host's jar, as a reload does. */
- void deploy(Function<String, Optional<ObjectType>> types) { otherTypes = types; hosts.forEach(host -> loopsOf(host).forEach(Host::releaseObjects)); }
+  void deploy(Function<String, Optional<ObjectType>> types) {
+    otherTypes = types;
+    hosts.forEach(host -> loopsOf(host).forEach(Host::releaseObjects));
+  }
 
- /** The map as this node knows it. */
+  /** The map as this node knows it. */
   Layout layoutAt(SimNode node) {
     return laterLayouts.getOrDefault(node.id(), layout);
   }
@@ -186,7 +189,9 @@ final class SimCluster {
             .addAllMembers(members.stream().map(SimNode::id).toList());
     if (kind == Group.Kind.PARTITION) {
       Machine.Factory partitions = parts -> new Partition(parts, oracles::containsKey);
-      groups.add(new SimGroup(world, network, id, members, stamped(partitions), (entry, _) -> note(entry)));
+      groups.add(
+          new SimGroup(
+              world, network, id, members, stamped(partitions), (entry, _) -> note(entry)));
       return group.build();
     }
     var oracle = new LeaseOracle();
@@ -197,17 +202,19 @@ final class SimCluster {
             network,
             id,
             members,
-            stamped(parts -> new Shard(
-                        parts,
-                        weather.keyWindow(),
-                        weather.eventsKept(),
-                        () -> ROOM_FOR_A_FEW_LEASES,
-                        (object, isUsable) ->
-                            layoutAt(network.nodes.get(parts.node()))
-                                .crew(id)
-                                .choose(object, isUsable),
-                        new MappedGroups(() -> layoutAt(network.nodes.get(parts.node()))))
-                    .doubtingPeers(shardsDoubtPeers)),
+            stamped(
+                parts ->
+                    new Shard(
+                            parts,
+                            weather.keyWindow(),
+                            weather.eventsKept(),
+                            () -> ROOM_FOR_A_FEW_LEASES,
+                            (object, isUsable) ->
+                                layoutAt(network.nodes.get(parts.node()))
+                                    .crew(id)
+                                    .choose(object, isUsable),
+                            new MappedGroups(() -> layoutAt(network.nodes.get(parts.node()))))
+                        .doubtingPeers(shardsDoubtPeers)),
             (entry, index) -> {
               if (checksLeases) {
                 oracle.committed(entry, index);
@@ -217,9 +224,13 @@ final class SimCluster {
   }
 
   private Machine.Factory stamped(Machine.Factory machines) {
- return parts -> StampedMachine.around(machines, () -> layoutAt(network.nodes.get(parts.node())).map().getFormat()).create(parts); }
+    return parts ->
+        StampedMachine.around(
+                machines, () -> layoutAt(network.nodes.get(parts.node())).map().getFormat())
+            .create(parts);
+  }
 
- private void bootEdge(SimNode node) {
+  private void bootEdge(SimNode node) {
     for (int lane = 0; lane < lanesPerEdge; lane++) {
       Address address = Address.edgeLane(node.id(), lane);
       node.mailboxes.put(

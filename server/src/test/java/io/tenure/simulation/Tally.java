@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import io.tenure.api.Alarm;
-import io.tenure.api.CallFailed;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Effect;
@@ -9,6 +8,7 @@ import io.tenure.api.EffectResult;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Undelivered;
+import io.tenure.cluster.Context;
 import java.util.Map;
 
 /**
@@ -70,15 +70,7 @@ public final class Tally extends DurableObject {
   }
 
   private void pass(long amount) {
-    try {
-      tally(target.get()).call(Tally::add, amount);
-    } catch (CallFailed failed) {
-      if (style.get().equals("catches") && !failed.code().equals("timeout")) {
-        style.set(failed.code());
-        return;
-      }
-      throw failed;
-    }
+    tally(target.get()).call(Tally::add, amount);
     if (style.get().equals("audited")) {
       tally("auditor").call(Tally::add, 1L);
     }

@@ -8,7 +8,7 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
-import io.tenure.wire.Methods;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -17,10 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a caller is told about a turn that has called others is true. */
+@ParameterizedClass
+@ValueSource(ints = {Formats.FIRST, Formats.SECOND})
 class TrueAnswersTest {
   /** It makes its call only in the first run of its turn. */
   public static final class Fickle extends DurableObject {
@@ -35,7 +39,15 @@ class TrueAnswersTest {
 
   private static final String ACCOUNT = "biller/account";
 
-  private final BillingBench billing = new BillingBench(Duration.ofHours(1));
+  private final int format;
+  private final boolean isAtomic;
+  private final BillingBench billing;
+
+  TrueAnswersTest(int format) {
+    this.format = format;
+    this.isAtomic = format >= Formats.SECOND;
+    this.billing = new BillingBench(Duration.ofHours(1), format);
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -48,7 +60,8 @@ class TrueAnswersTest {
     "only read, account, calm, false"
   })
   void turnFailsAfterACall_itsClientAndARepeatAreToldWhetherAnyObjectChanged(
-      String style, String failing, String mood, boolean hasChanged) {
+      String style, String failing, String mood, boolean hasCharged) {
+    boolean hasChanged = hasCharged && !isAtomic;
     billing.setMood(failing, mood);
 
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -60,7 +73,7 @@ class TrueAnswersTest {
   }
 
   @Test
-  void earlierAttemptMadeACallThatThisOneLeavesOut_theRejectionSaysSo() {
+  void earlierAttemptMadeACallThatThisOneLeavesOut_theRejectionSaysWhetherItStays() {
     billing.loseAnswersFromCharge(1);
     assertThat(billing.bill("unless calm", "key").code()).isEqualTo(Code.TIMEOUT);
     billing.mendNetwork();
@@ -70,9 +83,9 @@ class TrueAnswersTest {
 
     Result result = billing.bill("unless calm", "key");
 
-    assertThat(billing.notesOf("account")).hasSize(1);
+    assertThat(billing.notesOf("account")).hasSize(isAtomic ? 0 : 1);
     assertThat(result.code()).isEqualTo(Code.REJECTED);
-    assertThat(result.mayHaveApplied()).isTrue();
+    assertThat(result.mayHaveApplied()).isEqualTo(!isAtomic);
   }
 
   @Test
@@ -80,6 +93,9 @@ class TrueAnswersTest {
     SimNode owner = billing.ownerOf("payer");
     long epoch = billing.bench.await(PAYER, "notes", Map.of(), "").epoch();
     billing.bench.cluster.stores.forEach(SimNode::freeze);
+    // An atomic call saves nothing beforehand, so this write is what keeps it at the gate.
+    billing.bench.send(PAYER, "setMood", Map.of("mood", ""), "", _ -> {});
+    billing.world.runFor(100);
     billing.bench.send(PAYER, "bill", Map.of("style", "plain"), "key", _ -> {});
     billing.world.runFor(6000);
     // The edge may send the call again before it hears the answer, and that would be the retry.
@@ -113,17 +129,19 @@ class TrueAnswersTest {
   @Test
   void turnLeavesOutItsCallWhenItRunsAgain_itFails() {
     var bench = new Workbench(1, Fickle.class, Dialer.class);
+    bench.cluster.setFormat(format, bench.cluster.network.nodes.values());
     Fickle.CALLS.set(true);
 
     Result result = bench.await("fickle/x", "draw", Map.of(), "");
 
     assertThat(result.code()).isEqualTo(Code.OBJECT_FAILED);
     assertThat(result.explanation().detail()).contains("left out its call to add of dialer/bank");
-    assertThat(result.mayHaveApplied()).isTrue();
+    assertThat(result.mayHaveApplied()).isEqualTo(!isAtomic);
+    assertThat(bench.call("dialer/bank", "get", Map.of()).asLong()).isEqualTo(isAtomic ? 0 : 1);
   }
 
   @Test
-  void callWasRefusedToBreakACycle_aDelayedCopyIsNotApplied() {
+  void callsCrossAndOneTurnStartsAfresh_aDelayedCopyIsNotApplied() {
     List<Call> charges = new ArrayList<>();
     billing.network.tap =
         message -> {
@@ -131,12 +149,7 @@ class TrueAnswersTest {
             charges.add(call);
           }
         };
-    // Only the account finds the cycle, so it is the charge that has to give way.
-    billing.network.loses =
-        message ->
-            message instanceof Call call
-                && call.getMethod().equals(Methods.WAITS_FOR)
-                && !call.getObject().equals(PAYER);
+    billing.bench.cluster.setFormat(Formats.SECOND, billing.network.nodes.values());
     // These writes keep both calls behind the output gate until both objects are waiting.
     billing.bench.cluster.edges.getLast().freeze();
     billing.bench.send(PAYER, "setMood", Map.of("mood", ""), "", _ -> {});
@@ -144,18 +157,18 @@ class TrueAnswersTest {
     billing.bench.send(PAYER, "bill", Map.of("style", "or give up"), "key", _ -> {});
     billing.bench.send(ACCOUNT, "consult", Map.of("other", "payer"), "", _ -> {});
     billing.world.runFor(3000);
-    assertThat(billing.notesOf("payer")).containsExactly("cycle");
+    assertThat(billing.notesOf("payer")).containsExactly("or give up");
 
     Call copy = charges.getLast().toBuilder().setId(-1).clearTimeLeftMillis().build();
     Address owner = Address.host(billing.ownerOf("account").id());
     billing.network.outbox(Address.hostLane("b-host", 0)).send(owner, copy);
     billing.world.runFor(2000);
 
-    assertThat(billing.notesOf("account")).isEmpty();
+    assertThat(billing.notesOf("account")).containsExactly("or give up");
   }
 
   @Test
-  void earlierCopyOfACallIsTheTurnThatWaitsInACycle_theLaterCopyIsNotRefused() {
+  void threeObjectsWaitForEachOtherAndACallIsRepeated_itIsAppliedOnce() {
     billing.setMood("checker", "");
     Address owner = Address.host(billing.ownerOf("account").id());
     List<Call> charges = new ArrayList<>();
@@ -168,12 +181,8 @@ class TrueAnswersTest {
             answersToCopy.add(reply.getStatus());
           }
         };
-    // Payer, account and checker wait for each other. At first only the account finds the cycle.
-    billing.network.loses =
-        message ->
-            message instanceof Call call
-                && call.getMethod().equals(Methods.WAITS_FOR)
-                && call.getObject().equals(ACCOUNT);
+    // Payer, account and checker wait for each other.
+    billing.bench.cluster.setFormat(Formats.SECOND, billing.network.nodes.values());
     billing.bench.cluster.edges.getLast().freeze();
     billing.bench.send(PAYER, "bill", Map.of("style", "with check"), "key", _ -> {});
     billing.bench.send("biller/checker", "consult", Map.of("other", "payer"), "", _ -> {});
@@ -181,10 +190,12 @@ class TrueAnswersTest {
     Call copy = charges.getLast().toBuilder().setId(-1).clearTimeLeftMillis().build();
     billing.network.outbox(Address.hostLane("b-host", 0)).send(owner, copy);
     billing.world.runFor(2000);
-    assertThat(answersToCopy).isEmpty();
-    billing.mendNetwork();
+
     billing.world.runFor(3000);
 
     assertThat(answersToCopy).hasSize(1).doesNotContain(Status.CYCLE);
+    assertThat(billing.notesOf("account"))
+        .containsExactly("with check")
+        .isEqualTo(billing.notesOf("payer"));
   }
 }

@@ -51,6 +51,8 @@ public final class CallingTurn {
   /** For all of an attempt's calls together, unless its own caller has less time. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final long REPLY_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final Outcome TOO_MANY_CALLS =
       new Outcome.Failed(
           "a turn and its callees may make %d calls of methods that write"
@@ -204,7 +206,12 @@ public final class CallingTurn {
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
     isAtomic = messaging.areCallsAtomic();
     long nowNanos = context.nanoTime();
-    deadlineNanos = nowNanos + Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
+    long leftNanos = Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
+    // A called turn gives up a little sooner, so that its caller still hears which call was late.
+    // The margin shrinks with the depth, or it would use up a long chain's time.
+    long marginNanos =
+        Math.min(leftNanos / 10, REPLY_NANOS) >> Math.min(origin.getWaitingCount(), Integer.SIZE);
+    deadlineNanos = nowNanos + leftNanos - (origin.hasAge() ? marginNanos : 0);
   }
 
   private boolean hasTooManyCalls() {
@@ -312,7 +319,7 @@ public final class CallingTurn {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
-    } else if (earlier.accept(id, reply, isPart)) {
+    } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
       journal.answer(outgoing.answerIn(reply));
     } else {
@@ -343,7 +350,7 @@ public final class CallingTurn {
           case Outcome.Unavailable _ -> true;
           default -> false;
         };
-    if (mayRecover && !hasTimedOutCall && earlier.freshenAfter(outcome)) {
+    if (mayRecover && !hasTimedOutCall && earlier.freshenAfter(outcome, journal.fatalCall())) {
       startOver();
       return null;
     }

@@ -21,8 +21,11 @@ import io.tenure.wire.Status;
 import io.tenure.wire.UnfinishedTurn;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -55,16 +58,35 @@ public final class EarlierAttempts {
       new Outcome.Failed(
           "an attempt at this turn before the upgrade made a call that may have been applied. This one left that call out and made another, and so was rolled back");
 
+  /**
+   * Each is tried once, in this order. The late answers are those after the last call that is owed.
+   */
   private enum Inputs {
-    AS_BEFORE,
-    FRESH_ANSWERS,
-    FRESH_ANSWERS_AND_CLOCK
+    AS_BEFORE(false, false),
+    FRESH_LATE_ANSWERS(false, false),
+    FRESH_LATE_ANSWERS_AND_CLOCK(false, true),
+    FRESH_ANSWERS(true, false),
+    ALL_FRESH(true, true);
+
+    final boolean asksAllAfresh;
+    final boolean readsClockAfresh;
+
+    Inputs(boolean asksAllAfresh, boolean readsClockAfresh) {
+      this.asksAllAfresh = asksAllAfresh;
+      this.readsClockAfresh = readsClockAfresh;
+    }
   }
 
   private final CallLog log;
 
   /** The rows that go once the turn is over. */
   private final List<ByteString> rows;
+
+  /**
+   * The calls that may have been applied, by the log or by their callees' word, in their first
+   * order.
+   */
+  private final Map<Long, LoggedCall> applied = new LinkedHashMap<>(0);
 
   /** The ids of the calls that a run has to repeat if it makes a new one. */
   private final Set<Long> owed = new HashSet<>(0);
@@ -76,7 +98,7 @@ public final class EarlierAttempts {
   /** How the run with the earlier inputs ended, or null. */
   private Outcome firstFailure;
 
-  /** How many calls that run had made up to the last one that was already applied. */
+  /** How many calls that run had made up to the last one that is owed. */
   private int settledCalls;
 
   /** The ids of the present run's calls, and of those among them that were already applied. */
@@ -90,6 +112,7 @@ public final class EarlierAttempts {
     this.log = log;
     this.rows = rows;
     this.clockReadings = log.getClockReadingsList();
+    log.getAppliedList().forEach(it -> applied.put(it.getId(), it));
     // Code that has thrown knew that its calls stayed done, and was free to go another way.
     log.getAppliedList().stream()
         .filter(it -> !it.getPrecedesThrow() && !it.getIsOptional())
@@ -153,13 +176,13 @@ public final class EarlierAttempts {
     made.clear();
     repeated.clear();
     hasNewStep = false;
-    hasOldInput = false;
-    return clockReadings;
+    return inputs.readsClockAfresh ? List.of() : clockReadings;
   }
 
   /** Whether the next call is to run again if its callee has recorded a failure. */
   boolean asksAfresh(boolean canRollBack) {
-    return inputs != Inputs.AS_BEFORE && (canRollBack || made.size() >= settledCalls);
+    return inputs != Inputs.AS_BEFORE
+        && ((canRollBack && inputs.asksAllAfresh) || made.size() >= settledCalls);
   }
 
   /** Null unless the call is to be given a logged answer instead of being sent. */
@@ -181,19 +204,18 @@ public final class EarlierAttempts {
   /** Whether the call is new, and may be taking the place of one that was applied. */
   boolean mayBeSubstitute(long id) {
     return !made.containsAll(owed)
-        && !owed.contains(id)
         && made.size() >= settledCalls
-        && Stream.concat(log.getAppliedList().stream(), log.getHarmlessList().stream())
-            .noneMatch(it -> it.getId() == id);
+        && !applied.containsKey(id)
+        && log.getHarmlessList().stream().noneMatch(it -> it.getId() == id);
   }
 
   /**
    * Takes note of a callee's reply. Returns false if the turn has to start over, because the first
    * call under that key passed on other readings of the clock.
    */
-  boolean accept(long id, Reply reply, boolean canRollBack) {
+  boolean accept(long id, String callee, Reply reply, boolean canRollBack) {
     if (reply.getFirstClockReadingsCount() > 0
-        && inputs != Inputs.FRESH_ANSWERS_AND_CLOCK
+        && !inputs.readsClockAfresh
         && haveSetTheClock.add(id)) {
       clockReadings = reply.getFirstClockReadingsList();
       return false;
@@ -202,51 +224,79 @@ public final class EarlierAttempts {
     boolean isOk = reply.getStatus() == Status.OK;
     if (reply.getIsRepeat() && isOk) {
       repeated.add(id);
+      applied.putIfAbsent(
+          id, LoggedCall.newBuilder().setId(id).setCallee(Hashes.of(callee)).build());
     }
     hasOldInput |= reply.getIsRepeat() && !isOk;
     hasNewStep |= canRollBack && isOk && !reply.getIsRepeat() && !reply.getIsReadOnly();
     return true;
   }
 
-  /** For a run that has failed. Returns whether the turn is to start over with fresher inputs. */
-  boolean freshenAfter(Outcome failure) {
-    if (inputs == Inputs.AS_BEFORE && (hasOldInput || !clockReadings.isEmpty())) {
-      firstFailure = failure;
-      settledCalls = repeated.isEmpty() ? 0 : made.indexOf(repeated.getLast()) + 1;
-      owed.addAll(repeated);
-      if (hasOldInput) {
-        inputs = Inputs.FRESH_ANSWERS;
-        return true;
-      }
-    }
-    if (clockReadings.isEmpty()) {
+  /**
+   * For a run that has failed. Returns whether the turn is to start over with fresher inputs.
+   *
+   * @param fatalCall the index of the call whose failure the run has passed on, or -1
+   */
+  boolean freshenAfter(Outcome failure, int fatalCall) {
+    if (inputs == Inputs.ALL_FRESH || (!hasOldInput && clockReadings.isEmpty())) {
       return false;
     }
-    inputs = Inputs.FRESH_ANSWERS_AND_CLOCK;
-    clockReadings = List.of();
+    if (inputs == Inputs.AS_BEFORE) {
+      firstFailure = failure;
+      for (long id : repeated) {
+        // A call between a failure and its rethrow is no fallback for it, and may be left out.
+        if (fatalCall >= 0
+            && made.indexOf(id) > fatalCall
+            && !mayHaveUndone(id, applied.keySet())) {
+          owed.remove(id);
+        } else {
+          owed.add(id);
+          settledCalls = made.indexOf(id) + 1;
+        }
+      }
+    }
+    inputs =
+        Stream.of(Inputs.values()).filter(it -> it.compareTo(inputs) > 0).findFirst().orElseThrow();
     return true;
   }
 
   /** The outcome of a run, or a failure if it must not take effect. */
   Outcome checked(Outcome outcome) {
     boolean mayPayTwice = hasNewStep && !made.containsAll(owed);
-    if (outcome instanceof Outcome.Returned && (mayPayTwice || reliesOnUndoneCall())) {
+    boolean reliesOnUndoneCall =
+        Stream.concat(log.getAppliedList().stream().map(LoggedCall::getId), owed.stream())
+            .anyMatch(id -> !made.contains(id) && mayHaveUndone(id, repeated));
+    if (outcome instanceof Outcome.Returned && (mayPayTwice || reliesOnUndoneCall)) {
       return firstFailure != null ? firstFailure : WOULD_PAY_TWICE;
     }
     return outcome;
   }
 
-  /** A second call to an object may have undone the first, as a release undoes a reservation. */
-  private boolean reliesOnUndoneCall() {
-    Set<Long> reliedOn = new HashSet<>(0);
-    for (LoggedCall call : log.getAppliedList()) {
-      if (repeated.contains(call.getId())) {
-        reliedOn.add(call.getCallee());
-      } else if (reliedOn.contains(call.getCallee()) && !made.contains(call.getId())) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * Whether the call has reached an object that an earlier one of these had, as a release follows a
+   * reservation.
+   */
+  private boolean mayHaveUndone(long id, Collection<Long> others) {
+    LoggedCall later = applied.get(id);
+    return applied.values().stream()
+        .takeWhile(it -> it.getId() != id)
+        .filter(it -> others.contains(it.getId()))
+        .flatMap(EarlierAttempts::reachedBy)
+        .anyMatch(
+            one ->
+                later.getWasPassedOver() || reachedBy(later).anyMatch(other -> clash(one, other)));
+  }
+
+  /**
+   * Hashes of names, with the lowest bit set if only a message went there. Zero stands for any
+   * object.
+   */
+  private static Stream<Long> reachedBy(LoggedCall call) {
+    return Stream.concat(Stream.of(call.getCallee() & ~1L), call.getFootprintList().stream());
+  }
+
+  private static boolean clash(long one, long other) {
+    return one == 0 || other == 0 || ((one | 1) == (other | 1) && (one & other & 1) == 0);
   }
 
   private static Optional<UnfinishedTurn> unfinishedTurn(TurnState state, String key) {

@@ -56,7 +56,7 @@ public final class KeyCheck {
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
   public FoundKey check(Request request, RecentKeys recent, long horizonMillis) {
     StoredKeys stored = request.storedKeys();
- FoundKey asSent =
+    FoundKey asSent =
         checkSpelling(
             request,
             request.call,
@@ -183,9 +183,12 @@ public final class KeyCheck {
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */
   public boolean hasFreshLookup(Request request) {
-    return askedAtBatch(request) >= lastForgottenBatch; }
+    return askedAtBatch(request) >= lastForgottenBatch;
+  }
 
- private static long askedAtBatch(Request request) { return request.storedKeys() == null ? -1 : request.storedKeys().askedAtBatch; }
+  private static long askedAtBatch(Request request) {
+    return request.storedKeys() == null ? -1 : request.storedKeys().askedAtBatch;
+  }
 
   void recorded(long millis, int resultBytes) {
     largestResultBytes = Math.max(largestResultBytes, resultBytes);

@@ -108,8 +108,11 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           request,
           request.call.getRivalKey(),
           isWanted,
-          found -> noteRival(request, isWanted, found)); }
- if (request.usualSpelling != null) { request.usualSpelling.lookUp((key, note) -> find(request, key, isWanted, note)); }
+          found -> noteRival(request, isWanted, found));
+    }
+    if (request.usualSpelling != null) {
+      request.usualSpelling.lookUp((key, note) -> find(request, key, isWanted, note));
+    }
   }
 
   /** A rival whose record has expired does not count if it was an operator's: see CallerKeys. */
@@ -161,6 +164,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
               ? "the idempotency key is older than the key window"
               : first.getValue().toStringUtf8();
       return Replies.error(Status.KEY_EXPIRED, why)
+          .setIsRepeat(request.call.hasOrigin())
           .setKeyClockMillis(tenancy.keyClock().getNowMillis());
     }
     Reply.Builder reply =

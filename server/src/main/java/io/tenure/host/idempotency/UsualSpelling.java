@@ -61,7 +61,6 @@ public final class UsualSpelling {
     return request.usualSpelling == null ? request.call : request.usualSpelling.keys;
   }
 
-
   /** A call with the key and the marker key under which the request's outcome is to be recorded. */
   public static Call keysToRecord(Request request, Layout layout) {
     return request.usualSpelling != null && layout.hasFormat(Formats.SECOND)

@@ -1,11 +1,11 @@
 package io.tenure.host.object;
 
-import io.tenure.host.idempotency.UsualSpelling;
-import io.tenure.wire.Call;
 import io.tenure.host.Request;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.commit.Response;
+import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.lease.Tenancy;
+import io.tenure.wire.Call;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
 import io.tenure.wire.KeyRecord;
@@ -72,8 +72,9 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     }
     if (record != null) {
       Call keys = UsualSpelling.keysToRecord(request, tenancy.shared.context().layout());
- record = request.usualSpelling == null ? record : record.toBuilder().setKey(keys.getKey()).build();
- leaveMarker(request, keys.getMarkerKey(), record);
+      record =
+          request.usualSpelling == null ? record : record.toBuilder().setKey(keys.getKey()).build();
+      leaveMarker(request, keys.getMarkerKey(), record);
     }
     Commit.Builder next = live.nextCommit();
     turn.addTo(next);
@@ -102,7 +103,11 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     live.committed(commit, batch);
     if (commit.hasKey()) {
       tenancy.recentKeys.add(
-          live.keys, commit.getKey(), UsualSpelling.timeOf(request, commit.getKey()), batch, tenancy.nanoTime());
+          live.keys,
+          commit.getKey(),
+          UsualSpelling.timeOf(request, commit.getKey()),
+          batch,
+          tenancy.nanoTime());
     }
     return batch;
   }

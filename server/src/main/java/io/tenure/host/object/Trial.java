@@ -112,13 +112,14 @@ final class Trial {
 
   private void start(Request request) {
     request.bind(trials.types.apply(request.typeName));
- Optional<Outcome> refusal = trials.quarantineRefusal(object);
+    Optional<Outcome> refusal = trials.quarantineRefusal(object);
     if (request.isExpired(trials.context.nanoTime())) {
       request.reply(Replies.expired());
 
     } else if (!request.isReadOnly()) {
- // The jar was reloaded while the directory was asked, and a write here would be lost.
- request.reply(Status.NOT_HERE); } else if (refusal.isPresent()) {
+      // The jar was reloaded while the directory was asked, and a write here would be lost.
+      request.reply(Status.NOT_HERE);
+    } else if (refusal.isPresent()) {
       request.reply(Replies.of(refusal.get()));
     } else {
       run(request);

@@ -1,12 +1,11 @@
 package io.tenure.host.object;
 
-import io.tenure.runtime.ObjectType;
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Reply;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -34,7 +34,8 @@ public final class Trials {
 
   final Context context;
   final Homes homes;
-  final Turns turns; final Function<String, ObjectType> types;
+  final Turns turns;
+  final Function<String, ObjectType> types;
   final ObjIntConsumer<Request> found;
 
   private final Map<String, Trial> byName = new LinkedHashMap<>();
@@ -45,10 +46,16 @@ public final class Trials {
   private long longLeasesUntilNanos;
 
   /** {@code found} takes back a read whose name turns out to have a home, with that shard. */
-  public Trials(Context context, Homes homes, Turns turns, Function<String, ObjectType> types, ObjIntConsumer<Request> found) {
+  public Trials(
+      Context context,
+      Homes homes,
+      Turns turns,
+      Function<String, ObjectType> types,
+      ObjIntConsumer<Request> found) {
     this.context = context;
     this.homes = homes;
-    this.turns = turns; this.types = types;
+    this.turns = turns;
+    this.types = types;
     this.found = found;
     this.longLeasesUntilNanos = context.nanoTime();
   }

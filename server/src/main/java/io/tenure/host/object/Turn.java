@@ -272,9 +272,15 @@ public final class Turn implements TurnState {
   }
 
   /** A copy for a run that will be thrown away. It is given the same answers to its calls. */
- public Turn fork() { var copy = new Turn(cache, lastEventBefore); copy.adopt(changes()); copy.setOutboxAllowance(outboxAllowance, isOutboxAtStandstill); copy.replay(callJournal()); return copy; }
+  public Turn fork() {
+    var copy = new Turn(cache, lastEventBefore);
+    copy.adopt(changes());
+    copy.setOutboxAllowance(outboxAllowance, isOutboxAtStandstill);
+    copy.replay(callJournal());
+    return copy;
+  }
 
- /** Has a turn that has done nothing yet go on from where another ended. */
+  /** Has a turn that has done nothing yet go on from where another ended. */
   public void adopt(Changes changes) {
     Commit commit = changes.commit();
     if (commit.getDeletesObject()) {

@@ -163,6 +163,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       request.reply(Replies.error(Status.POSTPONED, "a call that was given up is still running"));
       return;
     }
+    // While another turn uses the cache, the object is not prepared, and a signal changes no row.
     Turn turn = phase == Phase.WORKING ? Turn.onEmptyState() : live.newTurn();
     var answer = (Start.Answer) request.work.prepare(request, activation, turn);
     committer().send(committer().commit(request, turn, answer.record(), answer.reply()));
@@ -432,7 +433,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       step = activation.participant().addStep(origin, turn);
       reply = step != null ? reply : Replies.of(WRITES_TOO_MUCH);
     }
-    if (reply.getStatus() != Status.OK) {
+    if (reply.getStatus() != Status.OK || turn.deletesObject()) {
       live.discardInstance();
     }
     finish(

@@ -1,12 +1,12 @@
 package io.tenure.host.object;
 
-import io.tenure.host.idempotency.UsualSpelling;
 import com.google.protobuf.ByteString;
 import io.tenure.host.HostContext;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.TurnPlan;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.runtime.Arguments;
@@ -70,9 +70,16 @@ public sealed interface Work {
 
   /** The keys from which those of its independent calls follow. */
   default TurnKeys independentKeys(Request request) {
-    return request.usualSpelling == null ? keys(request) : keysIn(UsualSpelling.keysOf(request)); }
+    return request.usualSpelling == null ? keys(request) : keysIn(UsualSpelling.keysOf(request));
+  }
 
- private static TurnKeys keysIn(Call call) { return TurnKeys.newBuilder().setKey(call.getKey()).setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey()).build(); }
+  private static TurnKeys keysIn(Call call) {
+    return TurnKeys.newBuilder()
+        .setKey(call.getKey())
+        .setRivalKey(call.getRivalKey())
+        .setMarkerKey(call.getMarkerKey())
+        .build();
+  }
 
   private static TurnKeys only(String key) {
     return TurnKeys.newBuilder().setKey(key).build();

@@ -23,6 +23,11 @@ public final class CallJournal {
   /** Code that waits for the clock reads it without end. */
   public static final int MAX_CLOCK_READINGS = 256;
 
+  /** An exception's causes may form a ring. */
+  private static final int MAX_CAUSES = 16;
+
+  private record Thrown(Throwable failure, int call) {}
+
   private record Answered(ObjectCall call, CallAnswer answer) {
     long resultBytes() {
       return answer instanceof CallAnswer.Returned(var json) ? json.size() : 0;
@@ -34,6 +39,10 @@ public final class CallJournal {
   private int nextCall;
   private int nextReading;
 
+  /** What the calls of this run have thrown at the object's code. */
+  private final List<Thrown> failures = new ArrayList<>(0);
+
+  private int fatalCall = -1;
   private ObjectCall wanted;
 
   public CallJournal() {}
@@ -51,6 +60,8 @@ public final class CallJournal {
     nextCall = 0;
     nextReading = 0;
     wanted = null;
+    failures.clear();
+    fatalCall = -1;
   }
 
   /** The call at which the last run was cut short, or null. */
@@ -76,6 +87,28 @@ public final class CallJournal {
     return clockReadings.stream()
         .map(it -> it.getEpochSecond() * 1_000_000_000 + it.getNano())
         .toList();
+  }
+
+  /** Notes what the call that was just answered is about to throw at the object's code. */
+  <T extends Throwable> T failedWith(T failure) {
+    failures.add(new Thrown(failure, nextCall - 1));
+    return failure;
+  }
+
+  /** To be called on the turn's thread, since an exception's methods are the user's code. */
+  public void runEndedWith(Throwable thrown) {
+    Throwable cause = thrown;
+    for (int i = 0; i < MAX_CAUSES && cause != null && fatalCall < 0; i++) {
+      for (Thrown earlier : failures) {
+        fatalCall = earlier.failure.equals(cause) ? earlier.call : fatalCall;
+      }
+      cause = cause.getCause();
+    }
+  }
+
+  /** The index of the call whose failure ended the last run, or -1. */
+  public int fatalCall() {
+    return fatalCall;
   }
 
   /** The outcome of the last run, or a failure if it returned with answers left over. */

@@ -237,7 +237,9 @@ public final class Invocations {
     return switch (state.answerTo(call)) {
       case CallAnswer.Returned(var json) -> decode(json, invocation.resultType(), call);
       case CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data)) ->
-          throw new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data));
+          throw state
+              .callJournal()
+              .failedWith(new Rejected(code.isEmpty() ? null : code, detail, Json.parse(data)));
       case CallAnswer.Failed(var code, _) when code.equals(CallAnswer.NOT_READ_ONLY) ->
           throw new Violation(
               Limits.shorten(
@@ -253,7 +255,7 @@ public final class Invocations {
             || (MISFITS.contains(code) && fitsOwnJar(callee, call.method(), arguments))) {
           failure.initCause(Violation.jarMismatch("the callee's host has another jar", null));
         }
-        throw failure;
+        throw state.callJournal().failedWith(failure);
       }
     };
   }

@@ -27,8 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whom an object refuses while its alarm is half done, and that this comes to an end. */
-class WriteBarrierTest {
+/** An alarm that cannot finish its calls changes nothing, and its object goes on taking writes. */
+class StuckAlarmTest {
   /** Its alarm adds to a far object, in one of several ways. */
   public static class Herald extends DurableObject {
     private final Cell<String> way = cell("way", "");
@@ -165,17 +165,19 @@ class WriteBarrierTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"many calls", "short timeout"})
-  void alarmNeverHasTimeForAnAnswer_writesGoOnAfterHalfAMinute(String way) {
+  void alarmIsShortOfTime_aWriteWaitsForOneAttemptAtMost(String way) {
     begin(way);
 
-    assertThat(secondsUntilAWriteIsTaken()).isBetween(20L, 60L);
+    assertThat(secondsUntilAWriteIsTaken()).isLessThanOrEqualTo(10);
+    assertThat(count(FAR, "sum")).isEqualTo(100 * count(X, "alarms"));
   }
 
   @Test
-  void calleeNeverHasTimeToFinish_writesGoOnAfterTenMinutes() {
+  void calleeNeverHasTimeToFinish_aWriteWaitsForOneAttemptAtMost() {
     begin("slow callee");
 
-    assertThat(secondsUntilAWriteIsTaken()).isBetween(570L, 630L);
+    assertThat(secondsUntilAWriteIsTaken()).isLessThanOrEqualTo(5);
+    assertThat(count(FAR, "sum")).isZero();
     for (int i = 0; i < 10; i++) {
       bench.world.runFor(30_000);
       assertThat(addOne(X).code()).isEqualTo(Code.OK);
@@ -194,7 +196,7 @@ class WriteBarrierTest {
   }
 
   @Test
-  void otherAlarmsAreHeldBack_theyRingSoonAfterwardsAndInOrderAsFirstAttempts() {
+  void otherAlarmsAreDue_theyRingInOrderAsFirstAttempts() {
     String diary = "diary/x";
     bench.home = "b";
     loseAnswersOf(Set.of(FAR));
@@ -217,12 +219,12 @@ class WriteBarrierTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"rejects", "fails", "is silent"})
-  void alarmCatchesTheFailureOfARead_aFurtherAttemptIsGivenTheSame(String quoting) {
+  void alarmCatchesTheFailureOfARead_onlyTheLastAttemptsPriceIsPaid(String quoting) {
     setQuoting(quoting);
     loseAnswersOf(quoting.equals("is silent") ? Set.of(FAR, PRICE) : Set.of(FAR));
     begin("default price");
     bench.world.runFor(5000);
-    assertThat(count(FAR, "sum")).isEqualTo(5);
+    assertThat(count(FAR, "sum")).isZero();
     setQuoting("");
     loseAnswersOf(Set.of(FAR));
     bench.world.runFor(15_000);
@@ -230,48 +232,46 @@ class WriteBarrierTest {
     bench.world.runFor(60_000);
 
     assertThat(count(X, "alarms")).isOne();
-    assertThat(count(FAR, "sum")).isEqualTo(5);
+    assertThat(count(FAR, "sum")).isEqualTo(7);
   }
 
-  /** It cannot be fixed: see journal/bugs/alarm-is-told-that-other-arguments-were-applied.md. */
   @Test
-  void calleeFailsAfterACallAndItsStateChanges_theAlarmIsNeverToldThatItSucceeded() {
+  void calleeFailsAfterACallAndItsStateChanges_theAlarmSucceedsWithTheNewState() {
     setQuoting("fails");
     begin("failing callee");
     assertThat(addOne(NEAR).code()).isEqualTo(Code.OK);
     setQuoting("");
     bench.world.runFor(120_000);
 
-    assertThat(count(X, "alarms")).isZero();
-    assertThat(count(FAR, "sum")).isOne();
+    assertThat(count(X, "alarms")).isOne();
+    assertThat(count(FAR, "sum")).isEqualTo(2);
   }
 
   @Test
-  void writeIsRefused_itSaysThatItWasNotApplied_andARepeatOfAnEarlierOneGetsItsResult() {
+  void writeArrivesMeanwhile_itIsTaken_andARepeatOfAnEarlierOneGetsItsResult() {
     assertThat(bench.await(X, "add", Map.of("amount", 1), "early").code()).isEqualTo(Code.OK);
     loseAnswersOf(Set.of(FAR));
     begin("one call");
 
-    Result refusal = addOne(X);
+    Result write = addOne(X);
     Result repeat = bench.await(X, "add", Map.of("amount", 1), "early");
     network.loses = _ -> false;
     bench.world.runFor(30_000);
 
-    assertThat(refusal.code()).isEqualTo(Code.OVERLOADED);
-    assertThat(refusal.mayHaveApplied()).isFalse();
+    assertThat(write.code()).isEqualTo(Code.OK);
     assertThat(repeat.code()).isEqualTo(Code.OK);
-    assertThat(count(X, "sum")).isEqualTo(2);
+    assertThat(count(X, "sum")).isEqualTo(3);
   }
 
   @Test
-  void socketJoinsWhileWritesAreRefused_theHookIsToldOnceAfterwards() {
+  void socketJoinsMeanwhile_theHookIsToldOnce() {
     loseAnswersOf(Set.of(FAR));
     bench.call(HALL, "begin", Map.of("way", "one call"));
     bench.world.runFor(2000);
     var visitor = new Visitor(bench.cluster, bench.cluster.edges.getFirst(), HALL, false);
     bench.world.runFor(30_000);
     assertThat(visitor.isHere()).isTrue();
-    assertThat(bench.call(HALL, "joins", Map.of()).asLong()).isZero();
+    assertThat(bench.call(HALL, "joins", Map.of()).asLong()).isOne();
     network.loses = _ -> false;
     bench.world.runFor(15_000);
 
@@ -279,7 +279,7 @@ class WriteBarrierTest {
   }
 
   @Test
-  void socketKeepsCallingWhileWritesAreRefused_justThoseCallsApplyThatAreAnsweredSo() {
+  void socketKeepsCallingMeanwhile_allItsCallsApply() {
     SimNode edge = bench.cluster.edges.getFirst();
     var socket = new SimSocket(X, edge, OptionalLong.empty(), 0);
     socket.seat = bench.cluster.laneOf(edge).join(X, "b", OptionalLong.empty(), socket);
@@ -294,7 +294,7 @@ class WriteBarrierTest {
     }
     bench.world.runFor(15_000);
 
-    assertThat(codes).hasSize(30).containsOnly(Code.OK, Code.OVERLOADED);
+    assertThat(codes).hasSize(30).containsOnly(Code.OK);
     assertThat(count(X, "sum")).isEqualTo(1 + codes.stream().filter(Code.OK::equals).count());
   }
 
