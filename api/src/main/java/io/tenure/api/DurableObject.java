@@ -172,7 +172,7 @@ public abstract class DurableObject {
   /**
    * Override this to hear of a message that its receiver has refused or could not run. It is an
    * ordinary turn, and takes effect exactly once. If it throws, it is tried again, and later
-   * messages to that receiver wait. Without it, such a message is logged and dropped.
+   * messages to that receiver wait. Without it, such a message is kept as a dead letter, for an operator to resend or discard.
    */
   protected void onUndelivered(Undelivered message) {}
 

@@ -95,7 +95,7 @@ class OutboxUpgradeTest {
   }
 
   private String statusAfterTheUpgrade() {
-    bench.cluster.otherTypes = bench.types::type;
+    bench.cluster.deploy(bench.types::type);
     bench.world.runFor(100_000);
     return bench.call(SHOP, "status", Map.of()).asString();
   }

@@ -55,7 +55,7 @@ public final class Tally extends DurableObject {
 
   @Override
   protected void onEffect(EffectResult result) {
-    pass(style.get().equals("drawn") ? result.value().as(Long.class) : sum.get());
+    if (style.get().equals("drawn")) { pass(result.value().as(Long.class)); } else { flush(); }
   }
 
   @Override

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 /** One object on this host, from its claim to its release: its calls, subscribers and memory. */
 public final class Activation extends IntrusiveList.Member<Activation> {
   /** Measured: a counter with all of the host's records of it, less its name and its state. */
-  public static final int OVERHEAD_BYTES = 456;
+  public static final int OVERHEAD_BYTES = 464;
 
   /** An object that never stops loading must not keep another host waiting for ever. */
   private static final long LONGEST_WARM_UP_NANOS = SECONDS.toNanos(30);
