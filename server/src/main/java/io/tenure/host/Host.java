@@ -334,13 +334,13 @@ public final class Host implements Receiver {
   }
 
   private static Work workOfEdge(Call call) {
-    String method = call.getMethod();
-    if (method.isEmpty()) {
-      return new Work.Join();
-    } else if (method.equals(Methods.DELETE)) {
-      return new Work.Delete();
-    }
-    return method.equals(Methods.END_QUARANTINE) ? new Work.EndQuarantine() : Work.INVOKE;
+    return switch (call.getMethod()) {
+      case "" -> new Work.Join();
+      case Methods.DELETE -> new Work.Delete();
+      case Methods.END_QUARANTINE -> new Work.EndQuarantine();
+      case Methods.DEAD_LETTERS -> new Work.DeadLetters();
+      default -> Work.INVOKE;
+    };
   }
 
   private Work workOfObject(Call call) {

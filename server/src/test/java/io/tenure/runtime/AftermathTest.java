@@ -60,7 +60,6 @@ class AftermathTest {
   private static Path jar;
 
   private final Application application = Application.load(List.of(jar));
-  
 
   @AutoClose private final HostLoop loop = new HostLoop("host", Duration.ofMillis(500));
 
@@ -144,5 +143,7 @@ class AftermathTest {
     assertThat(ended.get()).asString().contains("was stopped");
   }
 
- private ObjectType type() { return application.type("job").orElseThrow(); }
+  private ObjectType type() {
+    return application.type("job").orElseThrow();
+  }
 }

@@ -57,10 +57,6 @@ public final class CallingTurn {
       new Outcome.Failed(
           "a turn and its callees may make %d calls of methods that write"
               .formatted(CallJournal.MAX_CALLS));
-  private static final Outcome AWAITS_UPGRADE =
-      new Outcome.Unavailable(
-          "this turn was left half done, and goes on once every node is upgraded",
-          /* hasCalledOut= */ true);
 
   private final Activation activation;
   private final Request request;
@@ -186,15 +182,14 @@ public final class CallingTurn {
     }
     ObjectCall wanted = journal.wanted();
     callsIndependently |= wanted.isIndependent() && wanted.mayWrite();
-    boolean mayPayTwice =
+    boolean isOfFirstFormat =
         !wanted.isIndependent()
             && wantsPlainWrite()
             && !messaging
                 .typeNamed(Request.typeNameOf(wanted.callee()))
                 .readOnlyMethods()
-                .contains(wanted.method())
-            && earlier.mayBeSubstitute(EarlierAttempts.idOfWanted(journal));
-    return mayPayTwice ? AWAITS_UPGRADE : null;
+                .contains(wanted.method());
+    return isOfFirstFormat ? earlier.refusalOfPlainCall(EarlierAttempts.idOfWanted(journal)) : null;
   }
 
   private void open() {

@@ -8,6 +8,7 @@ import io.tenure.host.TurnPlan;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.lease.Tenancy;
+import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Outcome;
@@ -183,6 +184,14 @@ public sealed interface Work {
     public Start prepare(Request request, Activation activation, Turn turn) {
       activation.live().setQuarantine(Quarantine.NONE, turn);
       return new Start.End(noResult());
+    }
+  }
+
+  /** An operator lists, discards or resends dead letters. */
+  record DeadLetters() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      return Start.answer(new DeadLetterWork(activation, request.call).prepare(turn));
     }
   }
 

@@ -1,6 +1,8 @@
 package io.tenure.runtime.scheduling;
 
+import com.alipay.sofa.jraft.core.State;
 import com.sun.management.ThreadMXBean;
+import io.tenure.loop.Niceness;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.LargeArrays;
 import io.tenure.runtime.sandbox.StopCheck;
