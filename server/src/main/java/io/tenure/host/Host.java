@@ -339,7 +339,7 @@ public final class Host implements Receiver {
       case Methods.DELETE -> new Work.Delete();
       case Methods.END_QUARANTINE -> new Work.EndQuarantine();
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
-      default -> Work.INVOKE;
+      default -> Work.Invoke.METHOD;
     };
   }
 

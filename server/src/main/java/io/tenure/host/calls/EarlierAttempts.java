@@ -54,6 +54,11 @@ public final class EarlierAttempts {
   private static final ByteString UNFINISHED_TURN =
       ByteString.copyFrom(new byte[] {StateKeys.UNFINISHED_TURN});
 
+  private static final Outcome AWAITS_UPGRADE =
+      new Outcome.Unavailable(
+          "this turn was left half done, and goes on once every node is upgraded",
+          /* hasCalledOut= */ true);
+
   private static final Outcome WOULD_PAY_TWICE =
       new Outcome.Failed(
           "an attempt at this turn before the upgrade made a call that may have been applied. This one left that call out and made another, and so was rolled back");

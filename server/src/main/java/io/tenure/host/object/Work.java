@@ -31,7 +31,6 @@ import java.util.Optional;
  * called.
  */
 public sealed interface Work {
-  Work INVOKE = new Invoke();
 
   /**
    * Decides whether the object's code runs, and writes what has to come before that.
@@ -103,7 +102,9 @@ public sealed interface Work {
   }
 
   /** A method that a client or a plain call asks for, or a hook for sockets. */
-  record Invoke() implements Work {
+  enum Invoke implements Work {
+    METHOD;
+
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       Reply.Builder mistake = request.mistake();

@@ -99,7 +99,7 @@ public final class PresenceHook {
               .setMethod(ObjectType.PRESENCE_HOOK)
               .setArguments(change)
               .build();
-      activation.enqueue(Request.ofHost(call, Work.INVOKE, this::ended));
+      activation.enqueue(Request.ofHost(call, Work.Invoke.METHOD, this::ended));
     }
   }
 

@@ -73,15 +73,12 @@ public final class AlarmTable {
 
     /** The arguments of the object's hook. */
     public Arguments arguments() {
-      return arguments(failures + 1);
-    }
 
-    public Arguments arguments(int attempt) {
       var json = new StringBuilder("{\"alarm\":{\"name\":\"");
       name.chars()
           .forEach(unit -> json.append("\\u").append(HexFormat.of().toHexDigits((char) unit)));
       json.append("\",\"time\":\"").append(Instant.ofEpochMilli(setForMillis));
-      json.append("\",\"attempt\":").append(attempt).append("}}");
+      json.append("\",\"attempt\":").append(failures + 1).append("}}");
       return new Arguments(ByteString.copyFromUtf8(json.toString()), /* fromQuery= */ false);
     }
   }
