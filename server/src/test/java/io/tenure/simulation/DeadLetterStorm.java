@@ -3,7 +3,6 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.Code;
-import io.tenure.store.shard.Shard;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterRequest.Action;
 import io.tenure.wire.Formats;
@@ -151,10 +150,7 @@ final class DeadLetterStorm {
   }
 
   private long countAt(SimNode store) {
-    return store.mailboxes.values().stream()
-        .mapToLong(
-            it -> it instanceof Shard shard ? shard.deadLetterCounter().get().getLetters() : 0)
-        .sum();
+    return bench.cluster.shardsAt(store).stream().mapToLong(shard -> shard.deadLetterCounter().get().getLetters()).sum();
   }
 
   private static List<String> objects(List<String> names) {

@@ -95,7 +95,7 @@ final class SimCluster {
   private final Weather weather;
   private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
   private final Map<String, Integer> homes = new HashMap<>();
-  private final int loopsPerHost;
+  private final Map<Address, Machine> unwrapped = new HashMap<>(); private final int loopsPerHost;
   private int lanesPerEdge = 1;
 
   SimCluster(World world, Weather weather) {
@@ -144,7 +144,7 @@ final class SimCluster {
   /** Changes every host's jar, as a reload does. */
   void deploy(Function<String, Optional<ObjectType>> types) {
     otherTypes = types;
-    hosts.forEach(host -> loopsOf(host).forEach(Host::releaseObjects));
+    hosts.stream().filter(SimNode::isAlive).forEach(host -> loopsOf(host).forEach(Host::releaseObjects));
   }
 
   /** The map as this node knows it. */
@@ -152,7 +152,10 @@ final class SimCluster {
     return laterLayouts.getOrDefault(node.id(), layout);
   }
 
-  Lane laneOf(SimNode edge) {
+  /** The store's present replicas of shards. */
+ List<Shard> shardsAt(SimNode store) { return oracles.keySet().stream().map(id -> (Shard) unwrapped.get(Address.replica(store.id(), id))).toList(); }
+
+ Lane laneOf(SimNode edge) {
     int lane = lanesPerEdge == 1 ? 0 : world.random.nextInt(lanesPerEdge);
     return (Lane) edge.mailboxes.get(Address.edgeLane(edge.id(), lane).mailbox());
   }
@@ -224,10 +227,9 @@ final class SimCluster {
   }
 
   private Machine.Factory stamped(Machine.Factory machines) {
-    return parts ->
-        StampedMachine.around(
-                machines, () -> layoutAt(network.nodes.get(parts.node())).map().getFormat())
-            .create(parts);
+    return parts -> {
+ Machine.Factory noting = inner -> { Machine machine = machines.create(inner); unwrapped.put(Address.replica(parts.node(), parts.group()), machine); return machine; };
+ return StampedMachine.around(noting, () -> layoutAt(network.nodes.get(parts.node())).map().getFormat()).create(parts); };
   }
 
   private void bootEdge(SimNode node) {

@@ -116,6 +116,9 @@ public final class EarlierAttempts {
   private boolean hasOldInput;
   private boolean hasNewStep;
 
+ /** Fresh inputs have changed the arguments of an applied call, so the run must not count. */
+ private boolean hasStrayed;
+
   EarlierAttempts(CallLog log, List<ByteString> rows) {
     this.log = log;
     this.rows = rows;
@@ -184,7 +187,7 @@ public final class EarlierAttempts {
   List<Long> startOver() {
     made.clear();
     repeated.clear();
-    hasNewStep = false;
+    hasNewStep = false; hasStrayed = false;
     return inputs.readsClockAfresh ? List.of() : clockReadings;
   }
 
@@ -215,7 +218,7 @@ public final class EarlierAttempts {
    * taking the place of an applied one. Otherwise null.
    */
   Outcome refusalOfPlainCall(long id) {
-    if (made.containsAll(owed) || applied.containsKey(id) || madeBefore.contains(id)) {
+    if (!hasStrayed && (made.containsAll(owed) || applied.containsKey(id) || madeBefore.contains(id))) {
       return null;
     }
     return firstFailure != null ? firstFailure : AWAITS_UPGRADE;
@@ -233,7 +236,7 @@ public final class EarlierAttempts {
       return false;
     }
     made.add(id);
-    boolean isOk = reply.getStatus() == Status.OK;
+    hasStrayed |= inputs != Inputs.AS_BEFORE && reply.getStatus() == Status.KEY_REUSED; boolean isOk = reply.getStatus() == Status.OK;
     if (reply.getIsRepeat() && isOk) {
       repeated.add(id);
       applied.putIfAbsent(
@@ -279,7 +282,7 @@ public final class EarlierAttempts {
     boolean reliesOnUndoneCall =
         Stream.concat(log.getAppliedList().stream().map(LoggedCall::getId), owed.stream())
             .anyMatch(id -> !made.contains(id) && mayHaveUndone(id, repeated));
-    if (outcome instanceof Outcome.Returned && (mayPayTwice || reliesOnUndoneCall)) {
+    if (outcome instanceof Outcome.Returned && (hasStrayed || mayPayTwice || reliesOnUndoneCall)) {
       return firstFailure != null ? firstFailure : WOULD_PAY_TWICE;
     }
     return outcome;
