@@ -150,7 +150,9 @@ final class DeadLetterStorm {
   }
 
   private long countAt(SimNode store) {
-    return bench.cluster.shardsAt(store).stream().mapToLong(shard -> shard.deadLetterCounter().get().getLetters()).sum();
+    return bench.cluster.shardsAt(store).stream()
+        .mapToLong(shard -> shard.deadLetterCounter().get().getLetters())
+        .sum();
   }
 
   private static List<String> objects(List<String> names) {

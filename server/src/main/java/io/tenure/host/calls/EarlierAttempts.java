@@ -116,8 +116,8 @@ public final class EarlierAttempts {
   private boolean hasOldInput;
   private boolean hasNewStep;
 
- /** Fresh inputs have changed the arguments of an applied call, so the run must not count. */
- private boolean hasStrayed;
+  /** Fresh inputs have changed the arguments of an applied call, so the run must not count. */
+  private boolean hasStrayed;
 
   EarlierAttempts(CallLog log, List<ByteString> rows) {
     this.log = log;
@@ -187,7 +187,8 @@ public final class EarlierAttempts {
   List<Long> startOver() {
     made.clear();
     repeated.clear();
-    hasNewStep = false; hasStrayed = false;
+    hasNewStep = false;
+    hasStrayed = false;
     return inputs.readsClockAfresh ? List.of() : clockReadings;
   }
 
@@ -218,7 +219,8 @@ public final class EarlierAttempts {
    * taking the place of an applied one. Otherwise null.
    */
   Outcome refusalOfPlainCall(long id) {
-    if (!hasStrayed && (made.containsAll(owed) || applied.containsKey(id) || madeBefore.contains(id))) {
+    if (!hasStrayed
+        && (made.containsAll(owed) || applied.containsKey(id) || madeBefore.contains(id))) {
       return null;
     }
     return firstFailure != null ? firstFailure : AWAITS_UPGRADE;
@@ -236,7 +238,8 @@ public final class EarlierAttempts {
       return false;
     }
     made.add(id);
-    hasStrayed |= inputs != Inputs.AS_BEFORE && reply.getStatus() == Status.KEY_REUSED; boolean isOk = reply.getStatus() == Status.OK;
+    hasStrayed |= inputs != Inputs.AS_BEFORE && reply.getStatus() == Status.KEY_REUSED;
+    boolean isOk = reply.getStatus() == Status.OK;
     if (reply.getIsRepeat() && isOk) {
       repeated.add(id);
       applied.putIfAbsent(

@@ -174,7 +174,9 @@ public sealed interface Work {
   record Delete() implements Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
+      var left = request.type().rowsLeftByDeletion(turn);
       turn.deleteObject();
+      left.forEach(turn::put);
       return new Start.End(noResult());
     }
   }
