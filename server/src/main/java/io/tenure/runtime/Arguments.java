@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.binding.ArgumentText;
 import io.tenure.runtime.outgoing.Report;
 import java.util.List;
 import java.util.Optional;
@@ -100,6 +101,7 @@ public record Arguments(
 
   /** Whoever reads arguments needs the same limits, or would take sound ones for malformed. */
   public JsonParser parser() {
-    return JsonMapping.ARGUMENTS.createParser(json.toByteArray());
+    return JsonMapping.ARGUMENTS.createParser(
+        ArgumentText.withoutByteOrderMark(json).toByteArray());
   }
 }

@@ -105,14 +105,20 @@ class GeneratedValuesTest {
       var reader = new Subject(next, seed);
       writer.object.call("store");
       reader.object.state = writer.object.state;
-      if (reader.object.run("load") instanceof Outcome.Failed(String detail)) {
+      if (reader.object.run("rewrite") instanceof Outcome.Failed(String detail)) {
         assertThat(detail).as("seed %d", seed).containsPattern("needs a migration.* T\\d+\\.m\\d");
-        assertThat(reader.object.run("rewrite")).isInstanceOf(Outcome.Failed.class);
+        // Only a type that merely lacks a member may still read the value.
+        assertThat(reader.object.run("load") instanceof Outcome.Returned)
+            .as("seed %d", seed)
+            .isEqualTo(detail.contains("to replace this value"));
         refusals.merge(changeOf.apply(seed), 1, Integer::sum);
       } else {
-        reader.object.call("rewrite");
-        reader.object.call("load");
-        assertThat(Description.ofAnyIntegerWidth(reader.seen()))
+        // A reader that lacks a member cannot show that it has kept it, so the writer's jar must.
+        var witness =
+            changeOf.apply(seed) == Change.REMOVE_MEMBER ? new Subject(first, seed) : reader;
+        witness.object.state = reader.object.state;
+        witness.object.call("load");
+        assertThat(Description.ofAnyIntegerWidth(witness.seen()))
             .as("seed %d", seed)
             .containsAll(Description.ofAnyIntegerWidth(writer.sample()));
       }

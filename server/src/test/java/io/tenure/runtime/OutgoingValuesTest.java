@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Effect;
 import io.tenure.api.Json;
+import io.tenure.api.spi.GetterMarks;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.EffectRun;
@@ -171,7 +172,7 @@ class OutgoingValuesTest {
   @Test
   void plainEffect_isSavedAsEarlierVersionsReadIt() {
     assertThat(start(new Remind("bob", 2)).json())
-        .isEqualTo(body("{'address':'bob','times':2}").json());
+        .isEqualTo(body("{'address':'bob','times':2}" + GetterMarks.END).json());
   }
 
   @Test

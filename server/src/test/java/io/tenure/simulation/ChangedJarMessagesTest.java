@@ -73,7 +73,7 @@ class ChangedJarMessagesTest {
       public void hurry(Speed speed) {}
 
       public Line recall() {
-        return last.get();
+        return last.update(line -> new Line(line.id()));
       }
     }
 

@@ -153,20 +153,19 @@ class WellTypedMessagesTest {
     assertThat(bookedBy("payee")).isEmpty();
   }
 
-  /** Expected to fail: see journal/bugs/well-typed-message-is-dropped.md. */
   @Test
-  void anAliasHasTheNameOfAGetterWithAnotherValue_theMemberArrives_expectedToFail() {
+  void anAliasHasTheNameOfAGetterWithAnotherValue_theMemberArrives() {
     pay("delay");
 
-    assertThat(bookedBy("payee")).as("it should be 5000").isEqualTo("5");
+    assertThat(bookedBy("payee")).isEqualTo("5000");
   }
 
-  @Test
-  void aClientSendsAGettersResult_thatIsStillRefused() {
-    Map<String, Object> arguments = Map.of("amount", Map.of("cents", 5, "zero", true));
+  @ParameterizedTest
+  @CsvSource({"false, OK", "true, BAD_REQUEST"})
+  void aClientSendsAGettersResult_itMustBeWhatTheGetterGives(boolean zero, Code code) {
+    Map<String, Object> arguments = Map.of("amount", Map.of("cents", 5, "zero", zero));
 
-    assertThat(bench.await("payer/payee", "take", arguments, "").code())
-        .isEqualTo(Code.BAD_REQUEST);
+    assertThat(bench.await("payer/payee", "take", arguments, "").code()).isEqualTo(code);
   }
 
   private Code pay(String way) {

@@ -8,10 +8,19 @@ import tools.jackson.databind.introspect.DefaultAccessorNamingStrategy;
 
 /**
  * Keeps a record's method {@code isX} or {@code getX} from replacing its component {@code x} in
- * JSON. A method that has one of Jackson's annotations still does.
+ * JSON. A method that has one of Jackson's annotations still does. Kotlin's properties get their
+ * names from {@link KotlinNaming}.
  */
 final class ComponentsFirst extends DefaultAccessorNamingStrategy.Provider {
   private static final long serialVersionUID = 1;
+
+  @Override
+  public AccessorNamingStrategy forPOJO(MapperConfig<?> config, AnnotatedClass type) {
+    AccessorNamingStrategy standard = super.forPOJO(config, type);
+    return KotlinClasses.includes(type.getRawType())
+        ? new KotlinNaming(standard, type.getRawType())
+        : standard;
+  }
 
   @Override
   public AccessorNamingStrategy forRecord(MapperConfig<?> config, AnnotatedClass record) {

@@ -16,14 +16,26 @@ public final class ExactNumberParser extends JsonParserDelegate {
   private static final Pattern NEGATIVE_ZERO = Pattern.compile("-0(\\.0+)?([eE].*)?");
 
   private final boolean mayRoundFractions;
+  private final GetterMarks marks;
 
   /**
    * @param mayRoundFractions whether a float or a double may take the nearest value to a fraction
    *     that has more digits than it can hold
    */
   public ExactNumberParser(JsonParser parser, boolean mayRoundFractions) {
+    this(parser, mayRoundFractions, null);
+  }
+
+  /** The parser with which a reading begins also carries the marks of its text. */
+  public ExactNumberParser(JsonParser parser, boolean mayRoundFractions, GetterMarks marks) {
     super(parser);
     this.mayRoundFractions = mayRoundFractions;
+    this.marks = marks;
+  }
+
+  /** Null if the text is not known. */
+  GetterMarks marks() {
+    return marks;
   }
 
   /** Applies the rules of {@code original} to tokens that were copied from it. */

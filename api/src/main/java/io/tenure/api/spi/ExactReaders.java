@@ -64,7 +64,10 @@ final class ExactReaders extends ValueDeserializerModifier {
     return new KeyDeserializer() {
       @Override
       public Object deserializeKey(String text, DeserializationContext context) {
-        Object key = rule.read(text, () -> standard.deserializeKey(text, context));
+        Object key =
+            TextRules.isMistakenForACount(text, keyClass)
+                ? null
+                : rule.read(text, () -> standard.deserializeKey(text, context));
         return key != null ? key : context.handleWeirdKey(keyClass, text, "it would change");
       }
     };
@@ -126,6 +129,11 @@ final class ExactReaders extends ValueDeserializerModifier {
       String text = isText ? in.getString().strip() : "";
       if (text.isEmpty()) {
         return super.deserialize(in, context);
+      }
+      if (in.hasToken(JsonToken.VALUE_STRING)
+          && TextRules.isMistakenForACount(text, handledType())) {
+        return context.reportInputMismatch(
+            this, "a time is ISO 8601 text, or a number without quotes");
       }
       Object value = rule.read(text, () -> super.deserialize(in, context));
       return value != null ? value : context.reportInputMismatch(this, "it would change");

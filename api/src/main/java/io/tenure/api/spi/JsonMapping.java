@@ -33,7 +33,9 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.introspect.PotentialCreator;
 import tools.jackson.databind.introspect.VisibilityChecker;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.jsontype.NamedType;
@@ -76,10 +78,7 @@ public final class JsonMapping {
 
   /** For what another object wrote, which includes the results of its values' getters. */
   public static final JsonMapper WRITTEN_ARGUMENTS =
-      ARGUMENTS
-          .rebuild()
-          .addModule(SkipComputedProperties.unlessAnAliasOrAnAnySetterTakesThem())
-          .build();
+      ARGUMENTS.rebuild().defaultAttributes(ComputedMembersReader.WRITTEN_BY_AN_OBJECT).build();
 
   /** The same, but that object's jar may be older, so a member may be absent, as when stored. */
   public static final JsonMapper SENT_ARGUMENTS =
@@ -87,6 +86,7 @@ public final class JsonMapping {
           .rebuild()
           .annotationIntrospector(new Introspector())
           .defaultAttributes(SavedJson.MARK)
+          .addHandler(new AddedNulls())
           .build();
 
   private JsonMapping() {}
@@ -145,6 +145,40 @@ public final class JsonMapping {
       return Optional.of(new NamedType(variant, name));
     }
 
+    @Override
+    public String findImplicitPropertyName(MapperConfig<?> config, AnnotatedMember member) {
+      String name = super.findImplicitPropertyName(config, member);
+      return name == null && member instanceof AnnotatedParameter parameter
+          ? Creators.nameOf(parameter)
+          : name;
+    }
+
+    @Override
+    public PotentialCreator findPreferredCreator(
+        MapperConfig<?> config,
+        AnnotatedClass type,
+        List<PotentialCreator> constructors,
+        List<PotentialCreator> factories,
+        Optional<PotentialCreator> withoutParameters) {
+      return Creators.choose(type, constructors, factories);
+    }
+
+    @Override
+    public Object findSerializationConverter(MapperConfig<?> config, Annotated place) {
+      Object chosen = super.findSerializationConverter(config, place);
+      return chosen != null
+          ? chosen
+          : KotlinValueClass.of(place).map(it -> it.writing(place.getType())).orElse(null);
+    }
+
+    @Override
+    public Object findDeserializationConverter(MapperConfig<?> config, Annotated place) {
+      Object chosen = super.findDeserializationConverter(config, place);
+      return chosen != null
+          ? chosen
+          : KotlinValueClass.of(place).map(it -> it.reading(place.getType())).orElse(null);
+    }
+
     /** Makes private fields members too, unless some of the class's fields are the JDK's. */
     @Override
     public VisibilityChecker findAutoDetectVisibility(
@@ -168,7 +202,16 @@ public final class JsonMapping {
 
     @Override
     public Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-      return member.getRawType() != Optional.class;
+      boolean isOptionalInKotlin =
+          member instanceof AnnotatedParameter parameter
+              && KotlinClasses.primaryConstructorOf(member.getDeclaringClass())
+                  .filter(primary -> primary.function().equals(parameter.getOwner().getMember()))
+                  .filter(
+                      primary ->
+                          primary.hasDefault(parameter.getIndex())
+                              || primary.isNullable(parameter.getIndex()))
+                  .isPresent();
+      return member.getRawType() != Optional.class && !isOptionalInKotlin;
     }
   }
 
@@ -197,6 +240,9 @@ public final class JsonMapping {
             .accessorNaming(new ComponentsFirst())
             .deserializationContexts(new ExactBuffers())
             .serializationContexts(new AnnotatedVariants())
+            // Jackson asks the modifier that was added first after all the others.
+            .addModule(
+                new SimpleModule("user classes").setDeserializerModifier(new UserClassReaders()))
             .addModule(SealedTypes.module())
             .addModule(
                 new SimpleModule("exact texts")

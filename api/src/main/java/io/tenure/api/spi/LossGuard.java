@@ -95,13 +95,17 @@ final class LossGuard extends ValueSerializerModifier {
 
   /**
    * A collection is written as its elements. A subclass of ArrayList or HashMap loses all that it
-   * adds. Any other one needs fields for the elements, so only some are known to be more.
+   * adds. Any other one needs fields for the elements, and loses the rest.
    */
   private static ValueSerializer<?> unlessExtended(Class<?> type, ValueSerializer<?> standard) {
-    List<Field> added =
+    List<Field> fields =
         userFields(type).stream()
-            .filter(field -> extendsConcreteJdkClass(type) || isShownAndHoldsNoElements(field))
+            .filter(field -> !field.isAnnotationPresent(JsonIgnore.class))
             .toList();
+    List<Field> added =
+        new ArrayList<>(
+            extendsConcreteJdkClass(type) ? fields : ElementFields.othersAmong(fields, type));
+    fields.stream().filter(LossGuard::isShownAndHoldsNoElements).forEach(added::add);
     return !added.isEmpty() && ClassUtil.isJacksonStdImpl(standard)
         ? new Refusal(
             type, "is a collection, so JSON has no place for " + added.getFirst().getName())
@@ -111,7 +115,6 @@ final class LossGuard extends ValueSerializerModifier {
   private static boolean isShownAndHoldsNoElements(Field field) {
     Class<?> type = field.getType();
     return Modifier.isPublic(field.getModifiers())
-        && !field.isAnnotationPresent(JsonIgnore.class)
         && !type.isArray()
         && !Iterable.class.isAssignableFrom(type)
         && !Map.class.isAssignableFrom(type);
@@ -179,7 +182,7 @@ final class LossGuard extends ValueSerializerModifier {
     return base != null && base != Object.class && !Modifier.isAbstract(base.getModifiers());
   }
 
-  private static List<Field> userFields(Class<?> type) {
+  static List<Field> userFields(Class<?> type) {
     var fields = new ArrayList<Field>();
     for (Class<?> each = type;
         each != null && !ClassUtil.isJDKClass(each);

@@ -62,13 +62,22 @@ public final class MethodReferences {
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("this is not a method reference", e);
     }
+    String name = methodNameOf(lambda, reference.getClass().getNestHost());
     return Arrays.stream(type.getMethods())
-        .filter(method -> method.getName().equals(lambda.getImplMethodName()) && !method.isBridge())
+        .filter(method -> method.getName().equals(name) && !method.isBridge())
         .findFirst()
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
                     "give a reference to a public method, as in %s::method, and not a lambda"
                         .formatted(type.getSimpleName())));
+  }
+
+  /** Kotlin refers to {@code save} through an adapter, named {@code caller$save$0} or the like. */
+  private static String methodNameOf(SerializedLambda lambda, Class<?> caller) {
+    String name = lambda.getImplMethodName();
+    return KotlinClasses.includes(caller)
+        ? name.replaceFirst("(__proxy)?(\\$\\d+)*$", "").replaceFirst(".*\\$", "")
+        : name;
   }
 }

@@ -40,6 +40,17 @@ import tools.jackson.databind.util.SimpleBeanPropertyDefinition;
 final class SealedTypes {
   static final String MEMBER = "@type";
 
+  /** The direct subtypes of each sealed type. Any other type has none. */
+  private static final ClassValue<List<Class<?>>> PERMITTED =
+      new ClassValue<>() {
+        @Override
+        protected List<Class<?>> computeValue(Class<?> type) {
+          return type.isSealed()
+              ? List.of(type.getPermittedSubclasses())
+              : KotlinClasses.sealedSubtypesOf(type);
+        }
+      };
+
   private SealedTypes() {}
 
   static JacksonModule module() {
@@ -61,7 +72,7 @@ final class SealedTypes {
     return Stream.<Class<?>>concat(
             Stream.of(type.getSuperclass()), Arrays.stream(type.getInterfaces()))
         .filter(Objects::nonNull)
-        .filter(Class::isSealed);
+        .filter(parent -> !PERMITTED.get(parent).isEmpty());
   }
 
   /** Whether another variant of any sealed type above this one has that name. */
@@ -77,9 +88,7 @@ final class SealedTypes {
     if (type.isEnum() || !Modifier.isAbstract(type.getModifiers())) {
       return Stream.of(type);
     }
-    return type.isSealed()
-        ? Arrays.stream(type.getPermittedSubclasses()).flatMap(SealedTypes::variantsOf)
-        : Stream.empty();
+    return PERMITTED.get(type).stream().flatMap(SealedTypes::variantsOf);
   }
 
   private static final class Writing extends ValueSerializerModifier {
@@ -151,7 +160,7 @@ final class SealedTypes {
       }
       boolean isOurs =
           standard instanceof AbstractDeserializer
-              && bean.getBeanClass().isSealed()
+              && !PERMITTED.get(bean.getBeanClass()).isEmpty()
               && config
                       .getAnnotationIntrospector()
                       .findPolymorphicTypeInfo(config, bean.getClassInfo())

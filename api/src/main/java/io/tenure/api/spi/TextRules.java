@@ -11,6 +11,7 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.temporal.Temporal;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.GregorianCalendar;
@@ -49,6 +50,7 @@ final class TextRules {
   private static final Pattern BEFORE_YEAR_ONE =
       Pattern.compile("(-\\d{4,9}|\\+?0000)(-\\d\\d-.*)");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d{1,9})?");
+  private static final Pattern DIGITS = Pattern.compile("[-+]?[\\d.]+");
   private static final BigDecimal MAX_SECONDS = BigDecimal.valueOf(Long.MAX_VALUE);
 
   private static final Map<Class<?>, Rule> RULES =
@@ -75,6 +77,20 @@ final class TextRules {
   /** Null if the type needs none. */
   static Rule of(Class<?> type) {
     return RULES.get(type);
+  }
+
+  /**
+   * Whether Jackson would take this text for a count of seconds or milliseconds since 1970. As
+   * text, "20270108" more likely means a day, so only a JSON number is taken for such a count.
+   */
+  static boolean isMistakenForACount(String text, Class<?> type) {
+    return isPointInTime(type) && DIGITS.matcher(text.strip()).matches();
+  }
+
+  private static boolean isPointInTime(Class<?> type) {
+    return Temporal.class.isAssignableFrom(type)
+        || Date.class.isAssignableFrom(type)
+        || Calendar.class.isAssignableFrom(type);
   }
 
   private static Rule only(BiPredicate<String, Object> isWhole) {

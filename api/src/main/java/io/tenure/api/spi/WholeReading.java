@@ -18,7 +18,7 @@ public final class WholeReading {
       JsonMapping.VALUES
           .rebuild()
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .addModule(SkipComputedProperties.always())
+          .addHandler(new AddedNulls())
           .build();
 
   private WholeReading() {}
@@ -60,7 +60,9 @@ public final class WholeReading {
   private static Object readWith(
       JsonMapper mapper, String json, Type type, boolean mayRoundFractions) {
     ObjectReader reader = mapper.reader(SavedJson.MARK);
-    try (JsonParser in = new ExactNumberParser(reader.createParser(json), mayRoundFractions)) {
+    try (JsonParser in =
+        new ExactNumberParser(
+            reader.createParser(json), mayRoundFractions, new GetterMarks(() -> json))) {
       return reader.forType(reader.constructType(type)).readValue(in);
     }
   }

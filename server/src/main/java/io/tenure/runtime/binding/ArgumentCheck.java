@@ -1,11 +1,12 @@
 package io.tenure.runtime.binding;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.spi.KotlinParameters;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Arguments.Reading;
+import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JavaType;
 
 /**
@@ -15,12 +16,9 @@ import tools.jackson.databind.JavaType;
 public final class ArgumentCheck {
   private final Binder binder;
 
-  public ArgumentCheck(List<String> names, List<JavaType> types) {
+  public ArgumentCheck(Method method, List<String> names, List<JavaType> types) {
     binder =
-        new Binder(
-            IntStream.range(0, names.size())
-                .mapToObj(i -> new UserParameter(names.get(i), types.get(i)))
-                .toList());
+        new Binder(UserParameter.allOf(names, types, KotlinParameters.of(method).orElse(null)));
   }
 
   /** Why the arguments would be refused, if they would. */

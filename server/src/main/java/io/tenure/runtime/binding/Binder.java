@@ -2,7 +2,9 @@ package io.tenure.runtime.binding;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tenure.api.spi.GetterMarks;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Arguments.Reading;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -21,7 +23,7 @@ final class Binder {
   Object[] bind(Arguments arguments) {
     var values = new Object[parameters.size()];
     var given = new boolean[parameters.size()];
-    if (!arguments.json().isEmpty()) {
+    if (!ArgumentText.withoutByteOrderMark(arguments.json()).isEmpty()) {
       read(arguments, values, given);
     }
     for (int i = 0; i < values.length; i++) {
@@ -34,20 +36,25 @@ final class Binder {
 
   private void read(Arguments arguments, Object[] values, boolean[] given) {
     if (!arguments.json().isValidUtf8()) {
-      throw new ArgumentMismatch("the arguments are not UTF-8");
+      throw ArgumentText.refusalOf(arguments.json(), "the arguments are not UTF-8");
     }
     try (JsonParser in = arguments.parser()) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
-        throw new ArgumentMismatch("the arguments must be a JSON object");
+        throw ArgumentText.refusalOf(arguments.json(), "the arguments must be a JSON object");
       }
+      var marks = new GetterMarks(arguments.json()::toStringUtf8);
       for (String name = in.nextName(); name != null; name = in.nextName()) {
+        JsonToken first = in.nextToken();
+        if (first == JsonToken.VALUE_NULL && isAddedByAnotherJar(name, arguments.reading())) {
+          continue;
+        }
         int index = indexOf(name);
         UserParameter parameter = parameters.get(index);
-        boolean isString = in.nextToken() == JsonToken.VALUE_STRING;
+        boolean isString = first == JsonToken.VALUE_STRING;
         values[index] =
             arguments.fromQuery() && isString
                 ? parameter.readFromQuery(in, arguments.strings().contains(name))
-                : parameter.read(in, arguments.reading());
+                : parameter.read(in, arguments.reading(), marks);
         given[index] = true;
       }
       if (in.nextToken() != null) {
@@ -57,8 +64,17 @@ final class Binder {
       throw new ArgumentMismatch(
           "the arguments are nested too deeply, or a name or number is too long");
     } catch (StreamReadException e) {
-      throw new ArgumentMismatch("the arguments are not valid JSON: " + withoutAdvice(e));
+      throw ArgumentText.refusalOf(
+          arguments.json(), "the arguments are not valid JSON: " + withoutAdvice(e));
     }
+  }
+
+  /**
+   * The sender's own jar has taken these arguments, so a name that this one lacks is no mistake.
+   */
+  private boolean isAddedByAnotherJar(String name, Reading reading) {
+    return (reading == Reading.AS_STORED || reading == Reading.AS_STORED_OR_LATER)
+        && parameters.stream().noneMatch(parameter -> parameter.name().equals(name));
   }
 
   private int indexOf(String name) {

@@ -3,14 +3,18 @@ package io.tenure.runtime.binding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
+import io.tenure.api.spi.GetterMarks;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.values.SentValues;
 import io.tenure.runtime.values.UnfitValue;
 import java.io.OutputStream;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.JavaType;
@@ -26,18 +30,32 @@ public final class JsonEncoder {
 
   public static final JsonEncoder ARGUMENTS =
       new JsonEncoder(
-          Object.class, "the input of a message, call or effect", Limits.ARGUMENT_BYTES);
+          Object.class,
+          "the input of a message, call or effect",
+          Limits.ARGUMENT_BYTES,
+          /* isInput= */ true);
 
   public static final JsonEncoder EFFECT_RESULTS =
       new JsonEncoder(Object.class, "an effect's result", Limits.VALUE_BYTES);
 
+  private static final ByteString END_OF_MARKS = ByteString.copyFromUtf8("" + GetterMarks.END);
+
   private final ObjectWriter writer;
+
+  /** Whether another object or an effect will take the value over, and may store it. */
+  private final boolean isInput;
+
   private final String what;
   private final int limitBytes;
 
   private JsonEncoder(Type type, String what, int limitBytes) {
+    this(type, what, limitBytes, /* isInput= */ false);
+  }
+
+  private JsonEncoder(Type type, String what, int limitBytes, boolean isInput) {
     // Not writerFor, which would write a list's elements as their declared type, whatever they are.
     this.writer = JsonMapping.VALUES.writer().forType(JsonMapping.VALUES.constructType(type));
+    this.isInput = isInput;
     this.what = what;
     this.limitBytes = limitBytes;
   }
@@ -59,6 +77,24 @@ public final class JsonEncoder {
   }
 
   public ByteString encode(Object value) {
+    return isInput ? encodeForAnObject(value) : encode(value, writer);
+  }
+
+  /** The same JSON with {@link GetterMarks}, for a reader that makes Java values of it. */
+  ByteString encodeForAnObject(Object value) {
+    var hasMembers = new AtomicBoolean();
+    Consumer<Object> check =
+        part -> {
+          hasMembers.setPlain(true);
+          if (isInput) {
+            SentValues.requireWhole(part);
+          }
+        };
+    ByteString json = encode(value, GetterMarks.addedBy(writer, check));
+    return hasMembers.getPlain() ? json.concat(END_OF_MARKS) : json;
+  }
+
+  private ByteString encode(Object value, ObjectWriter writer) {
     if (value instanceof Long number) {
       return ByteString.copyFromUtf8(number.toString());
     }
@@ -66,6 +102,10 @@ public final class JsonEncoder {
     try {
       writer.writeValue(out, value);
     } catch (JacksonException e) {
+      if (e.getCause() instanceof UnfitValue partial && partial.needsAnotherJar()) {
+        throw Violation.jarMismatch(
+            Limits.shorten(what + " cannot be sent: " + partial.getMessage()), null);
+      }
       if (e.getCause() != null && !(e.getCause() instanceof JacksonException)) {
         // The user's own code threw, or the limit was passed.
         throw e;

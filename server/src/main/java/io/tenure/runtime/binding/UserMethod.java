@@ -3,6 +3,7 @@ package io.tenure.runtime.binding;
 import com.google.protobuf.ByteString;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.KotlinParameters;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Failures;
@@ -15,9 +16,10 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.InaccessibleObjectException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.lang.reflect.Type;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.type.TypeBindings;
@@ -27,6 +29,10 @@ import tools.jackson.databind.type.TypeFactory;
 public final class UserMethod {
   private final Binder binder;
   private final MethodHandle handle;
+
+  /** Null unless the method is written in Kotlin. */
+  private final KotlinParameters kotlin;
+
   private final JavaType resultType;
   private final boolean readOnly;
   private final Failures failures;
@@ -40,12 +46,12 @@ public final class UserMethod {
     TypeBindings generics =
         types.constructType(type).findSuperType(method.getDeclaringClass()).getBindings();
     List<String> names = Signatures.parameterNames(method);
-    var parameters = new ArrayList<UserParameter>();
-    for (Type parameter : method.getGenericParameterTypes()) {
-      String name = names.get(parameters.size());
-      parameters.add(new UserParameter(name, types.resolveMemberType(parameter, generics)));
-    }
-    this.binder = new Binder(parameters);
+    List<JavaType> declared =
+        Arrays.stream(method.getGenericParameterTypes())
+            .map(each -> types.resolveMemberType(each, generics))
+            .toList();
+    this.kotlin = KotlinParameters.of(method).orElse(null);
+    this.binder = new Binder(UserParameter.allOf(names, declared, kotlin));
     this.handle = handleOf(method);
     this.resultType = types.resolveMemberType(method.getGenericReturnType(), generics);
     this.readOnly = method.isAnnotationPresent(ReadOnly.class);
@@ -57,17 +63,33 @@ public final class UserMethod {
   }
 
   public ByteString invoke(Object target, Object[] values, Arguments arguments) throws Throwable {
-    Object result = (Object) handle.invokeExact(target, values);
+    Object result =
+        kotlin == null
+            ? (Object) handle.invokeExact(target, values)
+            : invokeWithDefaults(target, values);
     JsonEncoder encoder = results;
     if (encoder == null) {
       encoder = JsonEncoder.forResults(resultType);
       results = encoder;
     }
-    ByteString json = encoder.encode(result);
-    if (arguments.isResultRead()) {
-      checkArrival(result, json);
+    if (!arguments.isResultRead()) {
+      return encoder.encode(result);
     }
+    ByteString json = encoder.encodeForAnObject(result);
+    checkArrival(result, json);
     return json;
+  }
+
+  private Object invokeWithDefaults(Object target, Object[] values) throws Throwable {
+    var absent = new BitSet();
+    for (int i = 0; i < values.length; i++) {
+      absent.set(i, UserParameter.DEFAULT.equals(values[i]));
+    }
+    try {
+      return kotlin.call(target, values, absent);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
   }
 
   /** The calling object cannot tell what JSON has left out, so this turn has to fail. */

@@ -2,16 +2,28 @@ package io.tenure.runtime.binding;
 
 import io.tenure.api.Json;
 import io.tenure.api.spi.ExactNumberParser;
+import io.tenure.api.spi.GetterMarks;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.KotlinParameters;
 import io.tenure.api.spi.MergedKeys;
+import io.tenure.api.spi.RefusedMember;
 import io.tenure.api.spi.TooManyCopies;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.util.Calendar;
+import java.util.Date;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -38,7 +50,19 @@ final class UserParameter {
           Character.class, "a string of one character",
           String.class, "a string");
 
+  /** Stands for an absent argument, whose default only the method itself can work out. */
+  static final Object DEFAULT = new Object();
+
+  /** A count since 1970 that cannot also be a year, or a day or a time without its separators. */
+  private static final Pattern PLAIN_COUNT =
+      Pattern.compile("(?!(19|20)\\d\\d(\\d\\d|\\d{4}|\\d{8}|\\d{10})?$)-?\\d+(\\.\\d+)?");
+
   private final String name;
+
+  /** Only Kotlin can say these of a parameter. */
+  private final boolean nullable;
+
+  private final boolean hasDefault;
   private final boolean optional;
   private final JavaType type;
   private final Class<?> boxedClass;
@@ -49,11 +73,30 @@ final class UserParameter {
       new AtomicReferenceArray<>(Reading.values().length);
 
   UserParameter(String name, JavaType declared) {
+    this(name, declared, /* nullable= */ false, /* hasDefault= */ false);
+  }
+
+  private UserParameter(String name, JavaType declared, boolean nullable, boolean hasDefault) {
     this.name = name;
+    this.nullable = nullable;
+    this.hasDefault = hasDefault;
     this.optional = declared.hasRawClass(Optional.class);
     this.type = optional ? declared.containedTypeOrUnknown(0) : declared;
     this.boxedClass = boxed(type.getRawClass());
     this.textual = isWrittenAsString(boxedClass);
+  }
+
+  /** The parameters of a method. Its {@code kotlin} is null if it is written in Java. */
+  static List<UserParameter> allOf(
+      List<String> names, List<JavaType> types, KotlinParameters kotlin) {
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            i ->
+                kotlin == null
+                    ? new UserParameter(names.get(i), types.get(i))
+                    : new UserParameter(
+                        names.get(i), types.get(i), kotlin.isNullable(i), kotlin.hasDefault(i)))
+        .toList();
   }
 
   String name() {
@@ -61,19 +104,21 @@ final class UserParameter {
   }
 
   Object absent() {
-    if (!optional) {
+    if (hasDefault || nullable) {
+      return hasDefault ? DEFAULT : null;
+    } else if (!optional) {
       throw new ArgumentMismatch("argument '" + name + "' is missing");
     }
     return Optional.empty();
   }
 
   /** Reads the value that the parser stands at. */
-  Object read(JsonParser in, Reading reading) {
-    Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, reading);
+  Object read(JsonParser in, Reading reading, GetterMarks marks) {
+    Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, reading, marks);
     if (optional) {
       return Optional.ofNullable(value);
     }
-    if (value == null && !type.hasRawClass(Json.class)) {
+    if (value == null && !nullable && !type.hasRawClass(Json.class)) {
       throw new ArgumentMismatch("argument '" + name + "' may not be null");
     }
     return value;
@@ -84,14 +129,16 @@ final class UserParameter {
    * type may be either, the client has to say that it means a string.
    */
   Object readFromQuery(JsonParser string, boolean isMeantAsString) {
-    if (textual || (isMeantAsString && mayBeString())) {
-      return read(string, Reading.STRICT);
+    boolean isCount =
+        !isMeantAsString && isTime() && PLAIN_COUNT.matcher(string.getString()).matches();
+    if ((textual && !isCount) || (isMeantAsString && mayBeString())) {
+      return read(string, Reading.STRICT, null);
     }
     try (JsonParser in = JsonMapping.ARGUMENTS.createParser(string.getString())) {
       if (in.nextToken() == null) {
         throw wrongType();
       }
-      Object value = read(in, Reading.STRICT);
+      Object value = read(in, Reading.STRICT, new GetterMarks(string::getString));
       if (in.nextToken() != null) {
         throw wrongType();
       }
@@ -99,6 +146,12 @@ final class UserParameter {
     } catch (StreamReadException _) {
       throw wrongType();
     }
+  }
+
+  private boolean isTime() {
+    return Stream.of(
+            Instant.class, OffsetDateTime.class, ZonedDateTime.class, Date.class, Calendar.class)
+        .anyMatch(time -> time.isAssignableFrom(boxedClass));
   }
 
   private boolean mayBeString() {
@@ -123,15 +176,17 @@ final class UserParameter {
     };
   }
 
-  private Object readPresent(JsonParser in, Reading reading) {
+  private Object readPresent(JsonParser in, Reading reading, GetterMarks marks) {
     ObjectReader typed = readerFor(reading);
     try {
       if (reading == Reading.STRICT && isFloatingPoint() && !in.currentToken().isNumeric()) {
         throw wrongType();
       }
-      return typed.readValue(new ExactNumberParser(in, /* mayRoundFractions= */ true));
+      return typed.readValue(new ExactNumberParser(in, /* mayRoundFractions= */ true, marks));
     } catch (UnrecognizedPropertyException e) {
       throw new ArgumentMismatch("argument '" + pathOf(e) + "' is unknown");
+    } catch (RefusedMember e) {
+      throw new ArgumentMismatch("argument '" + pathOf(e) + "' " + e.predicate());
     } catch (MergedKeys e) {
       throw new ArgumentMismatch("argument '" + pathOf(e) + "' has two keys that are the same");
     } catch (TooManyCopies _) {

@@ -6,6 +6,7 @@ import io.tenure.runtime.values.ValueCodec;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -42,10 +43,13 @@ record FieldCodec(ValueCodec current, int version, Map<Integer, Migration> migra
     return ofType.isEmpty() ? ofType : OptionalLong.of(ofType.getAsLong() + version);
   }
 
-  Object decode(ByteString stored) {
+  /**
+   * See {@link ValueCodec#decodeKnownMembers}. A migration's old type must take the whole value.
+   */
+  Object decode(ByteString stored, Consumer<String> onDropped) {
     int storedVersion = ValueCodec.versionOf(stored);
     if (storedVersion == version) {
-      return current.decode(stored);
+      return current.decodeKnownMembers(stored, onDropped);
     }
     Migration migration = migrations.get(storedVersion);
     if (migration == null) {

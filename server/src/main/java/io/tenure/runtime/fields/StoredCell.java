@@ -5,14 +5,17 @@ import io.tenure.api.Cell;
 import io.tenure.runtime.UserObject;
 
 /**
- * A cell is one key, absent until it is first set. Code that could not read the stored value may
- * not replace it either, since that would drop the members which it does not know.
+ * A cell is one key, absent until it is first set. Code that cannot read all of the stored value
+ * may not replace it either, since that would drop the members which it does not know.
  */
 final class StoredCell<T> extends StoredField<T, Cell<T>> implements Cell<T> {
   private final ByteString initial;
 
-  /** Once it is true it stays so, because only this instance writes the cell while it lives. */
+  /** Once it is known it stays so, because only this instance writes the cell while it lives. */
   private boolean isKnownReadable;
+
+  /** Whether the stored value has something in a member that this code lacks. */
+  private boolean hasUnknownMember;
 
   StoredCell(UserObject object, ByteString key, FieldCodec codec, T initial, Fields fields) {
     super(object, key, codec);
@@ -23,7 +26,7 @@ final class StoredCell<T> extends StoredField<T, Cell<T>> implements Cell<T> {
   public T get() {
     ByteString stored = state().get(headKey);
     if (stored != null) {
-      T value = decode(stored);
+      T value = decode(stored, _ -> hasUnknownMember = true);
       isKnownReadable = true;
       return value;
     }
@@ -32,10 +35,11 @@ final class StoredCell<T> extends StoredField<T, Cell<T>> implements Cell<T> {
 
   @Override
   public void set(T value) {
-    if (!isKnownReadable) {
-      get();
+    if (!isKnownReadable || hasUnknownMember) {
+      requireReplaceable(state().get(headKey));
     }
     state().put(headKey, encode(value));
     isKnownReadable = true;
+    hasUnknownMember = false;
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.runtime.Violation;
 import io.tenure.runtime.values.UnfitValue;
 import java.lang.reflect.Type;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -67,7 +68,13 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
     try {
       return codec.encode(value);
     } catch (UnfitValue e) {
-      throw object.state().remember(new Violation(refusal("cannot store this", e), e.getCause()));
+      String detail = refusal("cannot store this", e);
+      throw object
+          .state()
+          .remember(
+              e.needsAnotherJar()
+                  ? Violation.jarMismatch(detail, null)
+                  : new Violation(detail, e.getCause()));
     }
   }
 
@@ -75,10 +82,29 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
     return codec.fingerprint();
   }
 
-  @SuppressWarnings("unchecked") // The codec is that of T.
+  /** The copy may lack members that another jar has stored. */
   final T decode(ByteString stored) {
+    return decode(stored, _ -> {});
+  }
+
+  /** Fails the turn unless this code can read all that is in a stored value, which may be null. */
+  final void requireReplaceable(ByteString stored) {
+    if (stored != null) {
+      decode(stored, this::refuseToErase);
+    }
+  }
+
+  private void refuseToErase(String member) {
+    String detail =
+        "%s needs a migration, or the code that wrote it, to replace this value: %s is stored, and the class has no such member"
+            .formatted(describe(), member);
+    throw object.state().remember(Violation.jarMismatch(Limits.shorten(detail), null));
+  }
+
+  @SuppressWarnings("unchecked") // The codec is that of T.
+  final T decode(ByteString stored, Consumer<String> onDropped) {
     try {
-      return (T) codec.decode(stored);
+      return (T) codec.decode(stored, onDropped);
     } catch (UnfitValue e) {
       String detail = refusal("needs a migration, or the code that wrote it, to be read as", e);
       throw object.state().remember(Violation.jarMismatch(detail, e.getCause()));

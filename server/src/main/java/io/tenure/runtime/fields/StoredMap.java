@@ -15,9 +15,9 @@ import java.util.SequencedMap;
  * <p>To keep count of its entries, a write must know whether its key was there, and may have to
  * wait for storage to learn that. So a map starts to keep count only when a turn asks for its size.
  *
- * <p>Code that could not read a value may not replace it, since that would drop the members which
- * it does not know. To spare {@link #put} that read, a map keeps the fingerprint of its value type
- * for as long as no other type has written to it.
+ * <p>Code that cannot read all of a value may not replace it, since that would drop the members
+ * which it does not know. To spare {@link #put} that read, a map keeps the fingerprint of its value
+ * type for as long as no other type has written to it.
  */
 final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V> {
   private static final ByteString UNCOUNTED = ByteString.copyFrom(new byte[1]);
@@ -60,7 +60,7 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     if (head == null && state.range(prefix, end(), 1, /* downwards= */ false).isEmpty()) {
       recordFingerprint();
     } else if (!isOwnFingerprint(recorded)) {
-      get(key);
+      requireReplaceable(state.get(storedKey));
       if (recorded != null) {
         state.delete(fingerprintKey);
       }

@@ -59,7 +59,7 @@ public final class Invocations {
     static Target of(Method method, Class<?> receiver) {
       List<String> names = Signatures.parameterNames(method);
       List<JavaType> types = typesOf(method, receiver);
-      return new Target(method, names, types, new ArgumentCheck(names, types));
+      return new Target(method, names, types, new ArgumentCheck(method, names, types));
     }
   }
 

@@ -30,6 +30,10 @@ final class ByteSink {
     return size;
   }
 
+  boolean hasRoomFor(int byteCount) {
+    return byteCount <= limitBytes - size;
+  }
+
   void writeByte(int value) {
     reserve(1);
     bytes[size++] = (byte) value;
@@ -70,7 +74,7 @@ final class ByteSink {
   }
 
   private void reserve(int count) {
-    if (count > limitBytes - size) {
+    if (!hasRoomFor(count)) {
       throw new Full();
     }
     if (count > bytes.length - size) {

@@ -17,6 +17,25 @@ final class ByteSource {
     return position;
   }
 
+  void seek(int offset) {
+    position = offset;
+  }
+
+  boolean isAtEnd() {
+    return position == bytes.length;
+  }
+
+  /** Moves past a length and that many bytes. */
+  void skipBytes() {
+    int length = readCount();
+    position += length;
+  }
+
+  /** The next byte, which stays unread. */
+  int peek() {
+    return bytes[position] & 0xff;
+  }
+
   int readByte() {
     return bytes[position++] & 0xff;
   }

@@ -6,6 +6,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Range;
+import io.tenure.api.spi.KotlinClasses;
 import java.io.Externalizable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -88,12 +89,28 @@ sealed interface ClassLayout
     } else if (Enum.class.isAssignableFrom(type)) {
       // A constant with a body has a class of its own.
       return new Constants(type.isEnum() ? type : type.getSuperclass());
+    } else if (KotlinClasses.isStandardCollection(type)) {
+      return inspectKotlinCollection(type);
     } else if (type.isHidden() || type.isAnonymousClass()) {
       return unstorable(type, "is a lambda or an anonymous class; use a named class");
     } else if (isOfJdk(type) && type != Object.class) {
       return inspectJdkClass(type);
     }
     return inspectUserClass(type);
+  }
+
+  /** They come back as the JDK's, except for ArrayDeque, which Kotlin code names as a type. */
+  private static ClassLayout inspectKotlinCollection(Class<?> type) {
+    Container container =
+        Map.class.isAssignableFrom(type)
+            ? Container.MAP
+            : Set.class.isAssignableFrom(type) ? Container.SET : Container.LIST;
+    boolean isDeque = type.getSimpleName().equals("ArrayDeque");
+    return new Contained(
+        container,
+        isDeque ? Struct.constructorWithoutParameters(type) : null,
+        /* hasIdentity= */ isDeque,
+        /* mayBeView= */ false);
   }
 
   private static ClassLayout inspectJdkClass(Class<?> type) {

@@ -1,13 +1,10 @@
 package io.tenure.runtime.values;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.lang.classfile.ClassFile;
+import io.tenure.api.spi.ClassFiles;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -28,7 +25,7 @@ final class RecordConstructors {
 
   /** False if in doubt. */
   static boolean onlyAssignsFields(Constructor<?> constructor, List<Field> fields) {
-    List<Instruction> code = instructionsOf(constructor);
+    List<Instruction> code = ClassFiles.instructionsOf(constructor);
     if (code.size() != PROLOGUE_LENGTH + ASSIGNMENT_LENGTH * fields.size() + 1) {
       return false;
     }
@@ -45,28 +42,5 @@ final class RecordConstructors {
       slot += TypeKind.from(field.getType()).slotSize();
     }
     return true;
-  }
-
-  private static List<Instruction> instructionsOf(Constructor<?> constructor) {
-    Class<?> type = constructor.getDeclaringClass();
-    String descriptor =
-        MethodType.methodType(void.class, constructor.getParameterTypes())
-            .toMethodDescriptorString();
-    try (InputStream in =
-        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-      if (in == null) {
-        return List.of();
-      }
-      return ClassFile.of().parse(in.readAllBytes()).methods().stream()
-          .filter(method -> method.methodName().equalsString("<init>"))
-          .filter(method -> method.methodType().equalsString(descriptor))
-          .flatMap(method -> method.code().stream())
-          .flatMap(code -> code.elementStream())
-          .filter(Instruction.class::isInstance)
-          .map(Instruction.class::cast)
-          .toList();
-    } catch (IOException _) {
-      return List.of();
-    }
   }
 }

@@ -68,6 +68,13 @@ public final class SentValues {
     }
   }
 
+  /** Throws {@link UnfitValue} if the value itself was read without a member that is stored. */
+  public static void requireWhole(Object value) {
+    if (ClassLayout.of(value.getClass()) instanceof Struct struct) {
+      struct.partialCopies.requireWhole(value);
+    }
+  }
+
   /** Checks a value whose reader's type is not known, as if each element had its own class. */
   public void checkArrivalAsItself(Object value, Function<Object, ByteString> encoder) {
     // Encoding comes first, because it refuses a value that contains itself.
@@ -153,6 +160,10 @@ public final class SentValues {
         found.add("a %s in place of a %s".formatted(nameOf(actual), declared));
       }
       if (layout instanceof Struct struct) {
+        String constant = struct.singletons == null ? null : struct.singletons.nameOf(value);
+        if (constant != null && struct.singletons.areComparedByIdentity()) {
+          found.add("the constant %s.%s".formatted(nameOf(actual), constant));
+        }
         DeclaredType[] members =
             (isSubclass ? declared.narrowedTo(actual) : declared).members(struct);
         for (int i = 0; i < members.length; i++) {

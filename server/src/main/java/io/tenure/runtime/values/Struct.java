@@ -2,13 +2,22 @@ package io.tenure.runtime.values;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.api.spi.KotlinClasses;
+import io.tenure.api.spi.Singletons;
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import org.objenesis.ObjenesisStd;
 import org.objenesis.instantiator.ObjectInstantiator;
 
@@ -17,16 +26,27 @@ import org.objenesis.instantiator.ObjectInstantiator;
  * too, unless they are transient. Getters, setters and annotations play no part.
  */
 final class Struct implements ClassLayout {
+  /** Stands for a member that the stored value lacks. */
+  static final Object ABSENT = new Object();
+
   /** One stored field. */
   static final class Member {
     final String name;
     final byte[] nameBytes;
     final Field field;
 
+    /** What the field holds before anything is assigned to it. */
+    final Object zero;
+
+    /** What a record's component is if it is not stored. */
+    final Object ifAbsent;
+
     private Member(String name, Field field) {
       this.name = name;
       this.nameBytes = name.getBytes(UTF_8);
       this.field = field;
+      this.zero = Array.get(Array.newInstance(field.getType(), 1), 0);
+      this.ifAbsent = field.getType() == Optional.class ? Optional.empty() : zero;
       field.setAccessible(true);
     }
 
@@ -57,7 +77,20 @@ final class Struct implements ClassLayout {
   /** A record's canonical constructor, or a class's without parameters. Null if it has none. */
   private final Constructor<?> constructor;
 
+  /** Null unless some instances of the class may be told by their identity. */
+  final Singletons singletons;
+
+  final PartialCopies partialCopies = new PartialCopies();
+
+  /** Null unless this is a Kotlin class that its primary constructor can restore. */
+  private final KotlinConstruction kotlin;
+
   private volatile ObjectInstantiator<?> allocator;
+
+  /**
+   * A new instance, which shows what a plain class's absent members would be. Null until needed.
+   */
+  private volatile Object fresh;
 
   Struct(Class<?> type) {
     this.type = type;
@@ -66,11 +99,16 @@ final class Struct implements ClassLayout {
         ClassLayout.fieldsOf(type).stream()
             .filter(field -> !Modifier.isTransient(field.getModifiers()))
             .toList();
-    this.members =
-        fields.stream()
-            .map(field -> new Member(nameAmong(fields, field), field))
-            .toArray(Member[]::new);
+    List<Field> eager =
+        fields.stream().filter(field -> !KotlinClasses.isLazyProperty(field)).toList();
+    this.kotlin = isRecord ? null : KotlinConstruction.of(type, eager);
     this.constructor = isRecord ? canonicalConstructor(type) : constructorWithoutParameters(type);
+    List<Field> stored = kotlin != null || constructor != null ? eager : fields;
+    this.singletons = Singletons.of(type).mayExist() ? Singletons.of(type) : null;
+    this.members =
+        stored.stream()
+            .map(field -> new Member(nameAmong(stored, field), field))
+            .toArray(Member[]::new);
     this.runsUserCode = !isRecord || !RecordConstructors.onlyAssignsFields(constructor, fields);
   }
 
@@ -82,6 +120,59 @@ final class Struct implements ClassLayout {
       }
     }
     return -1;
+  }
+
+  /** Makes a plain class's instance. A member that is absent keeps what the constructor gave it. */
+  Object newPlainObject(Object[] values) {
+    Object object =
+        kotlin != null && kotlin.isNeededFor(values)
+            ? kotlin.newInstance(this, values)
+            : newInstance();
+    for (int i = 0; i < values.length; i++) {
+      if (!ABSENT.equals(values[i])) {
+        members[i].set(object, values[i]);
+      }
+    }
+    return object;
+  }
+
+  /**
+   * Whether the member would be read as this same value if it were not stored. In a plain class
+   * only an empty value counts, since any other that a constructor gives may differ the next time.
+   */
+  boolean isUnset(int index, Object value) {
+    Member member = members[index];
+    if (isRecord) {
+      return Objects.equals(member.ifAbsent, value);
+    } else if (!isEmpty(value)) {
+      return false;
+    } else if (kotlin != null || constructor == null) {
+      return Objects.equals(member.zero, value) && (kotlin == null || kotlin.leavesZero(index));
+    }
+    if (fresh == null) {
+      fresh = newInstance();
+    }
+    Object initial = member.get(fresh);
+    return Objects.equals(value, initial)
+        && (value == null
+            || Container.forClass(value.getClass()) == Container.forClass(initial.getClass()));
+  }
+
+  private static boolean isEmpty(Object value) {
+    return switch (value) {
+      case null -> true;
+      case String text -> text.isEmpty();
+      case Boolean flag -> !flag;
+      case Object _ when !ClassLayout.isOfJdk(value.getClass()) -> false;
+      case Number number -> number.doubleValue() == 0;
+      case Character letter -> letter == 0;
+      case Optional<?> optional -> optional.isEmpty();
+      // Even an empty one has a comparator to lose.
+      case SortedSet<?> _, SortedMap<?, ?> _ -> false;
+      case Collection<?> elements -> elements.isEmpty();
+      case Map<?, ?> map -> map.isEmpty();
+      default -> false;
+    };
   }
 
   /** Calls the constructor. A class that has no suitable one is made with every field zero. */
@@ -99,18 +190,20 @@ final class Struct implements ClassLayout {
     try {
       return constructor.newInstance(arguments);
     } catch (InvocationTargetException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw new UnfitValue(
-          "the constructor of %s threw %s"
-              .formatted(
-                  UnfitValue.nameOf(constructor.getDeclaringClass()),
-                  UnfitValue.nameOf(e.getCause().getClass())),
-          e.getCause());
+      throw failureOfConstructor(constructor.getDeclaringClass(), e);
     } catch (ReflectiveOperationException impossible) {
       throw new IllegalStateException(impossible);
     }
+  }
+
+  static UnfitValue failureOfConstructor(Class<?> type, InvocationTargetException e) {
+    if (e.getCause() instanceof Error error) {
+      throw error;
+    }
+    return new UnfitValue(
+        "the constructor of %s threw %s"
+            .formatted(UnfitValue.nameOf(type), UnfitValue.nameOf(e.getCause().getClass())),
+        e.getCause());
   }
 
   /** Null if there is none. */

@@ -15,12 +15,25 @@ public final class UnfitValue extends RuntimeException {
 
   private final Deque<String> path = new ArrayDeque<>();
 
+  private boolean needsAnotherJar;
+
   public UnfitValue(String reason) {
     this(reason, null);
   }
 
   UnfitValue(String reason, Throwable cause) {
     super(reason, cause, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+  }
+
+  static UnfitValue forAnotherJar(String reason) {
+    var unfit = new UnfitValue(reason);
+    unfit.needsAnotherJar = true;
+    return unfit;
+  }
+
+  /** Whether a value could not be written only because this jar lacks a member of it. */
+  public boolean needsAnotherJar() {
+    return needsAnotherJar;
   }
 
   /** Describes a failure of Jackson's, with the members that lead to it. */

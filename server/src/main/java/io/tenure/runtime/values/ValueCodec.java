@@ -7,13 +7,15 @@ import io.tenure.runtime.Limits;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * Stores the values of one declared type.
  *
  * <p>A stored value starts with a marker byte and its version, which counts the migrations of its
- * field from 1. A tagged value follows. Anything without the marker is JSON text, of version 1.
- * Early releases stored all values so, and a field of type {@link Json} still does.
+ * field from 1. A tagged value follows, and then any {@link Notes}. Anything without the marker is
+ * JSON text, of version 1. Early releases stored all values so, and a field of type {@link Json}
+ * still does.
  */
 public final class ValueCodec {
   public static final int FIRST_VERSION = 1;
@@ -92,6 +94,16 @@ public final class ValueCodec {
   }
 
   /**
+   * Like {@link #decode}, but leaves out the members that the type lacks, as an older jar must. If
+   * anything was in them, the copy is among the {@link PartialCopies}, which cannot be stored.
+   *
+   * @param onDropped is then told the name of such a member
+   */
+  public Object decodeKnownMembers(ByteString stored, Consumer<String> onDropped) {
+    return stored.byteAt(0) == MARKER ? read(stored.toByteArray(), onDropped) : decode(stored);
+  }
+
+  /**
    * The {@link TypeFingerprint} that describes every value encoded so far. It is empty once a value
    * has had a class that the declared type does not lead to, such as a subclass.
    */
@@ -105,9 +117,22 @@ public final class ValueCodec {
   }
 
   private Object read(byte[] bytes) {
+    return read(bytes, ValueCodec::refuseToDrop);
+  }
+
+  private static void refuseToDrop(String member) {
+    throw new UnfitValue(member + ": it is stored, and the class has no such member");
+  }
+
+  private Object read(byte[] bytes, Consumer<String> onDropped) {
     var in = new ByteSource(bytes);
     in.readFixed(2);
-    return new ValueReader(in).read(type);
+    var reader = new ValueReader(in);
+    Object value = reader.read(type);
+    if (reader.droppedMember() != null) {
+      onDropped.accept(reader.droppedMember());
+    }
+    return value;
   }
 
   private static ByteString encodeJson(Json value) {

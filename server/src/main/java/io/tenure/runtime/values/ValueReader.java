@@ -6,31 +6,58 @@ import io.tenure.runtime.values.ClassLayout.Contained;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 
 /**
  * Reads one value as a declared type, which may have changed since the value was written. It
- * accepts only the changes that lose nothing and guess nothing: a member that was added, and a
- * whole number that moves to another integer type which can hold it.
+ * accepts only the changes that guess nothing: members that the value lacks, members that the type
+ * lacks, and a whole number that moves to another integer type which can hold it. A value with both
+ * kinds of member is refused, since one of them may have been renamed or moved.
+ *
+ * <p>Members that the type lacks are skipped. {@link #droppedMember} then says whether anything of
+ * worth was in them.
  */
 final class ValueReader {
-  /** Stands for a member that the stored value lacks. */
-  private enum Member {
-    ABSENT
-  }
-
   private final ByteSource in;
 
   /** The values to which later ones refer, by offset. Null until there is one. */
   private Map<Integer, Object> referenced;
 
+  private final int start;
+
+  /** Null until they are needed. */
+  private Notes notes;
+
+  /** The last member, if any, that the value lacked. */
+  private String absentMember;
+
+  /** The last member, if any, that its class lacked. */
+  private String unknownMember;
+
+  /** The last of the unknown members that were not unset, and their number. */
+  private String droppedMember;
+
+  private int droppedCount;
+
+  /** The offsets of the bytes of unknown members. Null until there is one. */
+  private BitSet skipped;
+
+  /** Whether a known member has referred to a part of an unknown one, which is now being read. */
+  private boolean isInSkippedPart;
+
   ValueReader(ByteSource in) {
     this.in = in;
+    this.start = in.position();
+  }
+
+  /** A member that was skipped, and would be lost if the value were written back. Else null. */
+  String droppedMember() {
+    return droppedMember;
   }
 
   Object read(DeclaredType declared) {
@@ -42,11 +69,8 @@ final class ValueReader {
       }
       return null;
     }
-    Object value = readTagged(tag & ~Tag.REFERENCED, declared);
-    if ((tag & Tag.REFERENCED) != 0) {
-      referenced = referenced != null ? referenced : new HashMap<>();
-      referenced.put(offset, value);
-    }
+    Object value =
+        (tag & Tag.REFERENCED) == 0 ? readTagged(tag, declared) : readShared(offset, tag, declared);
     if (declared.boxed.isInstance(value)) {
       return value;
     }
@@ -72,11 +96,46 @@ final class ValueReader {
   }
 
   private Object readReference(DeclaredType declared) {
-    Object value = referenced.get(in.readCount());
+    int offset = in.readCount();
+    Object value = referenced == null ? null : referenced.get(offset);
+    if (value == null) {
+      return readSkipped(offset, declared);
+    }
     if (declared.generic.hasGenericTypes()) {
       // It was read as the type of another place, whose elements may differ. Writing checks them.
       new ValueWriter(new ByteSink(ValueCodec.MAX_CONTENTS_BYTES)).write(value, declared);
     }
+    return value;
+  }
+
+  /** Reads a part to which others refer. One of those may have had it read already. */
+  private Object readShared(int offset, int tag, DeclaredType declared) {
+    referenced = referenced != null ? referenced : new HashMap<>();
+    if (referenced.containsKey(offset)) {
+      in.seek(offset);
+      ValueSkipper.skip(in);
+    } else {
+      Object value = readTagged(tag & ~Tag.REFERENCED, declared);
+      referenced.put(offset, value);
+    }
+    return referenced.get(offset);
+  }
+
+  /**
+   * Reads a part that was first written inside an unknown member. Only that member's type said
+   * which class the part has, so this type must have a place for all of it.
+   */
+  private Object readSkipped(int offset, DeclaredType declared) {
+    int position = in.position();
+    if (skipped == null || !skipped.get(offset)) {
+      throw new UnfitValue("it refers to a part that it does not have");
+    }
+    boolean wasInSkippedPart = isInSkippedPart;
+    isInSkippedPart = true;
+    in.seek(offset);
+    Object value = read(declared);
+    in.seek(position);
+    isInSkippedPart = wasInSkippedPart;
     return value;
   }
 
@@ -148,45 +207,96 @@ final class ValueReader {
     return empty;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private Object readStruct(DeclaredType declared) {
     if (!(declared.layout() instanceof Struct struct)) {
       throw mismatch("a record or a class", declared);
     }
     DeclaredType[] types = declared.members(struct);
     var values = new Object[types.length];
-    Arrays.fill(values, Member.ABSENT);
-    int count = in.readCount();
-    for (int i = 0; i < count; i++) {
+    Arrays.fill(values, Struct.ABSENT);
+    int offset = in.position() - 1;
+    int droppedBefore = droppedCount;
+    int known = 0;
+    for (int count = in.readCount(); count > 0; count--) {
       int index =
-          i < types.length && in.skipText(struct.members[i].nameBytes) ? i : indexOf(struct);
-      try {
-        values[index] = read(types[index]);
-      } catch (UnfitValue e) {
-        throw e.within(struct.type, struct.members[index].name);
+          known < types.length && in.skipText(struct.members[known].nameBytes)
+              ? known
+              : findOrSkip(struct);
+      if (index >= 0) {
+        values[index] = readMember(struct, index, types[index]);
+        known++;
       }
     }
-    return struct.isRecord ? newRecord(struct, types, values) : newPlainObject(struct, values);
+    if (known < types.length) {
+      absentMember =
+          nameOf(struct.type)
+              + "."
+              + struct.members[Arrays.asList(values).indexOf(Struct.ABSENT)].name;
+      refuseIfRenamed();
+    }
+    Object value =
+        struct.isRecord ? newRecord(struct, types, values) : struct.newPlainObject(values);
+    Object restored =
+        struct.singletons == null
+            ? value
+            : struct.singletons.restore(value, notes().singletonAt(offset));
+    if (droppedCount > droppedBefore && restored == value) {
+      struct.partialCopies.add(value, droppedMember);
+    }
+    return restored;
   }
 
-  private int indexOf(Struct struct) {
+  private Object readMember(Struct struct, int index, DeclaredType type) {
+    try {
+      return read(type);
+    } catch (UnfitValue e) {
+      throw e.within(struct.type, struct.members[index].name);
+    }
+  }
+
+  /** Returns the position of the next member. If the class lacks it, skips it and returns -1. */
+  private int findOrSkip(Struct struct) {
     String name = in.readText();
     int index = struct.indexOf(name);
-    if (index < 0) {
+    if (index >= 0) {
+      return index;
+    } else if (isInSkippedPart) {
       throw new UnfitValue("it is stored, and the class has no such member")
           .within(struct.type, name);
     }
-    return index;
+    unknownMember = nameOf(struct.type) + "." + name;
+    refuseIfRenamed();
+    int offset = in.position();
+    // An empty list that another member shares would no longer be shared.
+    boolean isShared = in.peek() == Tag.REFERENCE || (in.peek() & Tag.REFERENCED) != 0;
+    ValueSkipper.skip(in);
+    skipped = skipped != null ? skipped : new BitSet();
+    skipped.set(offset, in.position());
+    if (isShared || !notes().isUnset(offset)) {
+      droppedMember = unknownMember;
+      droppedCount++;
+    }
+    return -1;
   }
 
-  /** A field that is not stored keeps what the constructor gave it. */
-  private static Object newPlainObject(Struct struct, Object[] values) {
-    Object object = struct.newInstance();
-    for (int i = 0; i < values.length; i++) {
-      if (values[i] != Member.ABSENT) {
-        struct.members[i].set(object, values[i]);
-      }
+  private void refuseIfRenamed() {
+    if (unknownMember != null && absentMember != null) {
+      throw new UnfitValue(
+          "%s is stored, and the class has no such member, while %s is not stored. Was it renamed?"
+              .formatted(unknownMember, absentMember));
     }
-    return object;
+  }
+
+  private Notes notes() {
+    if (notes == null) {
+      int position = in.position();
+      in.seek(start);
+      ValueSkipper.skip(in);
+      notes = Notes.read(in);
+      in.seek(position);
+    }
+    return notes;
   }
 
   /**
@@ -196,8 +306,8 @@ final class ValueReader {
   private static Object newRecord(Struct struct, DeclaredType[] types, Object[] values) {
     byte[][] contents = struct.runsUserCode ? new byte[values.length][] : null;
     for (int i = 0; i < values.length; i++) {
-      if (values[i] == Member.ABSENT) {
-        values[i] = defaultOf(types[i].generic.getRawClass());
+      if (Struct.ABSENT.equals(values[i])) {
+        values[i] = struct.members[i].ifAbsent;
       } else if (contents != null && values[i] != null) {
         contents[i] = ValueWriter.contentsOf(values[i], types[i]);
       }
@@ -212,13 +322,6 @@ final class ValueReader {
       }
     }
     return record;
-  }
-
-  private static Object defaultOf(Class<?> type) {
-    if (type.isPrimitive()) {
-      return Array.get(Array.newInstance(type, 1), 0);
-    }
-    return type == Optional.class ? Optional.empty() : null;
   }
 
   private static UnfitValue mismatch(String stored, DeclaredType declared) {

@@ -47,10 +47,16 @@ final class ValueWriter {
   /** The parts for which a read-only wrapper is written as the part itself, and not as a copy. */
   private Set<Object> wrappedParts = Set.of();
 
+  /** False if the bytes are written only to check or to compare a value. */
+  private boolean isStoring;
+
   private boolean hasTrees;
 
   /** Whether JSON trees are written node by node, so that a node can be pointed to. */
   private boolean splitsTrees;
+
+  /** Null until there is one. */
+  private Notes notes;
 
   private int depth;
   private boolean needsReadBack;
@@ -84,6 +90,7 @@ final class ValueWriter {
 
   /** Writes a value that is not a part of another. */
   void writeWhole(Object value, DeclaredType declared) {
+    isStoring = true;
     int start = out.size();
     write(value, declared);
     if (views != null && offsets != null) {
@@ -93,7 +100,11 @@ final class ValueWriter {
     if (splitsTrees || !wrappedParts.isEmpty()) {
       out.truncate(start);
       offsets = null;
+      notes = null;
       write(value, declared);
+    }
+    if (notes != null) {
+      notes.write(out);
     }
   }
 
@@ -221,17 +232,41 @@ final class ValueWriter {
   private void writeStruct(Object value, Struct struct, DeclaredType type) {
     needsReadBack |= struct.runsUserCode;
     DeclaredType[] memberTypes = type.members(struct);
+    if (isStoring) {
+      struct.partialCopies.requireWhole(value);
+      noteSingleton(value, struct);
+    }
     out.writeByte(Tag.STRUCT);
     out.writeUnsigned(memberTypes.length);
     for (int i = 0; i < memberTypes.length; i++) {
       Struct.Member member = struct.members[i];
       out.writeBytes(member.nameBytes);
       try {
-        write(member.get(value), memberTypes[i]);
+        Object part = member.get(value);
+        if (isStoring && struct.isUnset(i, part)) {
+          notes().addUnset(out.size());
+        }
+        write(part, memberTypes[i]);
       } catch (UnfitValue e) {
         throw e.within(struct.type, member.name);
       }
     }
+  }
+
+  private void noteSingleton(Object value, Struct struct) {
+    String name = struct.singletons == null ? null : struct.singletons.nameOf(value);
+    if (name != null) {
+      notes().addSingleton(out.size(), name);
+    } else if (struct.singletons != null && struct.singletons.isMutableSingleton(value)) {
+      throw new UnfitValue(
+          nameOf(struct.type)
+              + " is a singleton that can change, so it could not come back as itself");
+    }
+  }
+
+  private Notes notes() {
+    notes = notes != null ? notes : new Notes();
+    return notes;
   }
 
   private void writeArray(Object array, DeclaredType declared) {

@@ -1,0 +1,90 @@
+package io.tenure.api.spi;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Parameter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads from class files what reflection does not show. It runs none of a class's code. */
+public final class ClassFiles {
+  private ClassFiles() {}
+
+  /** The instructions of a method or a constructor. Empty if its class has no file. */
+  public static List<Instruction> instructionsOf(Executable executable) {
+    return modelOf(executable).map(ClassFiles::instructionsOf).orElse(List.of());
+  }
+
+  static List<Instruction> instructionsOf(MethodModel method) {
+    return method.code().stream()
+        .flatMap(code -> code.elementStream())
+        .filter(Instruction.class::isInstance)
+        .map(Instruction.class::cast)
+        .toList();
+  }
+
+  /** Empty for a class that was made at run time, such as a lambda's or a proxy's. */
+  static Optional<ClassModel> modelOf(Class<?> type) {
+    try (InputStream in =
+        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+      return in == null ? Optional.empty() : Optional.of(ClassFile.of().parse(in.readAllBytes()));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  static Optional<MethodModel> modelOf(Executable executable) {
+    String name = executable instanceof Method ? executable.getName() : "<init>";
+    Class<?> result = executable instanceof Method method ? method.getReturnType() : void.class;
+    String descriptor =
+        MethodType.methodType(result, executable.getParameterTypes()).toMethodDescriptorString();
+    return modelOf(executable.getDeclaringClass()).stream()
+        .flatMap(type -> type.methods().stream())
+        .filter(method -> method.methodName().equalsString(name))
+        .filter(method -> method.methodType().equalsString(descriptor))
+        .findAny();
+  }
+
+  /**
+   * The names of the parameters, with null for one that is not known. Most builds leave out the
+   * names that reflection shows, but put in those for debuggers.
+   */
+  static List<String> parameterNames(Executable executable) {
+    Parameter[] parameters = executable.getParameters();
+    if (Arrays.stream(parameters).allMatch(Parameter::isNamePresent)) {
+      return Arrays.stream(parameters).map(Parameter::getName).toList();
+    }
+    Map<Integer, String> locals = new HashMap<>();
+    modelOf(executable).flatMap(MethodModel::code).stream()
+        .flatMap(code -> code.findAttributes(Attributes.localVariableTable()).stream())
+        .flatMap(table -> table.localVariables().stream())
+        .filter(local -> local.startPc() == 0)
+        .forEach(local -> locals.put(local.slot(), local.name().stringValue()));
+    return parameterSlots(executable).stream().map(locals::get).toList();
+  }
+
+  /** The number of the local variable that holds each parameter. */
+  static List<Integer> parameterSlots(Executable executable) {
+    List<Integer> slots = new ArrayList<>();
+    int slot = Modifier.isStatic(executable.getModifiers()) ? 0 : 1;
+    for (Class<?> type : executable.getParameterTypes()) {
+      slots.add(slot);
+      slot += TypeKind.from(type).slotSize();
+    }
+    return slots;
+  }
+}

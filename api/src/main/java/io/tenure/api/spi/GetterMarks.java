@@ -1,0 +1,114 @@
+package io.tenure.api.spi;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.MinimalPrettyPrinter;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+
+/**
+ * Says which members of a JSON text are only the results of getters.
+ *
+ * <p>A class shows its getters as well as its fields, and a reader that makes the class again has
+ * to skip the former. It cannot go by its own class, because the writer's jar may have had a field
+ * of that name. Nor can the writer leave them out, because a reader may want the JSON as it is. So
+ * the writer marks them with white space, which means nothing to any other reader: two tabs follow
+ * the name. A tab at the very end says that the text has all its marks.
+ *
+ * <p>An instance belongs to one reading, and looks at the text only when it meets a getter's name.
+ */
+public final class GetterMarks {
+  /** The last character of a text that has all its marks. */
+  public static final char END = '\t';
+
+  private static final String MARKED_COLON = "\t\t:";
+
+  /** The names of the members that each class writes from a getter and not from a field. */
+  private static final ClassValue<Set<String>> GETTERS =
+      new ClassValue<>() {
+        @Override
+        protected Set<String> computeValue(Class<?> type) {
+          return ComputedMembers.writtenBy(JsonMapping.VALUES.constructType(type))
+              .findProperties()
+              .stream()
+              .filter(
+                  each -> each.hasGetter() && !each.hasField() && !each.hasConstructorParameter())
+              .map(BeanPropertyDefinition::getName)
+              .collect(Collectors.toUnmodifiableSet());
+        }
+      };
+
+  private final Supplier<String> source;
+  private String text;
+  private Map<String, Boolean> marked;
+
+  public GetterMarks(Supplier<String> source) {
+    this.source = source;
+  }
+
+  /**
+   * Makes a writer mark the getters. It does not add {@link #END}.
+   *
+   * @param check sees each value whose members are written, and may throw
+   */
+  public static ObjectWriter addedBy(ObjectWriter writer, Consumer<Object> check) {
+    return writer.with(new Printer(check));
+  }
+
+  /** Whether the writer had a field for every member that is not marked. */
+  boolean areComplete() {
+    return text().charAt(text().length() - 1) == END;
+  }
+
+  /** Whether every member of this name is marked, in whichever object of the text it is. */
+  boolean cover(String name) {
+    marked = marked != null ? marked : new HashMap<>();
+    return marked.computeIfAbsent(
+        name,
+        _ ->
+            text().contains('"' + name + '"' + MARKED_COLON)
+                && !text().contains('"' + name + "\":"));
+  }
+
+  private String text() {
+    text = text != null ? text : source.get();
+    return text;
+  }
+
+  private static final class Printer extends MinimalPrettyPrinter {
+    private static final long serialVersionUID = 1;
+
+    private final transient Consumer<Object> check;
+
+    Printer(Consumer<Object> check) {
+      this.check = check;
+    }
+
+    @Override
+    public void writeObjectNameValueSeparator(JsonGenerator out) {
+      Object owner = out.currentValue();
+      boolean isGetter =
+          hasMembers(owner)
+              && GETTERS.get(owner.getClass()).contains(out.streamWriteContext().currentName());
+      out.writeRaw(isGetter ? MARKED_COLON : ":");
+    }
+
+    @Override
+    public void writeEndObject(JsonGenerator out, int memberCount) {
+      if (hasMembers(out.currentValue())) {
+        check.accept(out.currentValue());
+      }
+      super.writeEndObject(out, memberCount);
+    }
+
+    private static boolean hasMembers(Object value) {
+      return value != null && !(value instanceof Map || value instanceof JsonNode);
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.tenure.api.spi;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.reflect.Method;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.type.TypeFactory;
+import tools.jackson.databind.util.ClassUtil;
+import tools.jackson.databind.util.Converter;
+
+/**
+ * A {@code value class} of Kotlin's, which JSON shows as the value inside it.
+ *
+ * <p>Most fields hold just that inner value, while lists and some nullable fields hold a box around
+ * it. Both look the same in JSON, and reading either runs the class's checks. An unsigned number or
+ * a {@code kotlin.time.Duration} is shown as what it means, and not as its bits.
+ */
+final class KotlinValueClass {
+  private static final Map<String, Integer> UNSIGNED_BITS =
+      Map.of(
+          "kotlin.UByte",
+          Byte.SIZE,
+          "kotlin.UShort",
+          Short.SIZE,
+          "kotlin.UInt",
+          Integer.SIZE,
+          "kotlin.ULong",
+          Long.SIZE);
+
+  /** A longer Duration is kept in milliseconds, which its lowest bit then says. */
+  private static final Duration MAX_NANOS = Duration.ofMillis(Long.MAX_VALUE / 2 / 1_000_000);
+
+  private static final int SUFFIX_BYTES = 5;
+
+  private final Class<?> type;
+  private final boolean isBoxed;
+  private final Method check;
+  private final Method box;
+  private final Method unbox;
+
+  private KotlinValueClass(Class<?> type, boolean isBoxed) {
+    this.type = type;
+    this.isBoxed = isBoxed;
+    this.unbox = method(type, "unbox-impl");
+    this.box = method(type, "box-impl", unbox.getReturnType());
+    this.check = method(type, "constructor-impl", unbox.getReturnType());
+  }
+
+  /** The value class that this class is, or that this member holds without a box. */
+  static Optional<KotlinValueClass> of(Annotated place) {
+    if (place instanceof AnnotatedMember member) {
+      Class<?> owner = member.getDeclaringClass();
+      return KotlinClasses.classesNamedBy(owner)
+          .filter(each -> isValueClass(each) && each != member.getRawType())
+          .filter(each -> hasGetter(owner, propertyOf(member), each))
+          .findFirst()
+          .map(each -> new KotlinValueClass(each, /* isBoxed= */ false));
+    }
+    return Optional.<Class<?>>of(place.getRawType())
+        .filter(KotlinValueClass::isValueClass)
+        .map(each -> new KotlinValueClass(each, /* isBoxed= */ true));
+  }
+
+  Converter<Object, Object> writing(JavaType declared) {
+    return new Conversion(
+        declared, shownType(declared), held -> show(isBoxed ? call(unbox, held) : held));
+  }
+
+  Converter<Object, Object> reading(JavaType declared) {
+    return new Conversion(
+        shownType(declared),
+        declared,
+        shown -> {
+          Object inner = call(check, null, innerOf(shown));
+          return isBoxed ? call(box, null, inner) : inner;
+        });
+  }
+
+  private JavaType shownType(JavaType declared) {
+    TypeFactory types = JsonMapping.VALUES.getTypeFactory();
+    if (UNSIGNED_BITS.containsKey(type.getName()) || isDuration()) {
+      return types.constructType(isDuration() ? Duration.class : BigInteger.class);
+    }
+    return isBoxed
+        ? types.constructType(LossGuard.userFields(type).getFirst().getGenericType())
+        : declared;
+  }
+
+  private boolean isDuration() {
+    return type.getName().equals("kotlin.time.Duration");
+  }
+
+  private Object show(Object inner) {
+    if (isDuration()) {
+      long bits = (Long) inner;
+      return (bits & 1) == 0 ? Duration.ofNanos(bits >> 1) : Duration.ofMillis(bits >> 1);
+    }
+    Integer bits = UNSIGNED_BITS.get(type.getName());
+    return bits == null
+        ? inner
+        : BigInteger.valueOf(((Number) inner).longValue()).mod(BigInteger.TWO.pow(bits));
+  }
+
+  /** Throws {@link Misfit} if the class has no such value. */
+  private Object innerOf(Object shown) {
+    Object inner =
+        switch (type.getName()) {
+          case "kotlin.UByte" -> (Object) ((BigInteger) shown).byteValue();
+          case "kotlin.UShort" -> (Object) ((BigInteger) shown).shortValue();
+          case "kotlin.UInt" -> (Object) ((BigInteger) shown).intValue();
+          case "kotlin.ULong" -> (Object) ((BigInteger) shown).longValue();
+          case "kotlin.time.Duration" -> bitsOf((Duration) shown);
+          default -> shown;
+        };
+    if (!show(inner).equals(shown)) {
+      throw new Misfit();
+    }
+    return inner;
+  }
+
+  /** An overflow gives other bits, which the caller notices. */
+  private static long bitsOf(Duration length) {
+    return length.compareTo(MAX_NANOS) < 0 && length.compareTo(MAX_NANOS.negated()) > 0
+        ? length.toNanos() << 1
+        : ((length.toSeconds() * 1_000 + length.toMillisPart()) << 1) | 1;
+  }
+
+  private static boolean isValueClass(Class<?> type) {
+    return Arrays.stream(type.getDeclaredAnnotations())
+        .anyMatch(each -> each.annotationType().getName().equals("kotlin.jvm.JvmInline"));
+  }
+
+  private static String propertyOf(AnnotatedMember member) {
+    return switch (member) {
+      case AnnotatedParameter parameter -> Creators.nameOf(parameter);
+      case AnnotatedMethod accessor -> accessor.getName().replaceAll("^[gs]et|[-$].*", "");
+      default -> member.getName();
+    };
+  }
+
+  /**
+   * Only the name of a property's getter shows its value class: it ends in a hash of that class.
+   */
+  private static boolean hasGetter(Class<?> owner, String property, Class<?> valueClass) {
+    return Stream.of(";", "?;")
+        .map(
+            end ->
+                UUID.nameUUIDFromBytes(
+                    (":L" + valueClass.getCanonicalName() + end).getBytes(UTF_8)))
+        .map(md5 -> ByteBuffer.allocate(Long.BYTES).putLong(md5.getMostSignificantBits()).array())
+        .map(
+            hash ->
+                Base64.getUrlEncoder()
+                    .withoutPadding()
+                    .encodeToString(Arrays.copyOf(hash, SUFFIX_BYTES)))
+        .map(suffix -> "get" + property + "-" + suffix)
+        .anyMatch(
+            name ->
+                Arrays.stream(owner.getDeclaredMethods())
+                    .anyMatch(
+                        each -> each.getName().regionMatches(true, 0, name, 0, name.length())));
+  }
+
+  private static Method method(Class<?> type, String name, Class<?>... parameters) {
+    try {
+      Method method = type.getDeclaredMethod(name, parameters);
+      method.trySetAccessible();
+      return method;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException("every value class has " + name, e);
+    }
+  }
+
+  private static Object call(Method method, Object receiver, Object... arguments) {
+    try {
+      return method.invoke(receiver, arguments);
+    } catch (ReflectiveOperationException e) {
+      ClassUtil.throwIfError(e.getCause());
+      ClassUtil.throwIfRTE(e.getCause());
+      throw new IllegalStateException("cannot call " + method, e);
+    }
+  }
+
+  private static final class Misfit extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private record Conversion(JavaType from, JavaType to, UnaryOperator<Object> function)
+      implements Converter<Object, Object> {
+    @Override
+    public Object convert(DeserializationContext context, Object value) {
+      try {
+        return value == null ? null : function.apply(value);
+      } catch (Misfit _) {
+        return context.reportInputMismatch(to, "it would change");
+      }
+    }
+
+    @Override
+    public Object convert(SerializationContext context, Object value) {
+      return function.apply(value);
+    }
+
+    @Override
+    public JavaType getInputType(TypeFactory types) {
+      return from;
+    }
+
+    @Override
+    public JavaType getOutputType(TypeFactory types) {
+      return to;
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package io.tenure.api.spi;
+
+import io.tenure.api.Json;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Currency;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.util.ClassUtil;
+
+/**
+ * The instances of one class that code tells by their identity: a Kotlin {@code object}, a
+ * singleton, or the constants of a class that is used like an enum. A copy of one would be unequal
+ * to it, so whoever reads such a value has to return the instance itself.
+ *
+ * <p>They are found in the static fields of the class, of its supertypes and of the classes nested
+ * together with it. Only an instance that cannot change counts, since readers will share it.
+ */
+public final class Singletons {
+  private static final int MAX_DEPTH = 16;
+
+  private static final ClassValue<Singletons> KNOWN =
+      new ClassValue<>() {
+        @Override
+        protected Singletons computeValue(Class<?> type) {
+          return new Singletons(type);
+        }
+      };
+
+  private static final ClassValue<List<Field>> MEMBERS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return LossGuard.userFields(type).stream().filter(Field::trySetAccessible).toList();
+        }
+      };
+
+  private static final Set<Class<?>> IMMUTABLE =
+      Set.of(
+          String.class,
+          BigDecimal.class,
+          BigInteger.class,
+          UUID.class,
+          URI.class,
+          Locale.class,
+          Currency.class,
+          Pattern.class,
+          Json.class);
+
+  private static final Pattern FIXED_COLLECTIONS =
+      Pattern.compile(
+          "(java\\.util\\.(ImmutableCollections|Collections\\$(Empty|Singleton))|kotlin\\.collections\\.Empty).*");
+
+  private final Class<?> type;
+
+  /** Their values are not kept, since a field may be set only after this is made. */
+  private final List<Field> holders;
+
+  /** The hook by which a class names its canonical instance to Java serialization, or null. */
+  private final Method readResolve;
+
+  private final boolean hasOnlyPrivateConstructors;
+
+  private Singletons(Class<?> type) {
+    this.type = type;
+    boolean isPlain =
+        !ClassUtil.isJDKClass(type) && !type.isRecord() && !ClassUtil.isEnumType(type);
+    this.holders = isPlain ? holdersOf(type) : List.of();
+    this.readResolve = isPlain ? readResolveOf(type) : null;
+    this.hasOnlyPrivateConstructors =
+        Arrays.stream(type.getDeclaredConstructors())
+            .allMatch(each -> each.isSynthetic() || Modifier.isPrivate(each.getModifiers()));
+  }
+
+  /** This runs none of the class's code. The other methods may. */
+  public static Singletons of(Class<?> type) {
+    return KNOWN.get(type);
+  }
+
+  /** False for most classes, which need none of the other methods. */
+  public boolean mayExist() {
+    return !holders.isEmpty() || readResolve != null;
+  }
+
+  /** The name of the static field that holds this very value, if it is immutable. Else null. */
+  @SuppressWarnings("ReferenceEquality")
+  public String nameOf(Object value) {
+    for (Field holder : holders) {
+      if (valueOf(holder, null) == value) {
+        return isImmutable(value, 0) ? holder.getName() : null;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Whether code has nothing but identity to compare instances by: the class has no {@code equals},
+   * and either no fields or no constructor that others can use.
+   */
+  public boolean areComparedByIdentity() {
+    return (hasOnlyPrivateConstructors || MEMBERS.get(type).isEmpty())
+        && Arrays.stream(type.getMethods())
+            .anyMatch(
+                each ->
+                    each.getName().equals("equals") && each.getDeclaringClass() == Object.class);
+  }
+
+  /** Whether this is its class's only instance and can change, so that no reader can restore it. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isMutableSingleton(Object value) {
+    return value == soleInstance() && !isImmutable(value, 0);
+  }
+
+  /**
+   * The instance that a stored copy stands for. A constant that has since been given other contents
+   * is not that instance.
+   *
+   * @param name what {@link #nameOf} said when the value was stored, or null
+   */
+  public Object restore(Object copy, String name) {
+    Object sole = soleInstance();
+    if (sole != null && name != null && name.equals(nameOf(sole))) {
+      return sole;
+    }
+    Stream<Object> named =
+        holders.stream()
+            .filter(each -> each.getName().equals(name))
+            .map(each -> valueOf(each, null));
+    return Stream.concat(named, Stream.of(sole, resolved(copy)))
+        .filter(each -> canStandFor(each, copy))
+        .findFirst()
+        .orElse(copy);
+  }
+
+  /** The instance that a copy read from JSON stands for, as far as its contents tell. */
+  Object recognise(Object copy) {
+    if (hasOnlyPrivateConstructors) {
+      Set<Object> alike = Collections.newSetFromMap(new IdentityHashMap<>());
+      holders.stream()
+          .map(each -> valueOf(each, null))
+          .filter(each -> canStandFor(each, copy))
+          .forEach(alike::add);
+      if (alike.size() == 1) {
+        return alike.iterator().next();
+      }
+    }
+    return restore(copy, null);
+  }
+
+  /** Whether this is a copy of a class that has only one instance. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isSecondInstance(Object value) {
+    Object sole = soleInstance();
+    return sole != null && sole != value && nameOf(value) == null;
+  }
+
+  /** By Kotlin's rule and Java's custom, a class's only instance is in a field of this name. */
+  private Object soleInstance() {
+    return holders.stream()
+        .filter(each -> hasOnlyPrivateConstructors && each.getName().equalsIgnoreCase("instance"))
+        .map(each -> valueOf(each, null))
+        .filter(type::isInstance)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Object resolved(Object copy) {
+    try {
+      return readResolve == null ? null : readResolve.invoke(copy);
+    } catch (ReflectiveOperationException e) {
+      ClassUtil.throwIfError(e.getCause());
+      // Some classes throw there to forbid Java serialization, which says nothing about a copy.
+      return null;
+    }
+  }
+
+  private static boolean canStandFor(Object instance, Object copy) {
+    return instance != null && isAlike(instance, copy, 0) && isImmutable(instance, 0);
+  }
+
+  private static boolean isAlike(Object one, Object other, int depth) {
+    if (one instanceof List<?> list && other instanceof List<?> copy && depth < MAX_DEPTH) {
+      return list.size() == copy.size()
+          && IntStream.range(0, list.size())
+              .allMatch(i -> isAlike(list.get(i), copy.get(i), depth + 1));
+    } else if (one == null || other == null || !hasMembers(one)) {
+      return Objects.equals(one, other);
+    }
+    return depth < MAX_DEPTH
+        && one.getClass() == other.getClass()
+        && MEMBERS.get(one.getClass()).stream()
+            .allMatch(field -> isAlike(valueOf(field, one), valueOf(field, other), depth + 1));
+  }
+
+  private static boolean isImmutable(Object value, int depth) {
+    if (value == null || value instanceof Enum || isImmutableLeaf(value.getClass())) {
+      return true;
+    }
+    Class<?> actual = value.getClass();
+    boolean isFixed = FIXED_COLLECTIONS.matcher(actual.getName()).matches();
+    Stream<?> parts =
+        switch (value) {
+          case Optional<?> optional -> optional.stream();
+          case Collection<?> elements when isFixed -> elements.stream();
+          case Map<?, ?> map when isFixed ->
+              Stream.concat(map.keySet().stream(), map.values().stream());
+          case Object _ when hasMembers(value) && hasOnlyFinalMembers(actual) ->
+              MEMBERS.get(actual).stream().map(field -> valueOf(field, value));
+          default -> null;
+        };
+    return parts != null
+        && depth < MAX_DEPTH
+        && parts.allMatch(part -> isImmutable(part, depth + 1));
+  }
+
+  private static boolean isImmutableLeaf(Class<?> type) {
+    return IMMUTABLE.contains(type)
+        || ClassUtil.primitiveType(type) != null
+        || type.getPackageName().equals("java.time");
+  }
+
+  private static boolean hasOnlyFinalMembers(Class<?> type) {
+    return MEMBERS.get(type).stream().allMatch(field -> Modifier.isFinal(field.getModifiers()));
+  }
+
+  private static boolean hasMembers(Object value) {
+    return !ClassUtil.isJDKClass(value.getClass())
+        && !value.getClass().isArray()
+        && !(value instanceof Enum || value instanceof Collection || value instanceof Map);
+  }
+
+  private static List<Field> holdersOf(Class<?> type) {
+    Set<Class<?>> owners = new LinkedHashSet<>(List.of(type));
+    addSupertypes(type, owners);
+    owners.addAll(List.of(type.getNestMembers()));
+    return owners.stream()
+        .filter(owner -> !ClassUtil.isJDKClass(owner))
+        .flatMap(Singletons::fieldsOf)
+        .filter(field -> Modifier.isStatic(field.getModifiers()))
+        .filter(
+            field ->
+                Modifier.isFinal(field.getModifiers())
+                    || field.getName().equalsIgnoreCase("instance"))
+        .filter(field -> field.getType().isAssignableFrom(type))
+        .filter(
+            field -> !ClassUtil.isJDKClass(field.getType()) || field.getDeclaringClass() == type)
+        .filter(Field::trySetAccessible)
+        .toList();
+  }
+
+  private static Stream<Field> fieldsOf(Class<?> owner) {
+    try {
+      return Arrays.stream(owner.getDeclaredFields());
+    } catch (NoClassDefFoundError _) {
+      // A neighbour may mention an optional library that the application lacks.
+      return Stream.empty();
+    }
+  }
+
+  private static void addSupertypes(Class<?> type, Set<Class<?>> found) {
+    Stream.concat(Stream.ofNullable(type.getSuperclass()), Arrays.stream(type.getInterfaces()))
+        .filter(found::add)
+        .forEach(parent -> addSupertypes(parent, found));
+  }
+
+  /** In a class with a field that can change, the hook may be there to reset it, and is not run. */
+  private static Method readResolveOf(Class<?> type) {
+    try {
+      Method hook = type.getDeclaredMethod("readResolve");
+      return hasOnlyFinalMembers(type) && hook.trySetAccessible() ? hook : null;
+    } catch (NoSuchMethodException | NoClassDefFoundError _) {
+      return null;
+    }
+  }
+
+  private static Object valueOf(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+}

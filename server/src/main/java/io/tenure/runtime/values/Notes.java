@@ -1,0 +1,71 @@
+package io.tenure.runtime.values;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the writer of a stored value knew about some of its parts, and a reader cannot work out.
+ *
+ * <p>The notes follow the value, where readers that know nothing of them never look. This is a
+ * stored format. It begins with a count, and the offset and the name of each part that was one of
+ * its class's {@link Singletons}. The remaining bytes list the members that are <em>unset</em>,
+ * each as its distance from the one before. A member is unset if the writer's class would give it
+ * the same value if it were absent, so that an older jar erases nothing by dropping it.
+ */
+final class Notes {
+  private final Map<Integer, String> singletons = new TreeMap<>();
+  private final BitSet unset = new BitSet();
+
+  /** Reads from the end of a value to the end of the bytes. */
+  static Notes read(ByteSource in) {
+    var notes = new Notes();
+    for (int count = in.isAtEnd() ? 0 : in.readCount(); count > 0; count--) {
+      notes.singletons.put(in.readCount(), in.readText());
+    }
+    for (int offset = 0; !in.isAtEnd(); ) {
+      offset += in.readCount();
+      notes.unset.set(offset);
+    }
+    return notes;
+  }
+
+  /** Leaves out the unset members that do not fit, which only makes an older jar more careful. */
+  void write(ByteSink out) {
+    if (singletons.isEmpty() && !out.hasRoomFor(1)) {
+      return;
+    }
+    out.writeUnsigned(singletons.size());
+    singletons.forEach(
+        (offset, name) -> {
+          out.writeUnsigned(offset);
+          out.writeBytes(name.getBytes(UTF_8));
+        });
+    int last = 0;
+    for (int next = unset.nextSetBit(0);
+        next >= 0 && out.hasRoomFor(Integer.BYTES);
+        next = unset.nextSetBit(next + 1)) {
+      out.writeUnsigned(next - last);
+      last = next;
+    }
+  }
+
+  void addSingleton(int offset, String name) {
+    singletons.put(offset, name);
+  }
+
+  void addUnset(int offset) {
+    unset.set(offset);
+  }
+
+  /** Null if the part at this offset was no singleton. */
+  String singletonAt(int offset) {
+    return singletons.get(offset);
+  }
+
+  boolean isUnset(int offset) {
+    return unset.get(offset);
+  }
+}

@@ -1,0 +1,91 @@
+package shop
+
+import io.tenure.api.*
+import java.time.Instant
+import kotlin.time.Duration.Companion.seconds
+
+@JvmInline value class Sku(val code: String) { init { if (code.isEmpty()) throw Rejected("no code") } }
+@JvmInline value class Cents(val amount: Long)
+
+data class Task(
+    val title: String,
+    val isUrgent: Boolean,
+    val owner: String?,
+    val note: String? = null,
+    val priority: Int = 3,
+    val tags: List<String> = emptyList(),
+)
+data class EarlierTask(val title: String, val isUrgent: Boolean)
+data class TaskWithoutNote(val title: String, val isUrgent: Boolean, val priority: Int, val tags: List<String>)
+data class TaskThatNeedsMore(val title: String, val isUrgent: Boolean, val project: String)
+
+data class Defaults(val size: Int = 1, val byName: Map<String, Int> = emptyMap(), val names: Set<String> = emptySet())
+data class Line(val sku: Sku, val price: Cents = Cents(5), val old: Cents?, val others: List<Sku>, val count: UInt,
+                val lead: kotlin.time.Duration = 90.seconds, val spare: Sku? = null)
+data class Names(val xPos: Int, val URL: String, var isOpen: Boolean?, var isShut: Boolean, val island: String, internal val secret: Int) {
+    val twice get() = xPos * 2
+    val isFar get() = xPos > 9
+}
+data class Square(val side: Int) { val area by lazy { side * side } }
+data class Id(val value: String)
+data class Box<T>(val content: T)
+data class Secondary(val x: Int, val y: Int) { constructor(both: Int) : this(both, both) }
+data class Overloaded @JvmOverloads constructor(val x: Int, val y: Int = 2) { var visits = 0 }
+enum class Colour { RED, GREEN }
+data class Collections(
+    val built: List<Int>,
+    val map: Map<Colour, Set<Int>>,
+    val colours: List<Colour>,
+    val ints: List<Int>,
+    val queue: ArrayDeque<Long>,
+    val pair: Pair<String, Instant>,
+    val triple: Triple<Int, Int, Box<Id>>,
+)
+
+sealed interface Door {
+    object Locked : Door
+    data object Open : Door
+    data class Ajar(val degrees: Int) : Door
+}
+sealed class Status(val label: String) {
+    object Idle : Status("idle")
+    data class Busy(val jobs: Int) : Status("busy")
+}
+data class House(val doors: List<Door>, val statuses: List<Status>)
+
+fun samples(): List<Any> = listOf(
+    Task("water", true, null), Task("feed", false, "ann", "soon", 1, listOf("a")), Defaults(), Defaults(0),
+    Line(Sku("a"), Cents(7), Cents(1), listOf(Sku("b")), 4u), Names(1, "u", true, true, "i", 2), Square(3), Id("x"),
+    Secondary(1, 2), Overloaded(1, 5),
+    Collections(
+        buildList { add(1) }, buildMap { put(Colour.RED, buildSet { add(2) }) }, Colour.entries, intArrayOf(1).asList(),
+        ArrayDeque(listOf(1L, 2L)), "a" to Instant.EPOCH, Triple(1, 2, Box(Id("y")))),
+    House(listOf(Door.Locked, Door.Open, Door.Ajar(5)), listOf(Status.Idle, Status.Busy(1))), Door.Locked, Status.Idle,
+)
+
+class Shop : DurableObject() {
+    private val tasks = map("tasks", Task::class.java)
+    private val door: Cell<Door> = cell("door", object : TypeOf<Door>() {}, Door.Locked)
+    private val square = cell("square", Square(4))
+
+    fun save(task: Task): Task {
+        tasks.put(task.title, task)
+        return tasks.get(task.title)
+    }
+    fun greet(name: String?, times: Int = 2, text: String = "hi $name") = text.repeat(times)
+    fun turn(to: Door): Boolean {
+        door.set(to)
+        return door.get() === Door.Locked
+    }
+    fun order(line: Line) = line
+    fun pass(task: Task) {
+        `object`(Shop::class.java, "other").send(Shop::save, task)
+        `object`(Shop::class.java, "other").send(Shop::greet, null, 1, "hi")
+        `object`(Shop::class.java, "other").send(Shop::refuse, 2)
+        listOf("third").forEach { `object`(Shop::class.java, it).send(Shop::save, task) }
+    }
+    fun area() = square.get().area
+    fun refuse(code: Int = 1) { throw Rejected("no $code") }
+
+    companion object { const val LIMIT = 3 }
+}
