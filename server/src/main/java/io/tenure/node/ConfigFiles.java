@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.security.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,14 +41,14 @@ final class ConfigFiles {
   private static Map<String, String> readFolder(Path folder) throws IOException {
     var values = new HashMap<String, String>();
     for (Path file : filesOf(folder)) {
-      values.put(nameOf(file), Files.readString(file).replaceFirst("\\r?\\n\\z", ""));
+      values.put(nameOf(file), TextFiles.read(file).replaceFirst("\\r?\\n\\z", ""));
     }
     return values;
   }
 
   private static Map<String, String> readLines(Path file) throws IOException {
     var values = new HashMap<String, String>();
-    List<String> lines = Files.readAllLines(file);
+    List<String> lines = TextFiles.lines(file);
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).strip();
       if (!line.isEmpty() && !line.startsWith("#")) {
