@@ -1,6 +1,7 @@
 package io.tenure.node;
 
-import io.tenure.security.TextFiles;
+import io.tenure.api.spi.TextFiles;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
