@@ -22,7 +22,7 @@ class ArchitectureTest {
           Map.entry("loop", ""),
           Map.entry("stalls", "loop"),
           Map.entry("store.kv", ""),
-          Map.entry("security", "wire"),
+          Map.entry("security", "wire api.spi"),
           Map.entry("dev", "security wire"),
           Map.entry("net", "wire loop flow security"),
           Map.entry("raft.api", "wire loop store.kv"),
@@ -39,7 +39,7 @@ class ArchitectureTest {
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
           Map.entry("host", "wire loop cluster flow runtime api api.spi telemetry"),
           Map.entry("edge", "wire loop cluster flow telemetry"),
-          Map.entry("admin", "wire loop cluster security runtime telemetry"),
+          Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
           Map.entry("backup", "wire cluster admin security store.shard"),
           Map.entry("yjs", "api runtime.sandbox"),
           Map.entry("edge.http", "yjs edge flow net loop admin security wire telemetry api.spi"));

@@ -1,9 +1,9 @@
 package io.tenure.admin;
 
+import io.tenure.api.spi.TextFiles;
 import io.tenure.security.certificates.TrustedAuthorities;
 import java.io.IOException;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Optional;
@@ -43,6 +43,6 @@ public final class AdminCredentials {
   public Optional<String> token() throws IOException {
     return tokenFile == null
         ? Optional.ofNullable(System.getenv("TENURE_ADMIN_TOKEN"))
-        : Optional.of(Files.readString(tokenFile).strip().split("\\s", 2)[0]);
+        : Optional.of(TextFiles.read(tokenFile).strip().split("\\s", 2)[0]);
   }
 }

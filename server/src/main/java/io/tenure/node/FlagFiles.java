@@ -1,7 +1,6 @@
 package io.tenure.node;
 
 import io.tenure.api.spi.TextFiles;
-
 import java.io.IOException;
 import java.io.StreamTokenizer;
 import java.io.StringReader;

@@ -10,6 +10,7 @@ import io.tenure.dev.DevCommand;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.security.certificates.CertCommand;
 import io.tenure.security.tokens.TokenCommand;
+import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -65,6 +66,11 @@ public final class Main {
                   System.err.printf("%s: %s (see --help)%n", command, mistake.getMessage());
                   return CommandLine.ExitCode.USAGE;
                 });
-    return commands.execute(args);
+    try {
+      return commands.setExpandAtFiles(false).execute(FlagFiles.expand(args));
+    } catch (IOException e) {
+      System.err.println("tenure: cannot read a file of flags: " + e);
+      return CommandLine.ExitCode.USAGE;
+    }
   }
 }

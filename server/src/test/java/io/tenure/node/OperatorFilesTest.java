@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.api.spi.TextFiles;
 import io.tenure.security.tokens.AdminTokens;
 import io.tenure.security.tokens.Scopes.Access;
+import io.tenure.security.tokens.SigningKeys;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
+import java.util.Base64;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +41,23 @@ class OperatorFilesTest {
         .isEqualTo(Access.WRITE);
     assertThat(FlagFiles.expand("node", "@" + flags, "@@x", "@absent"))
         .containsExactly("node", "--id", "é 1", "--region", "b", "@x", "@absent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+  void pemFileHasAByteOrderMark_itIsRead(Charset charset) throws Exception {
+    var generator = KeyPairGenerator.getInstance("EC");
+    String key =
+        Base64.getMimeEncoder(64, new byte[] {'\n'})
+            .encodeToString(generator.generateKeyPair().getPublic().getEncoded());
+    Path file =
+        save(
+            "key.pem",
+            "-----BEGIN PUBLIC KEY-----\n" + key + "\n-----END PUBLIC KEY-----\n",
+            charset);
+
+    assertThat(SigningKeys.inKeyFile(file)).isNotSameAs(SigningKeys.NONE);
+    assertThat(TextFiles.openPem(file)).asString(UTF_8).startsWith("-----BEGIN");
   }
 
   @Test

@@ -1,11 +1,11 @@
 package io.tenure.tools;
 
+import io.tenure.api.spi.TextFiles;
 import io.tenure.client.RemoteObject;
 import io.tenure.client.TenureClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -70,7 +70,7 @@ final class Target {
   private static SSLContext trusting(Path pemFile) throws IOException, GeneralSecurityException {
     KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);
-    try (InputStream in = Files.newInputStream(pemFile)) {
+    try (InputStream in = TextFiles.openPem(pemFile)) {
       for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
         store.setCertificateEntry(Integer.toString(store.size()), certificate);
       }

@@ -3,8 +3,10 @@ package io.tenure.security.certificates;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.tenure.api.spi.TextFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,7 +32,7 @@ final class PemFiles {
 
   /** There is at least one. */
   static List<X509Certificate> certificates(Path file) throws IOException, CertificateException {
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = TextFiles.openPem(file)) {
       List<X509Certificate> all =
           CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
               .map(X509Certificate.class::cast)
@@ -49,7 +51,7 @@ final class PemFiles {
     if (Files.notExists(file)) {
       return List.of();
     }
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = TextFiles.openPem(file)) {
       List<X509CRL> all =
           CertificateFactory.getInstance("X.509").generateCRLs(in).stream()
               .map(X509CRL.class::cast)
@@ -65,7 +67,7 @@ final class PemFiles {
   static PrivateKey privateKey(Path file) throws IOException, GeneralSecurityException {
     var converter =
         new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
-    try (var parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
+    try (var parser = new PEMParser(new InputStreamReader(TextFiles.openPem(file), ISO_8859_1))) {
       for (Object next = parser.readObject(); next != null; next = parser.readObject()) {
         if (next instanceof PrivateKeyInfo key) {
           return converter.getPrivateKey(key);

@@ -2,10 +2,10 @@ package io.tenure.security.tokens;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.api.spi.TextFiles;
 import io.tenure.security.NoCredentialException;
 import io.tenure.security.tokens.Scopes.Access;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -34,7 +34,7 @@ public final class AdminTokens {
   /** Each line is a token, perhaps followed by "read-only". */
   public static AdminTokens in(Path file) throws IOException, GeneralSecurityException {
     List<Entry> entries = new ArrayList<>();
-    for (String line : Files.readAllLines(file)) {
+    for (String line : TextFiles.lines(file)) {
       Matcher parts = LINE.matcher(line.strip());
       if (parts.matches()) {
         entries.add(new Entry(parts.group(1), parts.group(2) == null ? Access.WRITE : Access.READ));

@@ -11,9 +11,9 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyConverter;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jwt.SignedJWT;
+import io.tenure.api.spi.TextFiles;
 import io.tenure.security.NoCredentialException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Key;
@@ -39,7 +39,7 @@ public final class SigningKeys {
 
   /** The file holds a JSON Web Key Set, or one public key or certificate in PEM form. */
   public static SigningKeys inKeyFile(Path file) throws IOException, GeneralSecurityException {
-    String text = Files.readString(file).strip();
+    String text = TextFiles.read(file).strip();
     if (text.isEmpty()) {
       throw new NoCredentialException("it holds neither a JWKS nor a PEM key");
     }
@@ -70,7 +70,7 @@ public final class SigningKeys {
 
   static List<byte[]> secretsIn(Path file) throws IOException, GeneralSecurityException {
     List<byte[]> secrets =
-        Files.readAllLines(file).stream()
+        TextFiles.lines(file).stream()
             .filter(line -> !line.isBlank())
             .map(line -> line.strip().getBytes(UTF_8))
             .toList();
