@@ -29,11 +29,16 @@ A second tester found that this refused the entries of Guava's maps, and an exce
   Where the Java client sends such a record, a repeat with the same key by an old and a new client gets `key_reused`.
 - A result or an event that holds one of the refused values now fails its turn. Mark the field `transient` or `@JsonIgnore`.
 
-## What cannot be fixed
+## What we took for impossible
 
-A collection that does not extend a concrete one of the JDK needs fields for its elements, and for such things as their number. Nothing
+A collection that does not extend a concrete one of the JDK needs fields for its elements, and for such things as their number. We thought that nothing
 tells those from a private field that means something else, or from a second list. To refuse all such classes would refuse the collections
-of every library. So such a field is still left out: `checks/defects/own-collection-loses-a-private-field.js` is expected to fail.
+of every library. So such a field was left out.
+
+The class's code does tell. A field that no method on the way to the elements reads cannot show in them, so `ElementFields` follows the bytecode from
+`iterator`, `get`, `size` and `entrySet`, and a collection with any other field is refused. The collections of well-known libraries are exempt, since they have such fields as a load factor.
+Demanding an annotation on every collection would have been simpler, but would have broken those that arrived whole. Our first version refused `private final int size = 1`,
+because the compiler replaces each read of a constant field by its value. A field that is read on the way to the elements, and means something else besides, is still left out.
 
 ## Tests
 

@@ -28,16 +28,10 @@ A second tester showed that a member was skipped if it had a getter's name, alth
 At first they won in results and `Json.as` too, where a third tester showed that they then took in a getter's result (`result-takes-in-a-getters-value`). That was undone.
 The fix had also let a message by method reference lack members, so a record whose annotations hid them all arrived as zeros. That was undone, and such a turn fails.
 
-## What is open
+## What stayed open
 
-If one jar has a member where another has only a getter of that name, a receiver with the getter skips the member, and goes by its own getter. Before the fix, it refused every message with such a value.
-`checks/defects/message-loses-a-member-named-like-a-getter.js` shows that, and is expected to fail in its case `added` only.
-
-Two fixes were considered, and neither was built. The receiver could compare the skipped member with its getter's result, but it would then drop a message whose getter reads the clock, with no change of jar.
-The sender could leave such getters out, but it cannot tell them from the members of a class that is read through a builder.
-
-An argument whose alias or any-setter does take a getter's result arrives changed, as it did before. Its reader cannot tell that from a member that an older jar sent under that name, and we broke one of the two with each choice.
-A result goes the other way, and skips such a member. `@JsonIgnore` on the getter avoids all of these.
+A receiver skipped a member that the sender's jar had made real, if its own class had a getter of that name. And an alias or an any-setter took in a getter's result.
+Both are fixed by [marking the getters' results](../getters-in-json.md), which also has the fixes that were rejected.
 
 ## Tests
 

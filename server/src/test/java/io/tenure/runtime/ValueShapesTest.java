@@ -1,6 +1,7 @@
 package io.tenure.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -25,7 +26,6 @@ import java.io.Serializable;
 import java.time.LocalDate;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -203,23 +203,20 @@ class ValueShapesTest {
   }
 
   static Stream<DynamicTest> byEveryRoute(BiConsumer<Object, Object> check, Object... values) {
-    return Arrays.stream(values)
-        .flatMap(
-            value ->
-                Arrays.stream(Route.values())
-                    .map(
-                        route ->
-                            dynamicTest(
-                                value.getClass().getSimpleName() + " " + route,
-                                () -> {
-                                  try {
-                                    check.accept(value, route.carry(value, value.getClass()));
-                                  } catch (RuntimeException | AssertionError e) {
-                                    throw new AssertionError(
-                                        value.getClass().getSimpleName() + " " + route + ": " + e,
-                                        e);
-                                  }
-                                })));
+    List<DynamicTest> tests = new ArrayList<>();
+    for (Object value : values) {
+      for (Route route : Route.values()) {
+        String name = value.getClass().getSimpleName() + " " + route;
+        tests.add(
+            dynamicTest(
+                name,
+                () ->
+                    assertThatCode(() -> check.accept(value, route.carry(value, value.getClass())))
+                        .as(name)
+                        .doesNotThrowAnyException()));
+      }
+    }
+    return tests.stream();
   }
 
   static final class Marker {
@@ -247,8 +244,19 @@ class ValueShapesTest {
     private Registry() {}
   }
 
+  static final class Level {
+    static final Level LOW = new Level();
+    final int[] limits = {1};
+
+    private Level() {}
+  }
+
   @Test
   void constantThatCanChange_isCopied_butSuchASingletonIsRefused() {
+    assertThatThrownBy(() -> Route.STATE.carry(Level.LOW, Level.class))
+        .hasMessageContaining("singleton that can change");
+    assertThatThrownBy(() -> Route.STATE.carry(new Object(), Object.class))
+        .hasMessageContaining("identity");
     assertThat(Route.STATE.carry(Settings.DEFAULT, Settings.class)).isNotSameAs(Settings.DEFAULT);
     assertThatThrownBy(() -> Route.STATE.carry(Registry.INSTANCE, Registry.class))
         .hasMessageContaining("singleton that can change");

@@ -1,6 +1,8 @@
 package io.tenure.api.spi;
 
 import io.tenure.api.Json;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -78,6 +80,9 @@ public final class Singletons {
 
   private final boolean hasOnlyPrivateConstructors;
 
+  /** Whether the class is used like an enum, so that a copy would equal none of its instances. */
+  private final boolean hasOnlyConstants;
+
   private Singletons(Class<?> type) {
     this.type = type;
     boolean isPlain =
@@ -87,6 +92,8 @@ public final class Singletons {
     this.hasOnlyPrivateConstructors =
         Arrays.stream(type.getDeclaredConstructors())
             .allMatch(each -> each.isSynthetic() || Modifier.isPrivate(each.getModifiers()));
+    this.hasOnlyConstants =
+        !holders.isEmpty() && areComparedByIdentity() && isMadeOnlyByInitialisers(type);
   }
 
   /** This runs none of the class's code. The other methods may. */
@@ -122,10 +129,28 @@ public final class Singletons {
                     each.getName().equals("equals") && each.getDeclaringClass() == Object.class);
   }
 
-  /** Whether this is its class's only instance and can change, so that no reader can restore it. */
+  /** Whether this is a singleton that can change, so that no reader can restore it. */
   @SuppressWarnings("ReferenceEquality")
   public boolean isMutableSingleton(Object value) {
-    return value == soleInstance() && !isImmutable(value, 0);
+    boolean isSingleton =
+        value == soleInstance()
+            || (hasOnlyConstants
+                && holders.stream().anyMatch(each -> valueOf(each, null) == value));
+    return isSingleton && !isImmutable(value, 0);
+  }
+
+  /** Whether the classes that may call a private constructor do so only as they are initialised. */
+  private static boolean isMadeOnlyByInitialisers(Class<?> type) {
+    ClassDesc symbol = ClassDesc.of(type.getName());
+    return Arrays.stream(type.getNestMembers())
+        .flatMap(each -> ClassFiles.modelOf(each).stream())
+        .flatMap(model -> model.methods().stream())
+        .filter(method -> !method.methodName().equalsString("<clinit>"))
+        .flatMap(method -> ClassFiles.instructionsOf(method).stream())
+        .noneMatch(
+            each ->
+                each instanceof NewObjectInstruction made
+                    && made.className().asSymbol().equals(symbol));
   }
 
   /**
@@ -260,7 +285,10 @@ public final class Singletons {
                     || field.getName().equalsIgnoreCase("instance"))
         .filter(field -> field.getType().isAssignableFrom(type))
         .filter(
-            field -> !ClassUtil.isJDKClass(field.getType()) || field.getDeclaringClass() == type)
+            field ->
+                !ClassUtil.isJDKClass(field.getType())
+                    || field.getDeclaringClass() == type
+                    || MEMBERS.get(type).isEmpty())
         .filter(Field::trySetAccessible)
         .toList();
   }

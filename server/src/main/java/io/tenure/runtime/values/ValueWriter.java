@@ -90,6 +90,9 @@ final class ValueWriter {
 
   /** Writes a value that is not a part of another. */
   void writeWhole(Object value, DeclaredType declared) {
+    if (value != null && value.getClass() == Object.class) {
+      throw new UnfitValue("a bare Object is nothing but its identity; use an enum as a marker");
+    }
     isStoring = true;
     int start = out.size();
     write(value, declared);
