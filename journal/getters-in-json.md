@@ -26,6 +26,7 @@ Nullability and defaults are in the class files, so we read those. With the real
 
 - `emptyList()` is a class of Kotlin's, which could not be stored, and `intArrayOf(1).asList()` is an anonymous one.
 - A value class is boxed in a list or a nullable field and bare elsewhere. Only a hash in the getter's name says that an `int` is a `UInt`.
+- An absent `Cents?` arrived as `Cents(0)` in our first version, which read the box as a primitive. Every round trip passed; only a request by hand showed it.
 - `Shop::save` compiles to an adapter with another name, so a message by reference was refused as a lambda.
 
 A Kotlin property has one name in JSON. A Java field `isOpen` keeps both `isOpen` and `open`, since the documents promised both and clients may read either.

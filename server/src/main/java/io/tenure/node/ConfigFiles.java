@@ -11,6 +11,9 @@ import java.util.Map;
 
 /** Reads objects' configuration from files. The values may be secrets, so no error quotes them. */
 final class ConfigFiles {
+  /** A shell or a reader of .env files would drop these, and here they would become data. */
+  private static final Pattern SHELL_SYNTAX = Pattern.compile("export\\s+[^=\\s].*|[^=]*=\\s*([\"']).*\\1|.*\\s#\\s.*");
+
   private ConfigFiles() {}
 
   /**
@@ -56,6 +59,10 @@ final class ConfigFiles {
         if (equals < 1) {
           throw new IllegalArgumentException(
               "line %d of %s is not NAME=VALUE".formatted(i + 1, file));
+        }
+        if (SHELL_SYNTAX.matcher(line).matches()) {
+          throw new IllegalArgumentException(
+              ("line %d of %s has 'export', quotes around its value or a comment after it. Remove that, or if it is meant, give the value in a folder's file").formatted(i + 1, file));
         }
         values.put(line.substring(0, equals).strip(), line.substring(equals + 1).strip());
       }

@@ -77,6 +77,14 @@ class OperatorFilesTest {
         .hasMessageNotContaining(secret);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"export key=green", "key=\"green\"", "key = 'green'", "key=green # why"})
+  void lineIsWrittenAsForAShell_itIsRefusedByItsNumber(String line) throws IOException {
+    Path file = save("app.conf", "colour = #333\nexport = it's\n" + line, UTF_8);
+
+    assertThatThrownBy(() -> ConfigFiles.read(file)).hasMessageContaining("line 3").hasMessageNotContaining("green");
+  }
+
   private Path save(String name, String text, Charset charset) throws IOException {
     return Files.writeString(folder.resolve(name), "\ufeff" + text.replace("\n", "\r\n"), charset);
   }

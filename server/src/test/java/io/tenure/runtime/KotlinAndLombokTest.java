@@ -131,12 +131,14 @@ class KotlinAndLombokTest {
         .contains("argument 'text' may not be null");
     assertThat(shop.call("turn", "{'to':{'@type':'Locked'}}")).isEqualTo("true");
     assertThat(shop.call("order", "{'line':{'sku':'a','others':[],'count':1}}"))
-        .contains("'price':5", "'lead':'PT1M30S'");
+        .contains("'price':5", "'old':null", "'lead':'PT1M30S'");
     assertThat(shop.run("order", "{'line':{'sku':'','others':[],'count':1}}"))
         .isInstanceOf(Outcome.Rejected.class);
     assertThat(shop.run("order", "{'line':{'sku':'a','others':[],'count':-1}}"))
         .asString()
         .contains("'line.count' must be");
+    assertThat(shop.call("order", "{'line':{'sku':'a','old':null,'others':[],'count':1}}")).contains("'old':null");
+    assertThat(shop.run("order", "{'line':{'sku':'a','others':[],'count':null}}")).asString().contains("'line.count' may not be null");
     shop.call("pass", "{'task':{'title':'a','isUrgent':true}}");
     assertThat(shop.state.outbox).hasSize(4);
     assertThat(shop.call("area")).isEqualTo("16");

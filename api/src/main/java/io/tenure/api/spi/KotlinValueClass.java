@@ -97,9 +97,10 @@ final class KotlinValueClass {
     if (UNSIGNED_BITS.containsKey(type.getName()) || isDuration()) {
       return types.constructType(isDuration() ? Duration.class : BigInteger.class);
     }
-    return isBoxed
-        ? types.constructType(LossGuard.userFields(type).getFirst().getGenericType())
-        : declared;
+    Field inner = LossGuard.userFields(type).getFirst();
+    // A primitive type would turn an absent box into one that holds zero.
+    Type nullable = inner.getType().isPrimitive() ? ClassUtil.wrapperType(inner.getType()) : inner.getGenericType();
+    return isBoxed ? types.constructType(nullable) : declared;
   }
 
   private boolean isDuration() {

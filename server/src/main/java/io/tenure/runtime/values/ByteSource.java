@@ -36,6 +36,11 @@ final class ByteSource {
     return bytes[position] & 0xff;
   }
 
+  boolean hasAt(int offset, byte[] expected) {
+    int end = Math.min(bytes.length, offset + expected.length);
+    return Arrays.equals(bytes, offset, end, expected, 0, expected.length);
+  }
+
   int readByte() {
     return bytes[position++] & 0xff;
   }

@@ -65,6 +65,10 @@ final class Notes {
     return singletons.get(offset);
   }
 
+  boolean isEmpty() {
+    return singletons.isEmpty() && unset.isEmpty();
+  }
+
   boolean isUnset(int offset) {
     return unset.get(offset);
   }

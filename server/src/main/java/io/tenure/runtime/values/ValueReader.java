@@ -23,6 +23,9 @@ import java.util.Objects;
  * worth was in them.
  */
 final class ValueReader {
+  private static final byte[] NULL = {Tag.NULL};
+  private static final byte[] EMPTY_OPTIONAL = {Tag.CONTAINER, (byte) Container.OPTIONAL.id(), 1, Tag.NULL};
+
   private final ByteSource in;
 
   /** The values to which later ones refer, by offset. Null until there is one. */
@@ -273,11 +276,18 @@ final class ValueReader {
     ValueSkipper.skip(in);
     skipped = skipped != null ? skipped : new BitSet();
     skipped.set(offset, in.position());
-    if (isShared || !notes().isUnset(offset)) {
+    if (isShared || !isUnset(offset, struct)) {
       droppedMember = unknownMember;
       droppedCount++;
     }
     return -1;
+  }
+
+  /** Version 0af4bc01 wrote no notes, but a record's null or empty Optional needs none. */
+  private boolean isUnset(int offset, Struct owner) {
+    return notes().isEmpty()
+        ? owner.isRecord && (in.hasAt(offset, NULL) || in.hasAt(offset, EMPTY_OPTIONAL))
+        : notes().isUnset(offset);
   }
 
   private void refuseIfRenamed() {
