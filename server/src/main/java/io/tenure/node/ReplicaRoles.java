@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.Coordinator;
+import io.tenure.coordinator.Planner;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.net.Transport;
 import io.tenure.raft.Placement;
@@ -16,13 +17,16 @@ import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Report;
 import io.tenure.wire.Timeouts;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -38,6 +42,7 @@ final class ReplicaRoles {
   private final Supplier<Layout> layout;
   private final Replicas replicas;
   private final ReplicaHealth health;
+  private final DeadLetterMeter deadLetters;
   private volatile long leaseBytesPerShard;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
@@ -58,6 +63,7 @@ final class ReplicaRoles {
             MapConfirmationClient::new);
     this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
+    this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);
     measure(wiring.meters);
     DiskSpace.measure(folder.getParent(), wiring.meters);
   }
@@ -78,6 +84,13 @@ final class ReplicaRoles {
 
   void found(ClusterMap firstMap) {
     follow(firstMap.toBuilder().setGeneration(options.coordinator.generation()).build());
+  }
+
+  /**
+   * Starts the replica of the map from an outline, which names no cluster and is never proposed.
+   */
+  void reopen(List<NodeInfo> founders) {
+    follow(Planner.firstMap("", founders));
   }
 
   void follow(ClusterMap map) {
@@ -106,7 +119,9 @@ final class ReplicaRoles {
                 group.getLastReplicaNumber(),
                 timeouts);
         Machine.Factory machines =
-            StampedMachine.around(machinesFor(group, map), () -> layout.get().map().getFormat());
+            StampedMachine.around(
+                deadLetters.watching(machinesFor(group, map)),
+                () -> layout.get().map().getFormat());
         transport.register(Address.replica(options.id, id), replicas.ensure(placement, machines));
       }
     }
@@ -118,7 +133,10 @@ final class ReplicaRoles {
 
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
     return switch (group.getKind()) {
-      case MAP -> parts -> new Coordinator(parts, options.coordinator.policy(), map);
+      case MAP -> {
+        ClusterMap first = map.getCluster().isEmpty() ? ClusterMap.getDefaultInstance() : map;
+        yield parts -> new Coordinator(parts, options.coordinator.policy(), first);
+      }
       case PARTITION -> parts -> new Partition(parts, id -> layout.get().isShard(id));
       case SHARD ->
           parts ->
@@ -146,6 +164,10 @@ final class ReplicaRoles {
                     .setRoundedTerm(led.roundedTerm())
                     .build())
         .toList();
+  }
+
+  Map<Integer, DeadLetterCount> deadLetters() {
+    return deadLetters.byShard();
   }
 
   List<Integer> catchingUp() {

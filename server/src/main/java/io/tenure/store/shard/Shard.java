@@ -8,6 +8,7 @@ import io.tenure.loop.Loop;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
+import io.tenure.raft.api.Scans;
 import io.tenure.raft.api.Watchers;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -17,6 +18,7 @@ import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
+import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.OpenTenancy;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
 public final class Shard implements Machine {
@@ -95,7 +98,13 @@ public final class Shard implements Machine {
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.queries =
-        new Queries(parts.table(), ledger, moves, it -> expiry.isSteady(it, loop.nanoTime()));
+        new Queries(
+            parts.table(),
+            ledger,
+            moves,
+            new Scans(parts),
+            loop,
+            it -> expiry.isSteady(it, loop.nanoTime()));
     this.lastTickNanos = loop.nanoTime();
     observe(loop.nanoTime());
     loop.every(TICK, this::tick);
@@ -108,6 +117,11 @@ public final class Shard implements Machine {
   public Shard doubtingPeers(boolean doubts) {
     homes.setRequired(doubts);
     return this;
+  }
+
+  /** Gives the count as this replica has it. Any thread may use the result. */
+  public Supplier<DeadLetterCount> deadLetterCounter() {
+    return ledger.deadLetters::count;
   }
 
   @Override
@@ -237,7 +251,7 @@ public final class Shard implements Machine {
   }
 
   private void query(Address asker, Question question) {
-    if (!queries.answer(question, it -> answer(asker, question, it.build()))) {
+    if (!queries.answer(asker, question, it -> answer(asker, question, it.build()))) {
       leadership.decline(asker, question);
     }
   }
@@ -273,6 +287,7 @@ public final class Shard implements Machine {
     ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
+    ledger.keys.useFormat(entry.getFormat());
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
       switch (command.getKindCase()) {
