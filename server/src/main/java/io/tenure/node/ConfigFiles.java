@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Reads objects' configuration from files. The values may be secrets, so no error quotes them. */
 final class ConfigFiles {
   /** A shell or a reader of .env files would drop these, and here they would become data. */
-  private static final Pattern SHELL_SYNTAX = Pattern.compile("export\\s+[^=\\s].*|[^=]*=\\s*([\"']).*\\1|.*\\s#\\s.*");
+  private static final Pattern SHELL_SYNTAX =
+      Pattern.compile("export\\s+[^=\\s].*|[^=]*=\\s*([\"']).*\\1|.*\\s#\\s.*");
 
   private ConfigFiles() {}
 
@@ -62,7 +64,8 @@ final class ConfigFiles {
         }
         if (SHELL_SYNTAX.matcher(line).matches()) {
           throw new IllegalArgumentException(
-              ("line %d of %s has 'export', quotes around its value or a comment after it. Remove that, or if it is meant, give the value in a folder's file").formatted(i + 1, file));
+              ("line %d of %s has 'export', quotes around its value or a comment after it. Remove that, or if it is meant, give the value in a folder's file")
+                  .formatted(i + 1, file));
         }
         values.put(line.substring(0, equals).strip(), line.substring(equals + 1).strip());
       }

@@ -82,7 +82,9 @@ class OperatorFilesTest {
   void lineIsWrittenAsForAShell_itIsRefusedByItsNumber(String line) throws IOException {
     Path file = save("app.conf", "colour = #333\nexport = it's\n" + line, UTF_8);
 
-    assertThatThrownBy(() -> ConfigFiles.read(file)).hasMessageContaining("line 3").hasMessageNotContaining("green");
+    assertThatThrownBy(() -> ConfigFiles.read(file))
+        .hasMessageContaining("line 3")
+        .hasMessageNotContaining("green");
   }
 
   private Path save(String name, String text, Charset charset) throws IOException {

@@ -137,8 +137,11 @@ class KotlinAndLombokTest {
     assertThat(shop.run("order", "{'line':{'sku':'a','others':[],'count':-1}}"))
         .asString()
         .contains("'line.count' must be");
-    assertThat(shop.call("order", "{'line':{'sku':'a','old':null,'others':[],'count':1}}")).contains("'old':null");
-    assertThat(shop.run("order", "{'line':{'sku':'a','others':[],'count':null}}")).asString().contains("'line.count' may not be null");
+    assertThat(shop.call("order", "{'line':{'sku':'a','old':null,'others':[],'count':1}}"))
+        .contains("'old':null");
+    assertThat(shop.run("order", "{'line':{'sku':'a','others':[],'count':null}}"))
+        .asString()
+        .contains("'line.count' may not be null");
     shop.call("pass", "{'task':{'title':'a','isUrgent':true}}");
     assertThat(shop.state.outbox).hasSize(4);
     assertThat(shop.call("area")).isEqualTo("16");

@@ -177,9 +177,11 @@ class RollbackTest {
   void valueOf0af4bc01HasNoNotes_onlyAnEmptyOptionalOrNullMayBeDropped() {
     String textAndP = "01010f02" + "04746578740a0161" + "0170";
     for (String empty : List.of("00", "11160100")) {
-      assertThat(codecOf(Note.class).decode(ByteString.fromHex(textAndP + empty))).isEqualTo(new Note("a"));
+      assertThat(codecOf(Note.class).decode(ByteString.fromHex(textAndP + empty)))
+          .isEqualTo(new Note("a"));
     }
-    assertThatThrownBy(() -> codecOf(Note.class).decode(ByteString.fromHex(textAndP + "0500"))).hasMessageContaining("Note.p");
+    assertThatThrownBy(() -> codecOf(Note.class).decode(ByteString.fromHex(textAndP + "0500")))
+        .hasMessageContaining("Note.p");
   }
 
   @Test

@@ -48,7 +48,9 @@ final class KotlinInstantiator extends ValueInstantiator.Delegating {
     }
     Object[] arguments = given.getParameters(context, members);
     for (int i = 0; i < members.length; i++) {
-      if (arguments[i] == null && !absent.get(i) && (parameters.refusesNull(i) || members[i].getType().isPrimitive())) {
+      if (arguments[i] == null
+          && !absent.get(i)
+          && (parameters.refusesNull(i) || members[i].getType().isPrimitive())) {
         throw new RefusedMember(context, getValueClass(), members[i].getName(), "may not be null");
       }
     }

@@ -2,7 +2,9 @@ package io.tenure.api.spi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Type;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -99,7 +101,10 @@ final class KotlinValueClass {
     }
     Field inner = LossGuard.userFields(type).getFirst();
     // A primitive type would turn an absent box into one that holds zero.
-    Type nullable = inner.getType().isPrimitive() ? ClassUtil.wrapperType(inner.getType()) : inner.getGenericType();
+    Type nullable =
+        inner.getType().isPrimitive()
+            ? ClassUtil.wrapperType(inner.getType())
+            : inner.getGenericType();
     return isBoxed ? types.constructType(nullable) : declared;
   }
 

@@ -24,7 +24,9 @@ import java.util.Objects;
  */
 final class ValueReader {
   private static final byte[] NULL = {Tag.NULL};
-  private static final byte[] EMPTY_OPTIONAL = {Tag.CONTAINER, (byte) Container.OPTIONAL.id(), 1, Tag.NULL};
+  private static final byte[] EMPTY_OPTIONAL = {
+    Tag.CONTAINER, (byte) Container.OPTIONAL.id(), 1, Tag.NULL
+  };
 
   private final ByteSource in;
 
