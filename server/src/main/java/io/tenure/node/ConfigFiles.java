@@ -64,7 +64,8 @@ final class ConfigFiles {
         }
         if (SHELL_SYNTAX.matcher(line).matches()) {
           throw new IllegalArgumentException(
-              ("line %d of %s has 'export', quotes around its value or a comment after it. Remove that, or if it is meant, give the value in a folder's file")
+              ("line %d of %s has 'export', quotes around its value or a comment after it."
+                      + " Remove that, or if it is meant, give the value in a folder's file")
                   .formatted(i + 1, file));
         }
         values.put(line.substring(0, equals).strip(), line.substring(equals + 1).strip());
