@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.api.spi.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -7,9 +8,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Reads objects' configuration from files. The values may be secrets, so no error quotes them. */
 final class ConfigFiles {
+  /** A shell or a reader of .env files would drop these, and here they would become data. */
+  private static final Pattern SHELL_SYNTAX =
+      Pattern.compile("export\\s+[^=\\s].*|[^=]*=\\s*([\"']).*\\1|.*\\s#\\s.*");
+
   private ConfigFiles() {}
 
   /**
@@ -40,14 +46,14 @@ final class ConfigFiles {
   private static Map<String, String> readFolder(Path folder) throws IOException {
     var values = new HashMap<String, String>();
     for (Path file : filesOf(folder)) {
-      values.put(nameOf(file), Files.readString(file).replaceFirst("\\r?\\n\\z", ""));
+      values.put(nameOf(file), TextFiles.read(file).replaceFirst("\\r?\\n\\z", ""));
     }
     return values;
   }
 
   private static Map<String, String> readLines(Path file) throws IOException {
     var values = new HashMap<String, String>();
-    List<String> lines = Files.readAllLines(file);
+    List<String> lines = TextFiles.lines(file);
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).strip();
       if (!line.isEmpty() && !line.startsWith("#")) {
@@ -55,6 +61,12 @@ final class ConfigFiles {
         if (equals < 1) {
           throw new IllegalArgumentException(
               "line %d of %s is not NAME=VALUE".formatted(i + 1, file));
+        }
+        if (SHELL_SYNTAX.matcher(line).matches()) {
+          throw new IllegalArgumentException(
+              ("line %d of %s has 'export', quotes around its value or a comment after it."
+                      + " Remove that, or if it is meant, give the value in a folder's file")
+                  .formatted(i + 1, file));
         }
         values.put(line.substring(0, equals).strip(), line.substring(equals + 1).strip());
       }
