@@ -93,7 +93,7 @@ class KeySpellingsTest {
     String key = newUuid(7);
     add(key);
 
-    node.loop.runFor((int) Duration.ofMinutes(70).toMillis());
+    node.loop.runFor(Duration.ofMinutes(70).toMillis());
 
     assertThat(add(quoted(key))).contains("key_expired");
   }
