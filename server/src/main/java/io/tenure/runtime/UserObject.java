@@ -8,6 +8,7 @@ import io.tenure.api.Effect;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.ObjectContext;
+import io.tenure.edge.Invocation;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.JsonEncoder;
@@ -95,10 +96,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     if (type.loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
     }
-    if (turnState.callJournal().isRehearsal()) {
-      // It may have failed on an invented result, which is not worth a line in the log.
-      return new Outcome.Failed("the rehearsal was cut short");
-    }
+
     noteEnding(turnState, thrown);
     Throwable failure = guarded.fault() == null ? thrown : guarded.fault();
     // The sender's jar has bound the same arguments, so only this jar can be at fault if they do
@@ -229,9 +227,9 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-  public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout) {
+  public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent) {
     requireMethod("call another object");
-    return (R) type.invocations().call(state(), callee, call, timeout);
+    return (R) type.invocations().call(state(), callee, call, timeout, isIndependent);
   }
 
   @Override

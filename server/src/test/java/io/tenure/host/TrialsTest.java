@@ -10,17 +10,14 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.quillroom.Counter;
 import io.tenure.runtime.Application;
-import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,14 +41,7 @@ class TrialsTest {
     map.getGroupsBuilder(0).setFounded(true);
     map.addGroupsBuilder().setId(1).setKind(Group.Kind.PARTITION).addMembers("a-1");
     host.layout = new Layout(map.build());
-    ObjectType reloadable =
-        (ObjectType)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {ObjectType.class},
-                (_, method, arguments) ->
-                    method.invoke(jar.type("counter").orElseThrow(), arguments));
-    host.types = _ -> Optional.of(reloadable);
+    host.types = name -> jar.type(name);
     host.take(Call.newBuilder().setId(1).setObject("counter/x").setMethod("get").build());
     loop.runFor(100);
   }

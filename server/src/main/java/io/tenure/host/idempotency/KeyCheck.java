@@ -55,13 +55,14 @@ public final class KeyCheck {
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
   public FoundKey check(Request request, RecentKeys recent, long horizonMillis) {
+    StoredKeys stored = request.storedKeys();
     FoundKey asSent =
         checkSpelling(
             request,
             request.call,
-            request.keyMillis,
-            request.found,
-            request.foundRival,
+            request.keyMillis(),
+            stored == null ? null : stored.own,
+            stored == null ? null : stored.rival,
             recent,
             horizonMillis);
     UsualSpelling usual = request.usualSpelling;
@@ -80,7 +81,7 @@ public final class KeyCheck {
     if (asUsual == null) {
       return null;
     }
-    CallRecords.takeOver(request, asSent.getRecord());
+    request.takeOver(asSent.getRecord());
     return KeyLookup.decisiveOf(asSent, asUsual);
   }
 
@@ -101,7 +102,7 @@ public final class KeyCheck {
     if (rival == null) {
       return null;
     }
-    CallRecords.takeOver(request, rival.getRecord());
+    request.takeOver(rival.getRecord());
     boolean wasUsed = rival.hasRecord() ? isUsedByAClient(rival.getRecord()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;
   }
@@ -173,16 +174,20 @@ public final class KeyCheck {
    */
   public boolean isStuckAtEarlierHome(Request request, int presentShard, long nowNanos) {
     UsualSpelling usual = request.usualSpelling;
-    long keyMillis = usual == null ? request.keyMillis : usual.keyMillis;
-    return request.lookedUpAtBatch >= 0
+    long keyMillis = usual == null ? request.keyMillis() : usual.keyMillis;
+    return askedAtBatch(request) >= 0
         && KeyLookup.isUnanswered(request)
-        && nowNanos - request.queuedNanos > EARLIER_HOME_PATIENCE_NANOS
+        && nowNanos - request.queuedNanos() > EARLIER_HOME_PATIENCE_NANOS
         && !earlierHomesOf(keyMillis, presentShard).isEmpty();
   }
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */
   public boolean hasFreshLookup(Request request) {
-    return request.lookedUpAtBatch >= lastForgottenBatch;
+    return askedAtBatch(request) >= lastForgottenBatch;
+  }
+
+  private static long askedAtBatch(Request request) {
+    return request.storedKeys() == null ? -1 : request.storedKeys().askedAtBatch;
   }
 
   void recorded(long millis, int resultBytes) {

@@ -61,10 +61,6 @@ public final class UsualSpelling {
     return request.usualSpelling == null ? request.call : request.usualSpelling.keys;
   }
 
-  public static boolean haveSameKey(Request one, Request other) {
-    return keysOf(one).getKey().equals(keysOf(other).getKey());
-  }
-
   /** A call with the key and the marker key under which the request's outcome is to be recorded. */
   public static Call keysToRecord(Request request, Layout layout) {
     return request.usualSpelling != null && layout.hasFormat(Formats.SECOND)
@@ -74,7 +70,7 @@ public final class UsualSpelling {
 
   /** The time that is carried by the key of a record which was made for this request. */
   public static long timeOf(Request request, KeyRecord record) {
-    return request.usualSpelling == null ? request.keyMillis : Keys.timeOf(record.getKey());
+    return request.usualSpelling == null ? request.keyMillis() : Keys.timeOf(record.getKey());
   }
 
   /** Asks storage afresh. {@code find} takes a key, and what to do with the answer. */

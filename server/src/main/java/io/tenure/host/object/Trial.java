@@ -2,7 +2,6 @@ package io.tenure.host.object;
 
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
-import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
@@ -112,10 +111,12 @@ final class Trial {
   }
 
   private void start(Request request) {
+    request.bind(trials.types.apply(request.typeName));
     Optional<Outcome> refusal = trials.quarantineRefusal(object);
     if (request.isExpired(trials.context.nanoTime())) {
-      request.reply(Replies.error(Status.EXPIRED, "the call's turn did not come in time"));
-    } else if (!request.type.readOnlyMethods().contains(request.call.getMethod())) {
+      request.reply(Replies.expired());
+
+    } else if (!request.isReadOnly()) {
       // The jar was reloaded while the directory was asked, and a write here would be lost.
       request.reply(Status.NOT_HERE);
     } else if (refusal.isPresent()) {
@@ -128,8 +129,8 @@ final class Trial {
   private void run(Request request) {
     isRunning = true;
     HeldName lease = held;
-    ObjectType.Instance instance = request.type.newInstance(object);
-    Turn turn = new Turn(StateCache.knownToBeEmpty(), 0);
+    ObjectType.Instance instance = request.type().newInstance(object);
+    Turn turn = Turn.onEmptyState();
     trials.turns.run(
         request.kind(),
         new Ticket(Habits.UNKNOWN, trials.context.nanoTime(), 1, /* mayBeRefused= */ true),
