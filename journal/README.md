@@ -6,6 +6,8 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A rush: storing flat out, and a thousand nodes at once](a-rush.md)
 - [Alarms](alarms.md)
 - [Applying the log](applying.md)
+- [Maven artifacts without a registry](artifacts.md)
+- [A call is part of its turn](atomic-calls.md)
 - [Backups](backups.md)
 - [The baseline, as first measured](baseline.md)
 - [When a batch leaves](batching.md)
@@ -13,12 +15,14 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Big rooms](big-rooms.md)
 - [Bounding bytes for each process](bytes-per-process.md)
 - [Checks that could not fail](checks-that-could-not-fail.md)
+- [Clients are told the truth by default](clients-are-told-the-truth.md)
 - [Clients](clients.md)
 - [A cold JVM under a sudden load](cold-jvms.md)
 - [Cold starts](cold-starts.md)
 - [The garbage collector](collector.md)
 - [The console](console.md)
 - [CPU for a request at moderate load](cpu-per-request.md)
+- [Dead letters](dead-letters.md)
 - [Deleting and listing objects, and counting a map](deleting-and-listing.md)
 - [Rehearsing the runbook](deployment.md)
 - [Routing round partial partitions](detours.md)
@@ -32,16 +36,21 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Finding an object from 300 edges](finding-objects.md)
 - [The first five minutes](first-five-minutes.md)
 - [Foreign web pages](foreign-pages.md)
+- [One format for a cluster, raised in two steps](formats.md)
+- [Only an operator founds a cluster, and names the stores that a vouch gives up](founding.md)
 - [Full links between regions](full-links.md)
 - [Full survivors](full-survivors.md)
+- [Telling a getter's result from a member](getters-in-json.md)
 - [A host's speed and memory](host-speed.md)
 - [Hosts beside their leader, or apart](hosts-and-stores.md)
 - [Idempotency](idempotency.md)
 - [What an idle cluster costs](idle-cost.md)
+- [Readiness and rollouts on Kubernetes](kubernetes.md)
 - [More state than memory](large-state.md)
 - [Leases by share](leases-by-share.md)
 - [Leases](leases.md)
 - [Nodes that leave](leaving.md)
+- [Libraries in an application](libraries.md)
 - [What a log entry costs](log.md)
 - [Loading a cluster from many machines](many-generators.md)
 - [Many machines](many-machines.md)
@@ -65,21 +74,26 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A review of where the new features meet](review-of-features.md)
 - [A review of growing and shrinking](review-of-growing.md)
 - [A review of the faster call path](review-of-the-call-path.md)
+- [An older jar reads a newer jar's values](rollbacks.md)
 - [Running object code](running-object-code.md)
 - [Saying what is down](saying-what-is-down.md)
 - [Testing replication under seeded schedules](schedules.md)
 - [Security at the edge](security-at-the-edge.md)
 - [Security between nodes](security-between-nodes.md)
+- [Shares as the unit of leases and of placement](shares-as-the-unit.md)
+- [Sockets behind proxies, and the client under bundlers](sockets-behind-proxies.md)
 - [Sockets through a failover](sockets-through-failover.md)
 - [Stalls](stalls.md)
 - [Values that come back as they were written](stored-values.md)
 - [Metrics by method, traces and logs](telemetry.md)
 - [The map, and whatever else grew with the square of the cluster](the-map.md)
 - [The seconds after a loss](the-seconds-after-a-loss.md)
+- [Tokens of identity providers](tokens-of-providers.md)
 - [Two processes with one id](two-processes-one-id.md)
 - [Two voters while a region is away](two-voters.md)
 - [A cluster of d105f5d5 can be upgraded, and its backups restored](upgrade-from-d105f5d5.md)
 - [Waiting for admission](waiting-for-admission.md)
 - [Where a write's wait goes, on real machines](where-the-wait-goes.md)
 - [Four wrong answers](wrong-answers.md)
+- [A deleted Yjs room stays deleted](yjs-deletion.md)
 - [Yjs](yjs.md)
