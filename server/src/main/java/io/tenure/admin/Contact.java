@@ -128,8 +128,11 @@ final class Contact {
       readCredentials();
     }
     try {
+      URI target = url.resolve("/v1/admin/" + path);
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(url.resolve("/v1/admin/" + path))
+          HttpRequest.newBuilder(target)
+              // By this header a node notices a proxy that has changed an object's name.
+              .header("Tenure-Path", target.getRawPath())
               .timeout(TIMEOUT)
               .method(verb, HttpRequest.BodyPublishers.noBody());
       token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));

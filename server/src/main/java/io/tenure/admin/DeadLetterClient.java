@@ -98,7 +98,8 @@ record DeadLetterClient(Contact contact) {
     return "objects/" + escaped(parts[0]) + "/" + escaped(parts[1]) + "/dead-letters";
   }
 
+  /** Dots are escaped too, or the name ".." would lead to another path. */
   private static String escaped(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
   }
 }
