@@ -37,8 +37,8 @@ The receiver's row had room for one failure, so each cost a round and a commit. 
 and had that sender's clients refused, far below the letters' bound.
 
 Now an envelope may say that the message before it would only become a letter. The receiver then goes on, and records up to 8 KiB of failures, and the sender settles the whole round in one turn.
-The same test keeps all 600 within its limit of 18 s. On three real nodes that shared three cores, over loopback, one run of `checks/defects/dead-letters-through-an-upgrade.js`
-kept 10,000 failures from one sender to one receiver in 15.3 s, and resent and delivered them in 3.6 s. Why keeping is four times slower was not studied.
+The same test keeps all 600 within its limit of 18 s. On three real nodes over loopback, on three cores that other tests shared, two runs of `checks/defects/dead-letters-through-an-upgrade.js`
+kept 10,000 failures from one sender to one receiver in 15.3 and 6.9 s, and resent and delivered them in 3.6 and 2.2 s. Why keeping is three or four times slower was not studied.
 
 `messages.pml` has this under `DEAD_LETTERS`. It holds, with and without a restore, and loses a message if the receiver keeps only its last failure.
 The planted bug `GO_PAST_FAILURE` stopped breaking anything when the model's receiver gained the list, since that is the new protocol. It now also has the old receiver, which any message made forget.
