@@ -132,11 +132,10 @@ final class Contact {
       readCredentials();
     }
     try {
-      URI target = url.resolve("/v1/admin/" + path);
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(target)
-              // By this header a node notices a proxy that has changed an object's name.
-              .header("Tenure-Path", target.getRawPath())
+          HttpRequest.newBuilder(url.resolve("/v1/admin/" + path))
+              // The node refuses the request if a proxy has changed its path, and so its object.
+              .header("Tenure-Path", url.resolve("/v1/admin/" + path).getRawPath())
               .timeout(TIMEOUT)
               .method(verb, HttpRequest.BodyPublishers.noBody());
       token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));

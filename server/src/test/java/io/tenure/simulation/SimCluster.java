@@ -17,6 +17,7 @@ import io.tenure.host.state.MemoryBudget;
 import io.tenure.node.MappedGroups;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.Records;
+import io.tenure.raft.api.StampedMachine;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
@@ -29,11 +30,13 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.Distance;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +95,7 @@ final class SimCluster {
   private final Weather weather;
   private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
   private final Map<String, Integer> homes = new HashMap<>();
+  private final Map<Address, Machine> unwrapped = new HashMap<>();
   private final int loopsPerHost;
   private int lanesPerEdge = 1;
 
@@ -113,7 +117,7 @@ final class SimCluster {
         nodes(node -> groups.forEach(group -> group.boot(node)), "a-store", "b-store", "c-store");
     hosts = nodes(this::bootHost, "a-host-1", "a-host-2", "b-host", "c-host");
     edges = nodes(this::bootEdge, "a-edge", "c-edge");
-    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1);
+    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1).setFormat(Formats.NEWEST);
     network.nodes.values().forEach(node -> map.addNodes(node.info));
     for (String pair : List.of("ab", "ac", "bc")) {
       String from = pair.substring(0, 1);
@@ -130,9 +134,32 @@ final class SimCluster {
     network.nodes.values().forEach(SimNode::start);
   }
 
+  /** These nodes' maps name the format from now on. Lower it only before the first call. */
+  void setFormat(int format, Collection<SimNode> nodes) {
+    nodes.forEach(
+        node ->
+            laterLayouts.put(
+                node.id(), new Layout(layoutAt(node).map().toBuilder().setFormat(format).build())));
+  }
+
+  /** Changes every host's jar, as a reload does. */
+  void deploy(Function<String, Optional<ObjectType>> types) {
+    otherTypes = types;
+    hosts.stream()
+        .filter(SimNode::isAlive)
+        .forEach(host -> loopsOf(host).forEach(Host::releaseObjects));
+  }
+
   /** The map as this node knows it. */
   Layout layoutAt(SimNode node) {
     return laterLayouts.getOrDefault(node.id(), layout);
+  }
+
+  /** The store's present replicas of shards. */
+  List<Shard> shardsAt(SimNode store) {
+    return oracles.keySet().stream()
+        .map(id -> (Shard) unwrapped.get(Address.replica(store.id(), id)))
+        .toList();
   }
 
   Lane laneOf(SimNode edge) {
@@ -172,7 +199,9 @@ final class SimCluster {
             .addAllMembers(members.stream().map(SimNode::id).toList());
     if (kind == Group.Kind.PARTITION) {
       Machine.Factory partitions = parts -> new Partition(parts, oracles::containsKey);
-      groups.add(new SimGroup(world, network, id, members, partitions, (entry, _) -> note(entry)));
+      groups.add(
+          new SimGroup(
+              world, network, id, members, stamped(partitions), (entry, _) -> note(entry)));
       return group.build();
     }
     var oracle = new LeaseOracle();
@@ -183,24 +212,39 @@ final class SimCluster {
             network,
             id,
             members,
-            parts ->
-                new Shard(
-                        parts,
-                        weather.keyWindow(),
-                        weather.eventsKept(),
-                        () -> ROOM_FOR_A_FEW_LEASES,
-                        (object, isUsable) ->
-                            layoutAt(network.nodes.get(parts.node()))
-                                .crew(id)
-                                .choose(object, isUsable),
-                        new MappedGroups(() -> layoutAt(network.nodes.get(parts.node()))))
-                    .doubtingPeers(shardsDoubtPeers),
+            stamped(
+                parts ->
+                    new Shard(
+                            parts,
+                            weather.keyWindow(),
+                            weather.eventsKept(),
+                            () -> ROOM_FOR_A_FEW_LEASES,
+                            (object, isUsable) ->
+                                layoutAt(network.nodes.get(parts.node()))
+                                    .crew(id)
+                                    .choose(object, isUsable),
+                            new MappedGroups(() -> layoutAt(network.nodes.get(parts.node()))))
+                        .doubtingPeers(shardsDoubtPeers)),
             (entry, index) -> {
               if (checksLeases) {
                 oracle.committed(entry, index);
               }
             }));
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
+  }
+
+  private Machine.Factory stamped(Machine.Factory machines) {
+    return parts -> {
+      Machine.Factory noting =
+          inner -> {
+            Machine machine = machines.create(inner);
+            unwrapped.put(Address.replica(parts.node(), parts.group()), machine);
+            return machine;
+          };
+      return StampedMachine.around(
+              noting, () -> layoutAt(network.nodes.get(parts.node())).map().getFormat())
+          .create(parts);
+    };
   }
 
   private void bootEdge(SimNode node) {
@@ -274,9 +318,8 @@ final class SimCluster {
     Address address = Address.hostLane(node.id(), number);
     Outbox watched =
         (to, message) -> {
-          if (message instanceof Call call
-              && !call.getMethod().equals(Methods.WAITS_FOR)
-              && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+          if (message instanceof Call call && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+
             turnStarts(node, call.getOrigin().getObject());
           }
           network.outbox(address).send(to, message);

@@ -5,9 +5,9 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
-import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Timeouts;
@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -34,6 +35,7 @@ public final class Trials {
   final Context context;
   final Homes homes;
   final Turns turns;
+  final Function<String, ObjectType> types;
   final ObjIntConsumer<Request> found;
 
   private final Map<String, Trial> byName = new LinkedHashMap<>();
@@ -44,10 +46,16 @@ public final class Trials {
   private long longLeasesUntilNanos;
 
   /** {@code found} takes back a read whose name turns out to have a home, with that shard. */
-  public Trials(Context context, Homes homes, Turns turns, ObjIntConsumer<Request> found) {
+  public Trials(
+      Context context,
+      Homes homes,
+      Turns turns,
+      Function<String, ObjectType> types,
+      ObjIntConsumer<Request> found) {
     this.context = context;
     this.homes = homes;
     this.turns = turns;
+    this.types = types;
     this.found = found;
     this.longLeasesUntilNanos = context.nanoTime();
   }
@@ -55,11 +63,11 @@ public final class Trials {
   public void run(Request request) {
     String method = request.call.getMethod();
     if (method.isEmpty()) {
-      boolean hasHooks = request.type.hasConnectHook() || request.type.hasPresenceHook();
+      boolean hasHooks = request.type().hasConnectHook() || request.type().hasPresenceHook();
       request.reply(Reply.newBuilder().setStatus(Status.NEEDS_HOME).setHasNoSocketHooks(!hasHooks));
-    } else if (Methods.isOperators(method) || request.plan != null) {
+    } else if (!request.isForMethod()) {
       request.reply(Status.NEEDS_HOME);
-    } else if (!request.readOnly || request.isKeyed()) {
+    } else if (!request.isReadOnly() || request.isKeyed()) {
       checkArguments(request);
     } else if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);
@@ -74,7 +82,7 @@ public final class Trials {
         request.kind(),
         () ->
             request
-                .type
+                .type()
                 .check(request.call.getMethod(), request.arguments())
                 .map(Outcome.class::cast)
                 .orElse(NOTHING),
