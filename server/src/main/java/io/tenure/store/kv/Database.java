@@ -56,6 +56,10 @@ final class Database implements AutoCloseable {
     }
   }
 
+  boolean isKnownToLack(byte[] key) {
+    return !expiring.mayHold(key) && !db.keyMayExist(key, null);
+  }
+
   /** Checks every block of every family. */
   void verifyChecksums() {
     try {

@@ -76,6 +76,10 @@ final class ExpiringFamilies implements AutoCloseable {
     return null;
   }
 
+  boolean mayHold(byte[] key) {
+    return !candidatesFor(key, 0, key.length).isEmpty();
+  }
+
   void put(RocksBatch batch, byte[] bytes, int keyStart, int keyEnd, int valueEnd)
       throws RocksDBException {
     ensureFilling();

@@ -98,6 +98,12 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
+  public boolean isKnownToLack(byte[] key) {
+    requireOpen();
+    return rows.isKnownToLack(key);
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     putIn(key, ALONE, value);
   }

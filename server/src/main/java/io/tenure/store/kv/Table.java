@@ -25,6 +25,9 @@ public interface Table {
   /** Returns null if there is no such key. */
   byte[] get(byte[] key);
 
+  /** Whether memory alone shows that there is no such key. It never waits for the disk. */
+  boolean isKnownToLack(byte[] key);
+
   void put(byte[] key, byte[] value);
 
   /**

@@ -80,12 +80,17 @@ final class WriteBehind {
   }
 
   byte[] get(byte[] key) {
-    byte[] value;
-    synchronized (this) {
-      value = filling.find(key);
-      value = value != null ? value : sealed.find(key);
-    }
+    byte[] value = findBuffered(key);
     return isDeletion(value) ? null : value != null ? value : database.get(key);
+  }
+
+  boolean isKnownToLack(byte[] key) {
+    return findBuffered(key) == null && database.isKnownToLack(key);
+  }
+
+  private synchronized byte[] findBuffered(byte[] key) {
+    byte[] value = filling.find(key);
+    return value != null ? value : sealed.find(key);
   }
 
   /** As {@link Table#scanSlice}. It asks after each step whether it must stop. */

@@ -43,8 +43,14 @@ final class WriteBuffer {
   private static final int BYTES_PER_CHAIN = 64;
   private static final int FIRST_BYTES = 4 << 10;
 
-  /** Each read of a series sorts all of its deleted ranges. */
-  private static final int MOST_RANGES_IN_SERIES = 1 << 10;
+  /** Each read looks at all deleted ranges of its series, or at all that are in none. */
+  private static final int MOST_RANGES = 1 << 10;
+
+  /**
+   * Deleting a range looks at every row here that might be in it. For an object that clears a map
+   * in each turn, the group's loop would do work that grows with the square of those turns.
+   */
+  private static final int MOST_ROWS_LOOKED_AT = 1 << 20;
 
   @SuppressWarnings("ArrayRecordComponent") // Never changed, and never compared.
   record Range(byte[] from, byte[] to) {
@@ -94,6 +100,7 @@ final class WriteBuffer {
 
   private ByteBuffer rows = ByteBuffer.allocate(FIRST_BYTES).position(FIRST_ROW);
   private boolean hasManyRanges;
+  private long rowsLookedAt;
 
   WriteBuffer(int fullBytes) {
     this.fullBytes = fullBytes;
@@ -108,7 +115,7 @@ final class WriteBuffer {
 
   /** It takes more all the same, since an entry's rows have to stay together. */
   boolean isFull() {
-    return rows.position() >= fullBytes || hasManyRanges;
+    return rows.position() >= fullBytes || hasManyRanges || rowsLookedAt >= MOST_ROWS_LOOKED_AT;
   }
 
   /** Every commit adds a row, so there are no deleted ranges either. */
@@ -138,7 +145,9 @@ final class WriteBuffer {
   /** Looks at every row, so it is for rare use. */
   void deleteRange(byte[] from, byte[] to) {
     deletedRanges.add(new Range(from, to));
+    hasManyRanges |= deletedRanges.size() >= MOST_RANGES;
     for (int row = FIRST_ROW; row < rows.position(); row = endOf(row)) {
+      rowsLookedAt++;
       if (compare(row, 0, from) >= 0 && compare(row, 0, to) < 0) {
         rows.put(row + KIND, DELETION);
       }
@@ -153,8 +162,9 @@ final class WriteBuffer {
     // An object may clear the same map in every turn.
     ranges.removeIf(range -> Collections.binarySearch(deleted, range, Range.ORDER) >= 0);
     ranges.addAll(deleted);
-    hasManyRanges |= ranges.size() >= MOST_RANGES_IN_SERIES;
+    hasManyRanges |= ranges.size() >= MOST_RANGES;
     for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
+      rowsLookedAt++;
       if (isWithinAny(row, series, deleted)) {
         rows.put(row + KIND, DELETION);
       }
@@ -258,6 +268,7 @@ final class WriteBuffer {
     deletedRanges.clear();
     deletedInSeries.clear();
     hasManyRanges = false;
+    rowsLookedAt = 0;
   }
 
   private void makeRoom(int bytes) {

@@ -132,6 +132,17 @@ final class HashedKeys {
     return Optional.of(FoundKey.newBuilder().setExpired(true).build());
   }
 
+  /** Reads what {@link #find} will, so that the table has it in its cache. On any thread. */
+  void fetchAhead(String object, ByteString hash) {
+    if (table.get(Rows.hashedMark(object, hash)) != null) {
+      for (long periodMillis : periodsIn(table).reversed()) {
+        if (table.get(Rows.hashedResult(periodMillis, object, hash)) != null) {
+          return;
+        }
+      }
+    }
+  }
+
   /** The caller deletes the rows of those periods, together with all other expired results. */
   void forgetPeriodsBefore(long horizonMillis) {
     if (periodsMillis.removeIf(periodMillis -> periodMillis < horizonMillis)) {

@@ -161,6 +161,23 @@ final class KeyRecords {
     return filedMillis == 0 ? found : findMarked(filedMillis, object, key);
   }
 
+  /**
+   * The reads of the disk that should be done on another thread before {@link #find} looks for this
+   * opaque key, or empty if it is plainly new. The marks of years do not fit into memory.
+   */
+  Optional<Runnable> readsBeforeFinding(String object, String key) {
+    ByteString hash = hashed.hashOf(key);
+    byte[] spelledOut = Rows.keyMark(object, key);
+    if (table.isKnownToLack(Rows.hashedMark(object, hash)) && table.isKnownToLack(spelledOut)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        () -> {
+          hashed.fetchAhead(object, hash);
+          table.get(spelledOut);
+        });
+  }
+
   /** A mark without a result has come from a shard that had already forgotten that result. */
   private FoundKey findMarked(long filedMillis, String object, String key) {
     FoundKey found = read(Rows.markedKeyResult(filedMillis, object, key), filedMillis);

@@ -6,6 +6,8 @@ import io.tenure.store.kv.Table;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Events;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Load;
@@ -15,6 +17,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.Roster;
 import io.tenure.wire.TenancyRecord;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -46,7 +49,7 @@ record Queries(
     Answer.Builder answer = Answer.newBuilder();
     switch (question.getKindCase()) {
       case LOAD -> load(asker, question, reply);
-      case FIND_KEY -> reply.accept(answer.setKey(ledger.keys.find(object, question.getFindKey())));
+      case FIND_KEY -> findKey(asker, question, it -> reply.accept(answer.setKey(it)));
       case READ_EVENTS -> {
         return events(asker, question, it -> reply.accept(answer.setEvents(it)));
       }
@@ -95,6 +98,29 @@ record Queries(
           () -> ledger.contents.load(object, lease, load),
           onLoop(sendUnlessMoved));
     }
+  }
+
+  /** Whatever is read aside, the answer is made on the loop, from one commit. */
+  private void findKey(Address asker, Question question, Consumer<FoundKey> reply) {
+    String object = question.getObject();
+    String key = question.getFindKey();
+    if (Keys.timeOf(key) != Keys.NO_TIME) {
+      reply.accept(ledger.keys.find(object, key));
+      return;
+    }
+    Optional<Runnable> reads = ledger.keys.readsBeforeFinding(object, key);
+    if (reads.isEmpty()) {
+      reply.accept(FoundKey.getDefaultInstance());
+      return;
+    }
+    scans.read(
+        asker,
+        question,
+        () -> {
+          reads.get().run();
+          return key;
+        },
+        onLoop(fetched -> reply.accept(ledger.keys.find(object, fetched))));
   }
 
   private void list(Address asker, Question question, Consumer<Names.Builder> reply) {

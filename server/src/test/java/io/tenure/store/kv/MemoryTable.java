@@ -43,6 +43,12 @@ public final class MemoryTable implements Table {
     return rows.get(key);
   }
 
+  /** It lets one key in eight pass for one whose filter is not in the cache. */
+  @Override
+  public boolean isKnownToLack(byte[] key) {
+    return get(key) == null && Arrays.hashCode(key) % 8 != 0;
+  }
+
   @Override
   public void scan(
       byte[] series,

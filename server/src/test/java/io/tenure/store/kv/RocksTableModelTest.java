@@ -169,6 +169,7 @@ class RocksTableModelTest {
   private void compareSomething(Table actual, Table model) {
     byte[] lone = loneKey();
     assertThat(actual.get(lone)).isEqualTo(model.get(lone));
+    assertThat(actual.isKnownToLack(lone) && model.get(lone) != null).isFalse();
 
     byte[] series = series();
     byte[] from = key();

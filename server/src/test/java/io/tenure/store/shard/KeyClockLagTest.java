@@ -153,6 +153,7 @@ class KeyClockLagTest {
   private static FoundKey find(LoneShard shard, String key) {
     Question.Builder question = Question.newBuilder().setObject(OBJECT).setFindKey(key);
     shard.put(question.setMinIndex(1));
+    shard.loop.runFor(0);
     return shard.answers().getFirst().getKey();
   }
 }

@@ -9,12 +9,14 @@ import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -178,6 +180,19 @@ class LongPastTest {
     }
 
     assertThat(woken).containsExactly("test/0400", "test/0401", "test/0700");
+  }
+
+  @Test
+  void anOpaqueKeyMayHaveAMarkOnDisk_itIsReadAside_andThenFound() {
+    KeyRecord.Builder record = KeyRecord.newBuilder().setKey("opaque").setStatus(Status.OK);
+    shard.write(OBJECT, Commit.newBuilder().setKey(record));
+    table.readAsideOn(reads::add);
+
+    shard.put(Question.newBuilder().setObject(OBJECT).setMinIndex(1).setFindKey("opaque"));
+    assertThat(shard.answers()).isEmpty();
+    runWaitingReads();
+
+    assertThat(shard.answers().getFirst().getKey().getRecord().getStatus()).isEqualTo(Status.OK);
   }
 
   private void removeMostRows() {

@@ -406,6 +406,7 @@ class ShardTest {
     sent.clear();
     shard.receive(Address.host("host"), message);
     pass(10);
+    loop.runFor(0);
     return sent.getLast();
   }
 

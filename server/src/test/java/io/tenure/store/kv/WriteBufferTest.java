@@ -1,0 +1,23 @@
+package io.tenure.store.kv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WriteBufferTest {
+  @Test
+  void anObjectClearsAndWritesInEveryTurn_theBufferIsFullBeforeEachClearHasMuchToLookAt() {
+    byte[] series = {'s'};
+    var everything = new WriteBuffer.Range(new byte[0], new byte[] {9});
+    var buffer = new WriteBuffer(4 << 20);
+
+    int turns = 0;
+    for (; !buffer.isFull(); turns++) {
+      buffer.deleteRangesIn(series, List.of(everything));
+      buffer.add(series, new byte[] {1}, new byte[] {1});
+    }
+
+    assertThat(turns).isBetween(1000, 2000);
+  }
+}
