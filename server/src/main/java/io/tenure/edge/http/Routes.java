@@ -120,6 +120,10 @@ final class Routes {
       FoundingRoutes.serve(request, path, query, node).thenAcceptAsync(client::respond, loop);
       return;
     }
+    if (DeadLetterRoutes.has(path)) {
+      new DeadLetterRoutes(edge(), access, client).serve(request, path, Inputs.parameters(query));
+      return;
+    }
     if (BackupRoutes.has(path)) {
       BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);
       return;
