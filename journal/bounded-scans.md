@@ -36,6 +36,9 @@ The last row shows what slices gain by themselves, since scattered deletions mak
 At that rate the second row would have taken 10 s, so the rest is the gain of the ranges. The tombstones themselves go when [the table is merged](freeing-the-disk.md).
 We had expected milliseconds in the second row, and did not find out why it takes a second. A buffer that cannot be checked within 100 ms falls back on tombstones, which may be the cause.
 
+In a shard of 52 million rows, 400 sessions put their alarms off 46 million times, and the leader was then restarted. With `0af4bc01`, an earlier run of that had 20 leaders give up as stuck.
+Now none did, and the next alarm rang 119 ms after its time.
+
 ## Finding the position
 
 RocksDB can give up after so many skipped keys, but its Java interface lacks the property that says where.
