@@ -20,8 +20,9 @@
 #define DURABLE      8  /* none is applied whose turn did not commit */
 #define NO_FALSE_GAP 16 /* only a restore causes a gap */
 #define GAP_SHOWN    32 /* if the two disagree about earlier messages, the next one reports a gap */
+#define HOOK_FIRST   64 /* a sender's hook hears of a failure before the next message has its turn */
 #ifndef PROMISES
-#define PROMISES 63
+#define PROMISES 127
 #endif
 #define promise(which, kept) assert(!(PROMISES & which) || (kept))
 
@@ -103,10 +104,11 @@ inline reportGap() {
 }
 
 #ifdef DEAD_LETTERS
-#define mayFollowFailure(m) (m <= 3)
+#define hasHook(m) (m > 2)
 #else
-#define mayFollowFailure(m) false
+#define hasHook(m) true
 #endif
+#define mayFollowFailure(m) (!hasHook(m - 1))
 
 /* A message that the sender calls its oldest lets the receiver forget the failures before it. */
 inline settleFailures() {
@@ -132,7 +134,7 @@ inline receive(m, isOldest, refuses, answerArrives) {
 #endif
 #if defined(IGNORE_PREVIOUS)
   :: id[m] > receiver.lastId && !isOldest && receiver.lastFailed -> verdict = 0
-#elif defined(GO_PAST_FAILURE)
+#elif defined(GO_PAST_FAILURE) || defined(GO_PAST_HOOK)
   :: id[m] > receiver.lastId && !isOldest && !follows -> verdict = 0
 #else
   :: id[m] > receiver.lastId && !isOldest && (!follows || (receiver.lastFailed && !mayFollowFailure(m))) ->
@@ -151,6 +153,8 @@ inline receive(m, isOldest, refuses, answerArrives) {
      fi;
      for (i : 1 .. MESSAGES) {
        promise(IN_ORDER, refuses || i <= m || !receiver.applied[i]);
+       promise(HOOK_FIRST, isRestored || !hasHook(i) || !receiver.isRecordedAsFailed[i]
+               || sender.state[i] == handedBack);
        promise(GAP_SHOWN, gapReported || i >= m
                || (receiver.applied[i] -> sender.state[i] != 0 : sender.state[i] != succeeded))
      }
