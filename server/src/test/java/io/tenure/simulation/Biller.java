@@ -11,6 +11,7 @@ import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.api.Undelivered;
+import io.tenure.cluster.Context;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -162,6 +163,8 @@ public final class Biller extends DurableObject {
   private void failIfInTheMood() {
     if (mood.get().equals("rejects")) {
       throw new Rejected("not now");
+    } else if (mood.get().equals("times out")) {
+      throw new CallFailed("timeout", "not now");
     } else if (mood.get().equals("throws")) {
       throw new IllegalStateException("a passing fault");
     }

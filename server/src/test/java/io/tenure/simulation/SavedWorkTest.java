@@ -52,6 +52,20 @@ class SavedWorkTest {
   }
 
   @Test
+  void messagePassesTheTimeAndIsPutOffAgainAndAgain_itIsNeverFailedForGood() {
+    var billing = new BillingBench(HOUR, format);
+    billing.setMood("payer", "times out");
+    billing.begin("message", "dated");
+    billing.world.runFor(10_000);
+    billing.bench.cluster.setFormat(Formats.SECOND, billing.network.nodes.values());
+    billing.world.runFor(10_000);
+    billing.setMood("payer", "");
+    billing.world.runFor(20_000);
+
+    assertThat(billing.notesOf("payer")).hasSize(2).isEqualTo(billing.notesOf("account"));
+  }
+
+  @Test
   void clientsCallPassesTheTimeAndIsRetried_itSeesTheSameTimes() {
     var billing = new BillingBench(HOUR, format);
     billing.loseAnswersFromCharge(2);

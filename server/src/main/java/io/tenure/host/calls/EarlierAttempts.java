@@ -281,6 +281,11 @@ public final class EarlierAttempts {
 
   /** The outcome of a run, or a failure if it must not take effect. */
   Outcome checked(Outcome outcome) {
+    if (firstFailure != null
+        && (outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected)) {
+      // Fresh inputs were only a try. They must not turn a message's timeout into a final failure.
+      return firstFailure;
+    }
     boolean mayPayTwice = hasNewStep && !made.containsAll(owed);
     boolean reliesOnUndoneCall =
         Stream.concat(log.getAppliedList().stream().map(LoggedCall::getId), owed.stream())
