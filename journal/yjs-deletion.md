@@ -25,6 +25,9 @@ what an old editor may hold. We chose to refuse.
 
 The first version read the rows as JSON, and passed over what it could not read, so that a damaged row cannot prevent a deletion. It thus silently recorded nobody. The test caught that.
 
+Our first advice was only to start with a new `Y.Doc` on 4404. But tabs also exchange their documents by `BroadcastChannel`. Two tabs that were refused 0.4 s apart each filled the
+other's new document with the old content: they started afresh 58 times in 30 s, and still showed it. The room stayed empty. No server can prevent this, so the new provider must have `disableBc`.
+
 ## Refusals that a client can see
 
 A WebSocket hides the status of a refused upgrade, so an editor whose token had expired offline never learned of it. Such an upgrade is now accepted, and closed with 4401 in the same write.
