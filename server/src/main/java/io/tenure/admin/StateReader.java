@@ -10,6 +10,7 @@ import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.StateKeys;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,6 +22,8 @@ import java.util.function.IntConsumer;
  *
  * <p>A shard holds only what has been committed, so this never shows a write that could still be
  * lost, as the owner's memory would. It also activates nothing and runs none of the object's code.
+ * But a commit that is only prepared may belong to a turn that has been acknowledged, so a reading
+ * that finds one waits for its verdict.
  */
 public final class StateReader {
   /**
@@ -30,10 +33,14 @@ public final class StateReader {
    */
   public record StatePage(List<StateEntry> entries, String next) {}
 
+  private static final long VERDICT_POLL_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final Context context;
   private final GroupClient groupClient;
   private final Homes homes;
 
   StateReader(Context context, GroupClient groupClient) {
+    this.context = context;
     this.groupClient = groupClient;
     this.homes = new Homes(context, groupClient, "admin");
   }
@@ -67,6 +74,9 @@ public final class StateReader {
     private final List<StateEntry> entries = new ArrayList<>();
     private int shard;
 
+    /** The prepared sequence of the first page, or -1 before that. Later ones are not awaited. */
+    private long awaitedSequence = -1;
+
     Reading(String object, int shard, int limit, CompletableFuture<StatePage> done) {
       this.object = object;
       this.shard = shard;
@@ -75,6 +85,9 @@ public final class StateReader {
     }
 
     void loadFrom(ByteString from) {
+      if (done.isDone()) {
+        return;
+      }
       Load.Builder load = Load.newBuilder().setFrom(from).setTo(StateKeys.LASTING).setLimit(limit);
       groupClient.ask(
           shard,
@@ -88,6 +101,11 @@ public final class StateReader {
       if (page.getMovedTo() != 0) {
         shard = page.getMovedTo();
         loadFrom(from);
+        return;
+      }
+      awaitedSequence = awaitedSequence < 0 ? page.getPreparedSequence() : awaitedSequence;
+      if (awaitedSequence != 0 && awaitedSequence == page.getPreparedSequence()) {
+        context.loop().after(VERDICT_POLL_NANOS, () -> loadFrom(from));
         return;
       }
       for (Entry entry : page.getEntriesList()) {

@@ -1,5 +1,7 @@
 package io.tenure.edge;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
@@ -17,10 +19,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Lists the objects of a type, by asking every shard for its first names and keeping the lowest. If
@@ -31,10 +35,13 @@ import java.util.function.Consumer;
  *
  * <p>An object that moves meanwhile may be in no shard's answer. So each shard also names those
  * that have left it lately, and the listing follows them to their new homes.
+ *
+ * <p>A commit that is only prepared may belong to a turn that has been acknowledged. So a shard is
+ * asked again until those of its first answer have had their verdicts. Later ones do not count.
  */
 public final class ObjectLister {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final long MAP_POLL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Bounds the memory that the answers on their way can take. */
   private static final int QUESTIONS_AT_ONCE = 32;
@@ -97,7 +104,7 @@ public final class ObjectLister {
         && layout.groups(Group.Kind.SHARD).stream().anyMatch(Group::getFounded)) {
       then.run();
     } else if (!done.isDone()) {
-      context.loop().after(MAP_POLL_NANOS, () -> awaitMap(version, done, then));
+      context.loop().after(POLL_NANOS, () -> awaitMap(version, done, then));
     }
   }
 
@@ -119,12 +126,41 @@ public final class ObjectLister {
       this.done = done;
       context.layout().groups(Group.Kind.SHARD).stream()
           .filter(Group::getFounded)
-          .forEach(shard -> askForNames(shard.getId()));
+          .forEach(shard -> askForNames(shard.getId(), _ -> true));
     }
 
-    private void askForNames(int shard) {
+    private void askForNames(int shard, LongPredicate isAwaited) {
       Question.Builder question = Question.newBuilder().setListNames(request);
-      enqueue(shard, question, answer -> listed(shard, answer.getNames()));
+      enqueue(
+          shard,
+          question,
+          answer -> {
+            Set<Long> awaited =
+                answer.getNames().getPreparedCommitsList().stream()
+                    .filter(isAwaited::test)
+                    .collect(toSet());
+            if (awaited.isEmpty()) {
+              listed(shard, answer.getNames());
+            } else {
+              afterPause(() -> askForNames(shard, awaited::contains));
+            }
+          });
+    }
+
+    /** The pause counts as an open question, so the listing does not end during it. */
+    private void afterPause(Runnable askAgain) {
+      unanswered++;
+      context
+          .loop()
+          .after(
+              POLL_NANOS,
+              () -> {
+                unanswered--;
+                if (!done.isDone() && !isAbandoned) {
+                  askAgain.run();
+                  proceed();
+                }
+              });
     }
 
     private void listed(int shard, Names names) {
@@ -137,17 +173,20 @@ public final class ObjectLister {
         return;
       }
       names.getObjectsList().asByteStringList().forEach(this::add);
-      names.getDepartedList().forEach(object -> follow(object, shard));
+      names.getDepartedList().forEach(object -> follow(object, shard, _ -> true));
     }
 
-    private void follow(String object, int shard) {
+    private void follow(String object, int shard, LongPredicate isAwaited) {
       enqueue(
           shard,
           Question.newBuilder().setObject(object).setDescribe(Question.Plain.getDefaultInstance()),
           answer -> {
             Lease lease = answer.getDescription().getLease();
+            long prepared = request.getHasDeadLetters() ? 0 : lease.getPreparedSequence();
             if (lease.getMovedTo() != 0) {
-              follow(object, lease.getMovedTo());
+              follow(object, lease.getMovedTo(), isAwaited);
+            } else if (prepared != 0 && isAwaited.test(prepared)) {
+              afterPause(() -> follow(object, shard, it -> it == prepared));
             } else if (request.getHasDeadLetters()
                 ? lease.getDeadLetters() > 0
                 : lease.getIsListed()) {

@@ -414,7 +414,7 @@ final class SimCluster {
     return generated == 0 ? homes.containsKey(object) : oracles.get(generated).hasGranted(object);
   }
 
-  private Context context(SimNode node, Address address) {
+  Context context(SimNode node, Address address) {
     return new Context(
         node.info,
         address,

@@ -6,16 +6,22 @@ import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Scans;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Hashes;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Names;
 import io.tenure.wire.StateKeys;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 
 /**
  * The names of a shard's objects, in order, for listing them. Leases cannot serve for that: they
  * outlive their objects, and some are claimed in a shard that never becomes the name's home.
+ *
+ * <p>A transaction is acknowledged before its callees apply their commits, which may create or
+ * delete them. So the objects that are prepared have an index too, and a listing waits for those.
  */
 record NameIndex(Table table) {
   private static final int MAX_PAGE_SIZE = 1_000;
@@ -26,6 +32,9 @@ record NameIndex(Table table) {
 
   /** An object is listed from its first write or event until it is deleted. */
   void update(String object, Commit commit, Lease.Builder lease) {
+    if (lease.getHasLastingRows()) {
+      updatePrepared(object, commit, lease);
+    }
     if (lease.getIsListed() && !commit.getDeletesObject()) {
       return;
     }
@@ -39,10 +48,30 @@ record NameIndex(Table table) {
     }
   }
 
+  private void updatePrepared(String object, Commit commit, Lease.Builder lease) {
+    for (int i = 0; i < commit.getWritesCount(); i++) {
+      Entry write = commit.getWrites(i);
+      if (!write.getKey().isEmpty() && write.getKey().byteAt(0) == StateKeys.PREPARED) {
+        lease.setPreparedSequence(write.hasValue() ? commit.getSequence() : 0);
+        putPrepared(object, lease.getPreparedSequence());
+        return;
+      }
+    }
+  }
+
+  /** The row holds an id of the prepared commit. The sequence 0 deletes it. */
+  private void putPrepared(String object, long sequence) {
+    byte[] id = ByteBuffer.allocate(Long.BYTES).putLong(Hashes.of(object) + sequence).array();
+    table.putIn(Rows.prepared(), object.getBytes(UTF_8), sequence == 0 ? null : id);
+  }
+
   /** Lists an imported object if its lease says that it exists. */
   void adopt(String object, Lease lease) {
     if (lease.getIsListed()) {
       table.putIn(Rows.names(), object.getBytes(UTF_8), NO_VALUE);
+    }
+    if (lease.getPreparedSequence() != 0) {
+      putPrepared(object, lease.getPreparedSequence());
     }
   }
 
@@ -50,6 +79,9 @@ record NameIndex(Table table) {
   void remove(String object, Lease lease) {
     if (lease.getIsListed()) {
       table.putIn(Rows.names(), object.getBytes(UTF_8), null);
+    }
+    if (lease.getPreparedSequence() != 0) {
+      putPrepared(object, 0);
     }
   }
 
@@ -66,8 +98,26 @@ record NameIndex(Table table) {
     return new Scans.Sliced<>() {
       private byte[] from = Arrays.compareUnsigned(prefix, after) > 0 ? prefix : after;
 
+      /** Null once the prepared commits have been read. They come first, so none is missed. */
+      private byte[] preparedFrom = request.getHasDeadLetters() ? null : from;
+
       @Override
       public Optional<Names> readSlice() {
+        if (preparedFrom != null) {
+          preparedFrom =
+              table.scanSlice(
+                  Rows.prepared(),
+                  preparedFrom,
+                  to,
+                  /* downwards= */ false,
+                  (_, id) -> {
+                    page.addPreparedCommits(ByteBuffer.wrap(id).getLong());
+                    return true;
+                  });
+          if (preparedFrom != null) {
+            return Optional.empty();
+          }
+        }
         from =
             table.scanSlice(
                 request.getHasDeadLetters() ? Rows.deadLetters() : Rows.names(),

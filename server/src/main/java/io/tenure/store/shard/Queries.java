@@ -72,7 +72,12 @@ record Queries(
     String object = question.getObject();
     Load load = question.getLoad();
     Lease lease = ledger.lease(object);
-    Consumer<Page> send = page -> reply.accept(Answer.newBuilder().setPage(page));
+    long prepared = question.getMinIndex() == 0 ? lease.getPreparedSequence() : 0;
+    Consumer<Page> send =
+        page -> {
+          Page sent = prepared == 0 ? page : page.toBuilder().setPreparedSequence(prepared).build();
+          reply.accept(Answer.newBuilder().setPage(sent));
+        };
     if (lease.getMovedTo() != 0) {
       send.accept(Page.newBuilder().setMovedTo(lease.getMovedTo()).build());
     } else if (StateRows.holdsStartOf(lease, load)) {

@@ -43,6 +43,7 @@ sealed interface RowKey {
         || startsWith(key, Rows.deadLetters())
         || Arrays.equals(key, Rows.deadLetterCount())
         || startsWith(key, Rows.moves())
+        || startsWith(key, Rows.prepared())
         || startsWith(key, Rows.names())) {
       return new ShardRow();
     }

@@ -48,6 +48,11 @@ final class Rows {
     return "dead/".getBytes(UTF_8);
   }
 
+  /** A series, by "type/name", of the objects that are prepared. */
+  static byte[] prepared() {
+    return "prep/".getBytes(UTF_8);
+  }
+
   static byte[] deadLetterCount() {
     return new byte[] {'D'};
   }
