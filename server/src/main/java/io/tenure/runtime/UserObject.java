@@ -234,7 +234,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public String startEffect(Effect effect) {
-    Outgoing.Effect stored = type.effects().store(effect);
+    Outgoing.Effect stored = type.effects().store(state().callJournal().nextEffectKey(), effect);
     state().post(stored);
     return stored.key();
   }

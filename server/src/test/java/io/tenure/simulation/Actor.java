@@ -6,6 +6,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
+import io.tenure.api.Effect;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
@@ -18,6 +19,13 @@ import java.util.stream.IntStream;
 public final class Actor extends DurableObject {
   /** The script is for the target, if the deed has one. */
   public record Deed(String kind, String target, List<Deed> script) {}
+
+  record Errand(String note) implements Effect {
+    @Override
+    public String run(Context context) {
+      return "done";
+    }
+  }
 
   private final Cell<Long> total = cell("total", 0L);
   private final DurableMap<String> bulk = map("bulk", String.class);
@@ -65,6 +73,13 @@ public final class Actor extends DurableObject {
         }
         case "emit" -> emit(total.get());
         case "send" -> other.send(Actor::play, deed.script);
+        case "pass effect's key" -> {
+          String key = startEffect(new Errand(""));
+          seen.append(other.call(Actor::echo, key).equals(key));
+        }
+        case "start 5 MB of effects" ->
+            IntStream.range(0, 5).forEach(_ -> startEffect(new Errand("x".repeat(1_000_000))));
+        case "send 9,999" -> IntStream.range(0, 9_999).forEach(_ -> other.send(Actor::addMany, 1L));
         case "delete" -> deleteObject();
         case "write 6 MB" ->
             IntStream.range(0, 6).forEach(_ -> bulk.put("" + bulk.size(), "x".repeat(1_000_000)));
@@ -86,6 +101,10 @@ public final class Actor extends DurableObject {
     } catch (CallFailed failed) {
       return failed.code();
     }
+  }
+
+  public String echo(String text) {
+    return text;
   }
 
   public void addMany(long count) {

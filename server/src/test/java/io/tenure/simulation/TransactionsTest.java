@@ -83,6 +83,31 @@ class TransactionsTest {
   }
 
   @Test
+  void turnPassesTheKeyOfItsEffectToACall_everyRunHasTheSameKey() {
+    Deed pass = deed("pass effect's key", "c");
+
+    assertThat(stage.play("a", pass, call("b", pass), pass)).isEqualTo("truetruetrue");
+  }
+
+  @Test
+  void twoCallsTogetherWouldOverfillTheCalleesOutbox_theSecondIsNotAdmitted() {
+    Deed start = deed("try", "b", add(), deed("start 5 MB of effects"));
+
+    assertThat(stage.play("a", start, start)).isEqualTo("timeout");
+    assertThat(stage.totals()).isEqualTo("0 1 0 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"call", "call independently"})
+  void receiverCallsBackAndTheSendersOutboxIsFull_thatCallMayStillSend(String kind) {
+    Deed callBack = call("d", deed(kind, "a", deed("send", "c", add())));
+    stage.play("a", deed("send", "b", callBack), deed("send 9,999", "b"));
+    world.runFor(120_000);
+
+    assertThat(stage.totals()).isEqualTo("0 9999 1 0");
+  }
+
+  @Test
   void stepIsDropped_theCalleesPlainFieldsForgetIt() {
     stage.await("a", "", call("b", add()), deed("reject"));
 

@@ -47,6 +47,7 @@ final class OutgoingCall {
         .setCallNumber(caller.nextId())
         .setUnorderedFingerprint(fingerprint)
         .setIsSavedWork(request.work.isSaved(request));
+    request.work.outboxAllowance(request).passOn(origin);
     ObjectOrigin above = request.call.getOrigin();
     if (request.call.hasOrigin() && !above.hasEnvelope()) {
       origin.addAllWaiting(above.getWaitingList()).addWaiting(above.getObject());

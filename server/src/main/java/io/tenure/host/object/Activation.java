@@ -479,7 +479,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   public void shed(Request request) {
     Reply.Builder refusal =
-        isLocked()
+        isLocked() || (request.work instanceof Work.Step && !request.isReadOnly())
             ? Replies.contended(Status.OVERLOADED, object)
             : Replies.error(Status.OVERLOADED, "the object has too many calls waiting");
     request.reply(refusal.setObjectPressure(runner == null ? 0 : runner.waiting.pressure()));

@@ -13,9 +13,12 @@ public record Changes(Commit commit, List<SocketOutput> socketOutputs, List<Outg
     return commit.getSerializedSize() == 0 && socketOutputs.isEmpty() && posted.isEmpty();
   }
 
+  long postedBytes() {
+    return posted.stream().mapToLong(it -> it.json().size()).sum();
+  }
+
   public long bytes() {
-    long postedBytes = posted.stream().mapToLong(it -> it.json().size()).sum();
-    return postedBytes + commit.getSerializedSize() + DirectMessages.bytesOf(socketOutputs);
+    return postedBytes() + commit.getSerializedSize() + DirectMessages.bytesOf(socketOutputs);
   }
 
   /**

@@ -291,6 +291,7 @@ public final class Turn implements TurnState {
     events.addAll(commit.getEventsList());
     socketOutputs = new ArrayList<>(changes.socketOutputs());
     posted = new ArrayList<>(changes.posted());
+    postedBytes = changes.postedBytes();
   }
 
   @Override

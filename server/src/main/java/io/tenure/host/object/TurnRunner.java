@@ -9,6 +9,7 @@ import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Repeats;
 import io.tenure.host.lease.Tenancy;
+import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.Outcome;
@@ -213,6 +214,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void run(Request request, Turn turn) {
     phase = Phase.WORKING;
     long startedNanos = tenancy.nanoTime();
+    OutboxAllowance allowance = request.work.outboxAllowance(request);
+    if (allowance.stage() > 0) {
+      turn.setOutboxAllowance(allowance, activation.isOutboxAtStandstill());
+    }
     if (request.calls() != null) {
       turn.replay(request.calls().journal());
     }

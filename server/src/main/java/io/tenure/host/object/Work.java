@@ -10,6 +10,7 @@ import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
+import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.alarms.AlarmTable;
@@ -45,6 +46,10 @@ public sealed interface Work {
    */
   default void record(
       Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {}
+
+  default OutboxAllowance outboxAllowance(Request request) {
+    return OutboxAllowance.forCallFrom(request.call.getOrigin());
+  }
 
   default Arguments arguments(Request request) {
     return request.arguments();
@@ -262,8 +267,12 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       Reply.Builder reply = message.prepare(turn, request.mistake());
-      turn.setOutboxAllowance(message.outboxAllowance(), activation.isOutboxAtStandstill());
       return reply != null ? Start.answer(reply) : runOrPostpone(activation);
+    }
+
+    @Override
+    public OutboxAllowance outboxAllowance(Request request) {
+      return message.outboxAllowance();
     }
 
     @Override
@@ -295,8 +304,12 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       Reply.Builder reply = plan.prepare(turn);
-      turn.setOutboxAllowance(plan.outboxAllowance(), activation.isOutboxAtStandstill());
       return reply != null ? Start.answer(reply) : runOrPostpone(activation);
+    }
+
+    @Override
+    public OutboxAllowance outboxAllowance(Request request) {
+      return plan.outboxAllowance();
     }
 
     @Override

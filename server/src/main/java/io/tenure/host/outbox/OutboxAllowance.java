@@ -2,6 +2,7 @@ package io.tenure.host.outbox;
 
 import io.tenure.runtime.Limits;
 import io.tenure.wire.Envelope;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 
@@ -45,6 +46,24 @@ public record OutboxAllowance(double limit, double relievedFill, int stage, long
 
   static OutboxAllowance forMessageIn(Envelope envelope) {
     return new OutboxAllowance(2, envelope.getOutboxFill(), stageAfter(envelope.getStage()), -1);
+  }
+
+  /**
+   * For a call from another object. It has its caller's allowance, because the caller's item cannot
+   * leave its outbox until the call has been admitted.
+   */
+  public static OutboxAllowance forCallFrom(ObjectOrigin origin) {
+    int stage = Math.clamp(origin.getOutboxStage(), 0, LAST_STAGE);
+    return stage == 0
+        ? NEW_WORK
+        : new OutboxAllowance(2, origin.getRelievedOutboxFill(), stage, -1);
+  }
+
+  /** Gives the allowance to a call that the turn makes. */
+  public void passOn(ObjectOrigin.Builder origin) {
+    if (stage > 0) {
+      origin.setOutboxStage(stage).setRelievedOutboxFill(relievedFill);
+    }
   }
 
   private static int stageAfter(int stage) {

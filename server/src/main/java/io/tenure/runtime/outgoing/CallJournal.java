@@ -8,12 +8,13 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Lets a turn wait for other objects without holding a thread. When the turn makes a call whose
  * answer is not here yet, it is cut short. The host makes the call, adds the answer, and runs the
  * turn again from the start. That run must make the same calls in the same order, so it is also
- * given the same readings of the clock.
+ * given the same readings of the clock, and the same keys for its effects.
  *
  * <p>One run uses it at a time, and between runs only the host does.
  */
@@ -36,6 +37,8 @@ public final class CallJournal {
 
   private final List<Answered> answered = new ArrayList<>(0);
   private final List<Instant> clockReadings = new ArrayList<>(0);
+  private final List<String> effectKeys = new ArrayList<>(0);
+  private int nextEffect;
   private int nextCall;
   private int nextReading;
 
@@ -59,6 +62,7 @@ public final class CallJournal {
   public void rewind() {
     nextCall = 0;
     nextReading = 0;
+    nextEffect = 0;
     wanted = null;
     failures.clear();
     fatalCall = -1;
@@ -144,6 +148,14 @@ public final class CallJournal {
 
     wanted = wanted != null ? wanted : call;
     throw new TurnState.NotLoaded();
+  }
+
+  /** The turn may pass an effect's key to a call, so every run gets the same one. */
+  public String nextEffectKey() {
+    if (nextEffect == effectKeys.size()) {
+      effectKeys.add(UUID.randomUUID().toString());
+    }
+    return effectKeys.get(nextEffect++);
   }
 
   public Instant now(InstantSource clock) {

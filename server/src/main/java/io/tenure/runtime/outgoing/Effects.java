@@ -11,7 +11,6 @@ import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.values.UnfitValue;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * The effects of one type's objects. An effect is stored as the name of its class and its members,
@@ -31,13 +30,13 @@ public final class Effects {
   }
 
   /** One that could not be read back fails its turn now, and not its host later. */
-  public Outgoing.Effect store(Effect effect) {
+  public Outgoing.Effect store(String key, Effect effect) {
     if (!effect.getClass().isRecord()) {
       throw new Violation("an effect must be a record, so that it can be saved and run elsewhere");
     }
     String className = effect.getClass().getName();
     try {
-      return new Outgoing.Effect(UUID.randomUUID().toString(), className, inputs.write(effect));
+      return new Outgoing.Effect(key, className, inputs.write(effect));
     } catch (UnfitValue e) {
       throw new Violation(
           Limits.shorten("the effect " + className + " cannot be read back: " + e.getMessage()), e);
