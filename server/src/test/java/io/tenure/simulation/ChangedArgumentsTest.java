@@ -8,7 +8,6 @@ import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +26,13 @@ class ChangedArgumentsTest {
   private static final String TOTAL = "tally/total";
   private static final String AUDITOR = "tally/auditor";
 
+  /** The longest pause before the next attempt, with its jitter. Messages are resent sooner. */
+  private static final Map<String, Integer> PAUSE_MILLIS_AFTER_TWO_MINUTES =
+      Map.of("alarm", 80_000, "effect", 75_000, "undelivered", 75_000);
+
   private final Workbench bench = new Workbench(1, Tally.class);
   private final SimNetwork network = bench.cluster.network;
+  private final CallWatch calls = new CallWatch(network);
 
   private int lostAnswers;
 
@@ -47,7 +51,7 @@ class ChangedArgumentsTest {
     bench.world.runFor(120_000);
     assertThat(read(PART, "sum")).isEqualTo(8);
     network.loses = _ -> false;
-    bench.world.runFor(200_000);
+    bench.world.runFor(10_000 + PAUSE_MILLIS_AFTER_TWO_MINUTES.getOrDefault(turn, 0));
 
     assertSums(0, 8);
     assertThatTheNextTurnTakesEffect(turn);
@@ -143,7 +147,7 @@ class ChangedArgumentsTest {
     setStyle(PART, "throws once");
     bench.call(PART, "begin", Map.of("turn", "alarm"));
     bench.world.runFor(700);
-    assertSums(5, 0);
+    assertTheCallRanAndWasRolledBack();
     add(PART, 3);
     bench.world.runFor(5000);
 
@@ -156,6 +160,7 @@ class ChangedArgumentsTest {
     setStyle(PART, "broken");
     bench.call(PART, "begin", Map.of("turn", turn));
     bench.world.runFor(5000);
+    assertTheCallRanAndWasRolledBack();
     add(PART, 3);
     setStyle(PART, "");
     bench.world.runFor(30_000);
@@ -203,24 +208,21 @@ class ChangedArgumentsTest {
     setStyle(PART, "audited");
     bench.call(PART, "begin", Map.of("turn", turn));
     bench.world.runFor(5000);
+    assertTheCallRanAndWasRolledBack();
+  }
+
+  private void assertTheCallRanAndWasRolledBack() {
+    assertThat(calls.returned()).contains(TOTAL + " add");
     assertSums(5, 0);
   }
 
   /** Returns the host that runs the turn. */
   private SimNode beginAndLoseTheAnswer(String turn) {
-    List<String> callers = new ArrayList<>();
-    network.forger =
-        (from, _, message) -> {
-          if (message instanceof Call call && call.getOrigin().getObject().equals(PART)) {
-            callers.add(from.node());
-          }
-          return message;
-        };
     loseAnswersOfTotal();
     bench.call(PART, "begin", Map.of("turn", turn));
     bench.world.runFor(2500);
     assertThat(lostAnswers).isPositive();
-    return network.nodes.get(callers.getLast());
+    return calls.hostOf(PART);
   }
 
   private void loseAnswersOfTotal() {

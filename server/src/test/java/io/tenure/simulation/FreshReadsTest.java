@@ -17,8 +17,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An alarm has thrown after a call, and fresh reads would have it leave that call out. */
 class FreshReadsTest {
   private static final String ORDER = "checkout/order";
+  private static final String GIVEN_BACK = "checkout/seat takeBack";
 
   private final Workbench bench = new Workbench(1, Checkout.class);
+  private final CallWatch calls = new CallWatch(bench.cluster.network);
 
   @ParameterizedTest
   @ValueSource(
@@ -34,6 +36,8 @@ class FreshReadsTest {
       })
   void alarmGaveItsSeatBackAndTheWalletIsFilled_itChargesOnlyWithASeat(String way) {
     beginWithAnEmptyWallet(way);
+    // A message that gives the seat back is never sent, since its turn is rolled back.
+    assertThat(calls.returned()).containsAnyOf(GIVEN_BACK, "checkout/desk sendSeatBack");
     assertThat(count("seat")).isZero();
 
     setReadyAndWait("wallet", true);
@@ -47,6 +51,7 @@ class FreshReadsTest {
     bench.call(ORDER, "setReady", Map.of("to", false));
     bench.call(ORDER, "begin", Map.of("way", way));
     bench.world.runFor(2500);
+    assertThat(calls.returned()).contains(GIVEN_BACK);
 
     setReadyAndWait("order", true);
 
@@ -78,6 +83,7 @@ class FreshReadsTest {
     loseTheDesksAnswers();
     bench.call(ORDER, "begin", Map.of("way", way));
     bench.world.runFor(700_000);
+    assertThat(calls.returned()).contains(GIVEN_BACK);
     assertThat(count("seat")).isZero();
 
     while (bench.await(ORDER, "setReady", Map.of("to", true), "").code() != Code.OK) {
@@ -95,6 +101,7 @@ class FreshReadsTest {
     loseTheDesksAnswers();
     bench.call(ORDER, "begin", Map.of("way", "hurries the desk on a rejection"));
     bench.world.runFor(10_000);
+    assertThat(calls.returned()).contains(GIVEN_BACK);
     assertThat(count("seat")).isZero();
 
     setReadyAndWait("wallet", true);
@@ -114,6 +121,7 @@ class FreshReadsTest {
   @Test
   void calleeIsCancelledWhileTheAlarmFails_nothingIsCharged() {
     beginWithAnEmptyWallet("unless cancelled");
+    assertThat(calls.returned()).contains("checkout/seat take");
     assertThat(count("seat")).isZero();
 
     setReadyAndWait("seat", false);

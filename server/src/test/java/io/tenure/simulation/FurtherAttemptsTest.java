@@ -26,6 +26,7 @@ class FurtherAttemptsTest {
 
   private final Workbench bench = new Workbench(1, Payroll.class);
   private final SimNetwork network = bench.cluster.network;
+  private final CallWatch calls = new CallWatch(network);
 
   @BeforeEach
   void placeTheObjects() {
@@ -96,6 +97,7 @@ class FurtherAttemptsTest {
   void turnFellBackAndThrewAndTheFirstChoiceRecovers_onlyThatIsPaid(String way) {
     List.of("ann", "bob").forEach(it -> setReady(it, false));
     begin(way);
+    assertThat(calls.returned()).anyMatch(it -> it.startsWith("payroll/cy"));
     setReady("ann", true);
     bench.world.runFor(20_000);
     setReady("bob", true);
@@ -204,6 +206,7 @@ class FurtherAttemptsTest {
   void alarmGivesUpAtADeadline_itSeesThatTheTimeHasCome() {
     setReady("bob", false);
     begin("expires");
+    assertThat(calls.returned()).anyMatch(it -> it.startsWith("payroll/ann"));
 
     assertFinishesWithPayments(0, 0, 0);
   }
@@ -276,6 +279,7 @@ class FurtherAttemptsTest {
   void freshClockChoosesAnotherAccount_onlyOneIsPaid(String way, String late) {
     setReady(late, false);
     begin(way);
+    assertThat(calls.returned()).anyMatch(it -> it.startsWith("payroll/ann"));
     bench.world.runFor(20_000);
     setReady(late, true);
 

@@ -102,6 +102,7 @@ class ObjectCallsTest {
     world.runFor(2000);
 
     assertThat(outcomes).hasSize(size).containsOnly("\"ok\"");
+    assertThat(conflicts()).isPositive();
   }
 
   @Test
@@ -148,6 +149,7 @@ class ObjectCallsTest {
     world.runFor(3000);
 
     assertThat(outcomes).containsExactlyInAnyOrder("5", "\"ok\"");
+    assertThat(conflicts()).isPositive();
     assertThat(total("b")).isEqualTo(5);
   }
 
@@ -178,6 +180,10 @@ class ObjectCallsTest {
           }
           return message instanceof Reply reply && ids.contains(reply.getId());
         };
+  }
+
+  private double conflicts() {
+    return bench.cluster.meters.counter("tenure.host.transaction.conflicts").count();
   }
 
   private long total(String name) {

@@ -44,6 +44,15 @@ class PlainCallsTest {
   }
 
   @Test
+  void clientUsesTheKeyOfAnIndependentCall_itIsNotGivenTheAnswerThatTheObjectGot() {
+    stage.await("a", "key", addTo("b"));
+
+    Result replay = stage.await("b", stage.lastCalls.get("play").getKey(), add());
+
+    assertThat(replay.code()).isEqualTo(Code.KEY_REUSED);
+  }
+
+  @Test
   void twoRootsHaveTheSameKey_eachMakesItsOwnCall() {
     stage.await("a", "key", call("c", addTo("d")));
     stage.await("b", "key", call("c", addTo("d")));

@@ -7,7 +7,9 @@ import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Reply;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ class RepeatedInputsTest {
 
   private final Workbench bench = new Workbench(1, Chooser.class);
   private final SimNetwork network = bench.cluster.network;
-  private SimNode owner;
+  private final CallWatch calls = new CallWatch(network);
 
   @BeforeEach
   void placeTheObjects() {
@@ -111,6 +113,49 @@ class RepeatedInputsTest {
     assertFinishedWithCharges(charges);
   }
 
+  static Stream<Arguments> timeouts() {
+    return Stream.concat(
+        forEach(TURNS, "cancels and rethrows|first||1 0 0"),
+        forEach(List.of("client"), "state, using the result|first|payer|0 1 0", "cancels by state|second|payer|1 0 0"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("timeouts")
+  void answerIsLostAndTheOwnerStays_onlyItsLastAttemptsCallsAreApplied(
+      String turn, String way, String lost, String changed, String charges) {
+    loseAnswersOf(lost);
+    beginAndWait(turn, way);
+    assertThat(lostAnswers).isPositive();
+    setValuesOf(changed);
+    mendAndRetry(turn, 30_000);
+
+    assertFinishedWithCharges(charges);
+  }
+
+  /** The records of d105f5d5 have no fingerprint that ignores the order of a set. */
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.FIRST, Formats.SECOND})
+  void firstCallCameFromAnOlderHost_aRepeatInTheSameOrderStillMatchesIt(int formatOfTheRepeat) {
+    bench.cluster.setFormat(Formats.FIRST, network.nodes.values());
+    network.forger =
+        (_, _, message) ->
+            message instanceof Call call && call.hasOrigin()
+                ? call.toBuilder()
+                    .setOrigin(call.getOrigin().toBuilder().clearUnorderedFingerprint())
+                    .build()
+                : message;
+    loseAnswersOf("first");
+    beginAndWait("alarm", "set");
+    assertThat(charges()).isEqualTo("1 0 0");
+    network.forger = (_, _, message) -> message;
+    // The call times out first, so that the repeat belongs to another attempt.
+    bench.cluster.setFormat(formatOfTheRepeat, network.nodes.values());
+    bench.world.runFor(5000);
+    mendAndRetry("alarm", 30_000);
+
+    assertFinishedWithCharges("1 0 0");
+  }
+
   static Stream<Arguments> throwingTurns() {
     return forEach(
         RETRIED_TURNS,
@@ -131,6 +176,7 @@ class RepeatedInputsTest {
       String turn, String way, String changed, String charges) {
     setValue("mailer", 1);
     beginAndWait(turn, way);
+    assertThat(calls.returned()).contains("chooser/first take");
     assertThat(charges()).isEqualTo("0 0 0");
     setValuesOf(changed);
     bench.world.runFor(10_000);
@@ -150,6 +196,7 @@ class RepeatedInputsTest {
                 && call.getObject().endsWith("first");
     setValue("mailer", 1);
     beginAndWait("alarm", "cancels");
+    assertThat(calls.returned()).contains("chooser/first cancel", "chooser/second take");
     network.loses = _ -> false;
     bench.world.runFor(10_000);
     setValue("mailer", 0);
@@ -162,6 +209,7 @@ class RepeatedInputsTest {
   void objectIsDeletedWhileItsAlarmKeepsThrowing_nothingOfTheAlarmIsLeft() {
     setValue("mailer", 1);
     beginAndWait("alarm", "rate");
+    assertThat(calls.returned()).contains("chooser/first take");
     bench.call(PAYER, "discard", Map.of());
     setValue("mailer", 0);
     bench.world.runFor(60_000);
@@ -200,8 +248,7 @@ class RepeatedInputsTest {
   }
 
   private void beginAndWait(String turn, String way) {
-    Result begun = bench.await(PAYER, "begin", Map.of("turn", turn, "way", way), "");
-    owner = network.nodes.get(begun.owner());
+    bench.call(PAYER, "begin", Map.of("turn", turn, "way", way));
     if (turn.equals("client")) {
       assertThat(billAsClient().code()).isEqualTo(Code.TIMEOUT);
     }
@@ -209,11 +256,16 @@ class RepeatedInputsTest {
   }
 
   private void failOver(String turn) {
+    SimNode owner = calls.hostOf(PAYER);
     owner.kill();
     network.nodes.values().forEach(peer -> network.reset(owner, peer));
-    network.loses = _ -> false;
     isAnotherProcess = true;
-    bench.world.runFor(40_000);
+    mendAndRetry(turn, 40_000);
+  }
+
+  private void mendAndRetry(String turn, long millis) {
+    network.loses = _ -> false;
+    bench.world.runFor(millis);
     if (turn.equals("client")) {
       assertThat(billAsClient().code()).isEqualTo(Code.OK);
     }

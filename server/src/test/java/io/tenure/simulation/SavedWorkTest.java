@@ -39,12 +39,12 @@ class SavedWorkTest {
   @ValueSource(strings = {"alarm", "effect", "undelivered", "message"})
   void turnPassesTheTimeAndItsOwnerCrashes_bothObjectsHaveTheSameTimes(String turn) {
     var billing = new BillingBench(HOUR, format);
-    SimNode owner = billing.ownerOf("payer");
+    var calls = new CallWatch(billing.network);
     billing.loseAnswersFromCharge(2);
     billing.begin(turn, "dated");
     billing.world.runFor(3000);
     assertThat(billing.lostAnswers).isPositive();
-    owner.kill();
+    calls.hostOf(BillingBench.PAYER).kill();
     billing.mendNetwork();
     billing.world.runFor(40_000);
 
@@ -215,6 +215,7 @@ class SavedWorkTest {
     billing.begin("alarm", style);
     billing.world.runFor(5000);
 
+    assertThat(billing.notesOf("account")).hasSize(1);
     assertThat(dropped).hasSize(isAtomic() ? 0 : rows).isEqualTo(kept);
   }
 

@@ -153,6 +153,7 @@ class StuckAlarmTest {
 
   private final Workbench bench = new Workbench(1, Herald.class, Hall.class, Diary.class);
   private final SimNetwork network = bench.cluster.network;
+  private final CallWatch calls = new CallWatch(network);
 
   /** A round trip between these two regions takes 150 ms. */
   @BeforeEach
@@ -177,6 +178,7 @@ class StuckAlarmTest {
     begin("slow callee");
 
     assertThat(secondsUntilAWriteIsTaken()).isLessThanOrEqualTo(5);
+    assertThat(calls.returned()).contains(FAR + " add");
     assertThat(count(FAR, "sum")).isZero();
     for (int i = 0; i < 10; i++) {
       bench.world.runFor(30_000);
@@ -224,6 +226,7 @@ class StuckAlarmTest {
     loseAnswersOf(quoting.equals("is silent") ? Set.of(FAR, PRICE) : Set.of(FAR));
     begin("default price");
     bench.world.runFor(5000);
+    assertThat(calls.returned()).contains(FAR + " add");
     assertThat(count(FAR, "sum")).isZero();
     setQuoting("");
     loseAnswersOf(Set.of(FAR));
@@ -239,6 +242,7 @@ class StuckAlarmTest {
   void calleeFailsAfterACallAndItsStateChanges_theAlarmSucceedsWithTheNewState() {
     setQuoting("fails");
     begin("failing callee");
+    assertThat(calls.returned()).contains(FAR + " add");
     assertThat(addOne(NEAR).code()).isEqualTo(Code.OK);
     setQuoting("");
     bench.world.runFor(120_000);

@@ -114,10 +114,14 @@ class TrueAnswersTest {
 
   @Test
   void keyedTurnsCallTimesOutAtTheOutputGate_andNoResendIsLost_itAppliesOnce() {
+    var calls = new CallWatch(billing.network);
     long epoch = billing.bench.await(PAYER, "notes", Map.of(), "").epoch();
     billing.bench.cluster.stores.forEach(SimNode::freeze);
+    billing.bench.send(PAYER, "setMood", Map.of("mood", ""), "", _ -> {});
+    billing.world.runFor(100);
     billing.bench.send(PAYER, "bill", Map.of("style", "plain"), "key", _ -> {});
     billing.world.runFor(6000);
+    assertThat(calls.hostOf(PAYER)).as("no call has left").isNull();
     billing.bench.cluster.stores.forEach(SimNode::thaw);
     billing.world.runFor(10_000);
 
@@ -157,6 +161,7 @@ class TrueAnswersTest {
     billing.bench.send(PAYER, "bill", Map.of("style", "or give up"), "key", _ -> {});
     billing.bench.send(ACCOUNT, "consult", Map.of("other", "payer"), "", _ -> {});
     billing.world.runFor(3000);
+    assertThat(conflicts()).isPositive();
     assertThat(billing.notesOf("payer")).containsExactly("or give up");
 
     Call copy = charges.getLast().toBuilder().setId(-1).clearTimeLeftMillis().build();
@@ -187,6 +192,7 @@ class TrueAnswersTest {
     billing.bench.send(PAYER, "bill", Map.of("style", "with check"), "key", _ -> {});
     billing.bench.send("biller/checker", "consult", Map.of("other", "payer"), "", _ -> {});
     billing.world.runFor(2000);
+    assertThat(conflicts()).isPositive();
     Call copy = charges.getLast().toBuilder().setId(-1).clearTimeLeftMillis().build();
     billing.network.outbox(Address.hostLane("b-host", 0)).send(owner, copy);
     billing.world.runFor(2000);
@@ -197,5 +203,9 @@ class TrueAnswersTest {
     assertThat(billing.notesOf("account"))
         .containsExactly("with check")
         .isEqualTo(billing.notesOf("payer"));
+  }
+
+  private double conflicts() {
+    return billing.bench.cluster.meters.counter("tenure.host.transaction.conflicts").count();
   }
 }
