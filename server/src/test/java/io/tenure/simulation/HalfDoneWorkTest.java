@@ -2,10 +2,17 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Entry;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Operation;
+import io.tenure.wire.StateKeys;
 import io.tenure.wire.WakeUp;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,8 +31,11 @@ import org.junit.jupiter.params.provider.MethodSource;
  * recorded.
  */
 class HalfDoneWorkTest {
-  private final Workbench bench = new Workbench(1, Chooser.class);
+  private final Workbench bench = new Workbench(1, Chooser.class, Checkout.class, Payroll.class, Tally.class);
   private final SimNetwork network = bench.cluster.network;
+
+  /** The recorded call logs that are still stored, each as its object and its key. */
+  private final Set<List<Object>> logRows = new HashSet<>();
 
   /**
    * The way, whose values have changed since, the charges of two accounts, and whether the turn
@@ -39,6 +49,7 @@ class HalfDoneWorkTest {
             "clock||1 0|1",
             "clock after a call||1 0|1",
             "read|rates|1 0|1",
+            "read with a map|rates|1 0|1",
             "fallback||1 1|1",
             "cancels||0 1|1",
             "cancels and rethrows||0 0|0",
@@ -58,11 +69,12 @@ class HalfDoneWorkTest {
   static Stream<Arguments> onceCallsAreAtomic() {
     return Stream.of(
             atEitherFormat(),
-            RepeatedInputsTest.forEach(RepeatedInputsTest.TURNS, "each||1 1|1"),
-            RepeatedInputsTest.forEach(List.of("client"), "state|payer|1 0|0"),
+            RepeatedInputsTest.forEach(RepeatedInputsTest.TURNS, "each||1 1|1", "each that is open||1 1|1", "rethrows||1 1|1", "rethrows at the end|rates|1 0|1"),
+            RepeatedInputsTest.forEach(List.of("alarm"), "reports retries, uncaught||1 0|0", "one more|payer|1 1|1"),
+            RepeatedInputsTest.forEach(List.of("client"), "state|payer|1 0|0", "state, using the result|payer|1 0|0", "cancels by state|payer|0 1|0"),
             RepeatedInputsTest.forEach(
                 RepeatedInputsTest.RETRIED_TURNS,
-                "finally|rates|1 1|1",
+                "notes failures||1 1|1", "finally|rates|1 1|1",
                 "checks at the end|rates|1 0|1",
                 "looks up in between|rates third|1 1|1"))
         .flatMap(it -> it);
@@ -81,15 +93,13 @@ class HalfDoneWorkTest {
   void newHostTakesOverAfterTheUpgrade(
       String turn, String way, String changed, String charges, long finished) throws IOException {
     RepeatedInputsTest.isAnotherProcess = true;
-    network.loses = it -> it instanceof WakeUp;
-    commitsOf(turn + ", " + way).forEach(this::store);
-    bench.cluster.hosts.forEach(SimNode::kill);
-    bench.cluster.hosts.forEach(SimNode::start);
-    bench.world.runFor(20_000);
+    takeOver(turn + ", " + way, "setValue", Map.of("value", 0));
     Stream.of(changed.split(" ", -1)).filter(it -> !it.isEmpty()).forEach(it -> setValue(it, 1));
     network.loses = _ -> false;
     if (turn.equals("client")) {
-      assertThat(bench.await("chooser/payer", "bill", Map.of(), "key").mayHaveApplied()).isTrue();
+      Result retry = bench.await("chooser/payer", "bill", Map.of(), "key");
+      assertThat(retry.code() == Code.OK).as("%s", retry.code()).isEqualTo(finished == 1);
+      assertThat(retry.mayHaveApplied()).isTrue();
     }
     // A turn that threw on the old hosts throws a few more times on the new ones.
     bench.world.runFor(10_000);
@@ -98,14 +108,115 @@ class HalfDoneWorkTest {
 
     assertThat(count("first", "charges") + " " + count("second", "charges")).isEqualTo(charges);
     assertThat(count("payer", "finished")).isEqualTo(finished);
+    if (finished == 1) {
+      assertThat(logRows).isEmpty();
+    }
+  }
+
+  static Stream<Arguments> seatsGivenBack() {
+    return atBothFormats(
+          "gives the seat back", "gives it back on any failure", "charges first",
+          "has the desk give it back", "writes to the desk", "books at the desk",
+          "tells the desk of a rejection", "has the desk give it back, and charges nothing",
+          "goes by its own state", "goes by its own state, and charges nothing",
+          "does not wait for the desk", "reports a slow desk", "hurries the desk on a rejection");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seatsGivenBack")
+  void alarmGaveItsSeatBack_itDoesNotBelieveInTheSeat(int format, String way) throws IOException {
+    bench.cluster.setFormat(format, network.nodes.values());
+    takeOver(way, "setReady", Map.of("to", false));
+    makeReadyAndWait("checkout/wallet", "checkout/order");
+
+    assertThat(bench.call("checkout/order", "status", Map.of()).asString()).isIn("new", "cancelled");
+    assertThat(List.of(read("checkout/seat", "count"), read("checkout/wallet", "count"))).containsOnly(0L);
+  }
+
+  static Stream<Arguments> fallbacks() {
+    return atBothFormats(
+          "falls back and throws", "falls back without a receipt", "pays cy unless ann is paid",
+          "pays cy unless ann is ready and accepts", "pays cy unless ann is ready and thanks",
+          "bills cy unless ann is ready and thanks", "pays cy unless ann has enough",
+          "pays cy unless ann's statement has enough", "asks first, and pays cy unless ann accepts",
+          "pays cy unless ann's first part is large");
+  }
+
+  @ParameterizedTest
+  @MethodSource("fallbacks")
+  void fallbackWasPaidAndTheFirstChoiceRecovers_thatIsNotPaidToo(int format, String way) throws IOException {
+    bench.cluster.setFormat(format, network.nodes.values());
+    takeOver(way, "setReady", Map.of("to", false));
+    makeReadyAndWait("payroll/ann", "payroll/bob");
+
+    assertThat(read("payroll/cy", "payments")).isOne();
+    assertThat(read("payroll/ann", "payments")).isZero();
+    // Only the first choice would let these two finish.
+    if (!way.startsWith("asks first") && !way.endsWith("is large")) {
+      assertThat(bench.call("payroll/payer", "isDone", Map.of()).asBoolean()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.FIRST, Formats.SECOND})
+  void hookHasPassedAnEffectsValue_itIsGivenTheSameValueAgain(int format) throws IOException {
+    bench.cluster.setFormat(format, network.nodes.values());
+    takeOver("drawn", "setStyle", Map.of("style", ""));
+    network.loses = _ -> false;
+    bench.world.runFor(40_000);
+
+    assertThat(read("tally/part", "flushes")).isOne();
+    assertThat(read("tally/total", "sum")).isPositive().isEqualTo(-read("tally/part", "sum"));
+  }
+
+  private static Stream<Arguments> atBothFormats(String... ways) {
+    return Stream.of(Formats.FIRST, Formats.SECOND)
+        .flatMap(format -> Stream.of(ways).map(way -> Arguments.of(format, way)));
+  }
+
+  /** The method is any that writes. Wake-ups are lost until the test mends the network. */
+  private void takeOver(String scenario, String method, Map<String, ?> arguments) throws IOException {
+    network.loses = it -> it instanceof WakeUp;
+    network.tap =
+        message -> {
+          if (message instanceof Batch batch) {
+            batch.getOperationsList().forEach(this::noteLogRows);
+          }
+        };
+    commitsOf(scenario).forEach((object, commits) -> store(object, commits, method, arguments));
+    bench.cluster.hosts.forEach(SimNode::kill);
+    bench.cluster.hosts.forEach(SimNode::start);
+    bench.world.runFor(20_000);
+  }
+
+  private void noteLogRows(Operation operation) {
+    Set<Byte> logs = Set.of(StateKeys.CALL_LOG, StateKeys.ALARMS_CALL_LOG, StateKeys.UNFINISHED_TURN);
+    for (Entry row : operation.getCommit().getWritesList()) {
+      List<Object> id = List.of(operation.getObject(), row.getKey());
+      if (!row.hasValue()) {
+        logRows.remove(id);
+      } else if (logs.contains(row.getKey().byteAt(0))) {
+        logRows.add(id);
+      }
+    }
+  }
+
+  private void makeReadyAndWait(String... objects) {
+    Stream.of(objects).forEach(it -> bench.call(it, "setReady", Map.of("to", true)));
+    network.loses = _ -> false;
+    bench.world.runFor(60_000);
+  }
+
+  private long read(String object, String method) {
+    return bench.call(object, method, Map.of()).asLong();
   }
 
   /** The shard gets these commits in place of the one that the object's host sends. */
-  private void store(String object, List<Commit> commits) {
+  private void store(String object, List<Commit> commits, String method, Map<String, ?> arguments) {
     network.forger =
         (_, _, message) ->
             message instanceof Batch batch ? replace(batch, object, commits) : message;
-    bench.call(object, "setValue", Map.of("value", 0));
+    bench.call(object, method, arguments);
     network.forger = (_, _, message) -> message;
   }
 

@@ -68,6 +68,7 @@ public final class EarlierAttempts {
    */
   private enum Inputs {
     AS_BEFORE(false, false),
+    FRESH_LATE_FAILURES(false, false),
     FRESH_LATE_ANSWERS(false, false),
     FRESH_LATE_ANSWERS_AND_CLOCK(false, true),
     FRESH_ANSWERS(true, false),
@@ -200,12 +201,16 @@ public final class EarlierAttempts {
 
   /** Null unless the call is to be given a logged answer instead of being sent. */
   CallAnswer loggedAnswerTo(long id, long fingerprint, boolean canRollBack) {
-    if (asksAfresh(canRollBack)
-        || log.getAppliedList().stream().allMatch(it -> made.contains(it.getId()))) {
+    if (log.getAppliedList().stream().allMatch(it -> made.contains(it.getId()))) {
       return null;
     }
     for (LoggedCall logged : log.getAnsweredList()) {
       if (logged.getId() == id && logged.getFingerprint() == fingerprint) {
+        // A read after a failure may have chosen an applied call, so it outlasts that failure.
+        boolean isKept = inputs == Inputs.FRESH_LATE_FAILURES && logged.getAnswer().hasValue();
+        if (asksAfresh(canRollBack) && !isKept) {
+          return null;
+        }
         made.add(id);
         hasOldInput = true;
         return StoredAnswers.answerIn(logged.getAnswer());
@@ -216,11 +221,14 @@ public final class EarlierAttempts {
 
   /**
    * How the turn ends rather than make this call, if that could not be rolled back and may be
-   * taking the place of an applied one. Otherwise null.
+   * taking the place of an applied one, or building on one that was undone. Otherwise null.
    */
   Outcome refusalOfPlainCall(long id) {
-    if (!hasStrayed
-        && (made.containsAll(owed) || applied.containsKey(id) || madeBefore.contains(id))) {
+    boolean isSafe =
+        reliesOnUndoneCall()
+            ? madeBefore.contains(id) && !asksAfresh(/* canRollBack= */ false)
+            : madeBefore.contains(id) || made.containsAll(owed);
+    if (!hasStrayed && (applied.containsKey(id) || isSafe)) {
       return null;
     }
     return firstFailure != null ? firstFailure : AWAITS_UPGRADE;
@@ -287,13 +295,16 @@ public final class EarlierAttempts {
       return firstFailure;
     }
     boolean mayPayTwice = hasNewStep && !made.containsAll(owed);
-    boolean reliesOnUndoneCall =
-        Stream.concat(log.getAppliedList().stream().map(LoggedCall::getId), owed.stream())
-            .anyMatch(id -> !made.contains(id) && mayHaveUndone(id, repeated));
-    if (outcome instanceof Outcome.Returned && (hasStrayed || mayPayTwice || reliesOnUndoneCall)) {
+    if (outcome instanceof Outcome.Returned && (hasStrayed || mayPayTwice || reliesOnUndoneCall())) {
       return firstFailure != null ? firstFailure : WOULD_PAY_TWICE;
     }
     return outcome;
+  }
+
+  /** Whether the run has repeated a call, but not yet a later one that may have undone it. */
+  private boolean reliesOnUndoneCall() {
+    return Stream.concat(log.getAppliedList().stream().map(LoggedCall::getId), owed.stream())
+        .anyMatch(id -> !made.contains(id) && mayHaveUndone(id, repeated));
   }
 
   /**
