@@ -5,25 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
-import io.tenure.wire.Entry;
-import java.util.HashSet;
-import java.util.Set;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Operation;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.WakeUp;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Work that 0af4bc01 has left half done is finished without paying twice. Each scenario starts from
@@ -31,7 +31,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * recorded.
  */
 class HalfDoneWorkTest {
-  private final Workbench bench = new Workbench(1, Chooser.class, Checkout.class, Payroll.class, Tally.class);
+  private final Workbench bench =
+      new Workbench(1, Chooser.class, Checkout.class, Payroll.class, Tally.class);
   private final SimNetwork network = bench.cluster.network;
 
   /** The recorded call logs that are still stored, each as its object and its key. */
@@ -69,12 +70,23 @@ class HalfDoneWorkTest {
   static Stream<Arguments> onceCallsAreAtomic() {
     return Stream.of(
             atEitherFormat(),
-            RepeatedInputsTest.forEach(RepeatedInputsTest.TURNS, "each||1 1|1", "each that is open||1 1|1", "rethrows||1 1|1", "rethrows at the end|rates|1 0|1"),
-            RepeatedInputsTest.forEach(List.of("alarm"), "reports retries, uncaught||1 0|0", "one more|payer|1 1|1"),
-            RepeatedInputsTest.forEach(List.of("client"), "state|payer|1 0|0", "state, using the result|payer|1 0|0", "cancels by state|payer|0 1|0"),
+            RepeatedInputsTest.forEach(
+                RepeatedInputsTest.TURNS,
+                "each||1 1|1",
+                "each that is open||1 1|1",
+                "rethrows||1 1|1",
+                "rethrows at the end|rates|1 0|1"),
+            RepeatedInputsTest.forEach(
+                List.of("alarm"), "reports retries, uncaught||1 0|0", "one more|payer|1 1|1"),
+            RepeatedInputsTest.forEach(
+                List.of("client"),
+                "state|payer|1 0|0",
+                "state, using the result|payer|1 0|0",
+                "cancels by state|payer|0 1|0"),
             RepeatedInputsTest.forEach(
                 RepeatedInputsTest.RETRIED_TURNS,
-                "notes failures||1 1|1", "finally|rates|1 1|1",
+                "notes failures||1 1|1",
+                "finally|rates|1 1|1",
                 "checks at the end|rates|1 0|1",
                 "looks up in between|rates third|1 1|1"))
         .flatMap(it -> it);
@@ -115,11 +127,19 @@ class HalfDoneWorkTest {
 
   static Stream<Arguments> seatsGivenBack() {
     return atBothFormats(
-          "gives the seat back", "gives it back on any failure", "charges first",
-          "has the desk give it back", "writes to the desk", "books at the desk",
-          "tells the desk of a rejection", "has the desk give it back, and charges nothing",
-          "goes by its own state", "goes by its own state, and charges nothing",
-          "does not wait for the desk", "reports a slow desk", "hurries the desk on a rejection");
+        "gives the seat back",
+        "gives it back on any failure",
+        "charges first",
+        "has the desk give it back",
+        "writes to the desk",
+        "books at the desk",
+        "tells the desk of a rejection",
+        "has the desk give it back, and charges nothing",
+        "goes by its own state",
+        "goes by its own state, and charges nothing",
+        "does not wait for the desk",
+        "reports a slow desk",
+        "hurries the desk on a rejection");
   }
 
   @ParameterizedTest
@@ -129,22 +149,30 @@ class HalfDoneWorkTest {
     takeOver(way, "setReady", Map.of("to", false));
     makeReadyAndWait("checkout/wallet", "checkout/order");
 
-    assertThat(bench.call("checkout/order", "status", Map.of()).asString()).isIn("new", "cancelled");
-    assertThat(List.of(read("checkout/seat", "count"), read("checkout/wallet", "count"))).containsOnly(0L);
+    assertThat(bench.call("checkout/order", "status", Map.of()).asString())
+        .isIn("new", "cancelled");
+    assertThat(List.of(read("checkout/seat", "count"), read("checkout/wallet", "count")))
+        .containsOnly(0L);
   }
 
   static Stream<Arguments> fallbacks() {
     return atBothFormats(
-          "falls back and throws", "falls back without a receipt", "pays cy unless ann is paid",
-          "pays cy unless ann is ready and accepts", "pays cy unless ann is ready and thanks",
-          "bills cy unless ann is ready and thanks", "pays cy unless ann has enough",
-          "pays cy unless ann's statement has enough", "asks first, and pays cy unless ann accepts",
-          "pays cy unless ann's first part is large");
+        "falls back and throws",
+        "falls back without a receipt",
+        "pays cy unless ann is paid",
+        "pays cy unless ann is ready and accepts",
+        "pays cy unless ann is ready and thanks",
+        "bills cy unless ann is ready and thanks",
+        "pays cy unless ann has enough",
+        "pays cy unless ann's statement has enough",
+        "asks first, and pays cy unless ann accepts",
+        "pays cy unless ann's first part is large");
   }
 
   @ParameterizedTest
   @MethodSource("fallbacks")
-  void fallbackWasPaidAndTheFirstChoiceRecovers_thatIsNotPaidToo(int format, String way) throws IOException {
+  void fallbackWasPaidAndTheFirstChoiceRecovers_thatIsNotPaidToo(int format, String way)
+      throws IOException {
     bench.cluster.setFormat(format, network.nodes.values());
     takeOver(way, "setReady", Map.of("to", false));
     makeReadyAndWait("payroll/ann", "payroll/bob");
@@ -175,7 +203,8 @@ class HalfDoneWorkTest {
   }
 
   /** The method is any that writes. Wake-ups are lost until the test mends the network. */
-  private void takeOver(String scenario, String method, Map<String, ?> arguments) throws IOException {
+  private void takeOver(String scenario, String method, Map<String, ?> arguments)
+      throws IOException {
     network.loses = it -> it instanceof WakeUp;
     network.tap =
         message -> {
@@ -190,7 +219,8 @@ class HalfDoneWorkTest {
   }
 
   private void noteLogRows(Operation operation) {
-    Set<Byte> logs = Set.of(StateKeys.CALL_LOG, StateKeys.ALARMS_CALL_LOG, StateKeys.UNFINISHED_TURN);
+    Set<Byte> logs =
+        Set.of(StateKeys.CALL_LOG, StateKeys.ALARMS_CALL_LOG, StateKeys.UNFINISHED_TURN);
     for (Entry row : operation.getCommit().getWritesList()) {
       List<Object> id = List.of(operation.getObject(), row.getKey());
       if (!row.hasValue()) {

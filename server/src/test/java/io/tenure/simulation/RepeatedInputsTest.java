@@ -9,7 +9,6 @@ import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Reply;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A further attempt at a turn may choose other calls than the first, and only its own are applied.
@@ -116,7 +116,10 @@ class RepeatedInputsTest {
   static Stream<Arguments> timeouts() {
     return Stream.concat(
         forEach(TURNS, "cancels and rethrows|first||1 0 0"),
-        forEach(List.of("client"), "state, using the result|first|payer|0 1 0", "cancels by state|second|payer|1 0 0"));
+        forEach(
+            List.of("client"),
+            "state, using the result|first|payer|0 1 0",
+            "cancels by state|second|payer|1 0 0"));
   }
 
   @ParameterizedTest

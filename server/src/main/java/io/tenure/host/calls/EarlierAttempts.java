@@ -295,7 +295,8 @@ public final class EarlierAttempts {
       return firstFailure;
     }
     boolean mayPayTwice = hasNewStep && !made.containsAll(owed);
-    if (outcome instanceof Outcome.Returned && (hasStrayed || mayPayTwice || reliesOnUndoneCall())) {
+    if (outcome instanceof Outcome.Returned
+        && (hasStrayed || mayPayTwice || reliesOnUndoneCall())) {
       return firstFailure != null ? firstFailure : WOULD_PAY_TWICE;
     }
     return outcome;
