@@ -59,7 +59,8 @@ These were found by reading, and their gains were not measured.
 - A scan sorted all of its series' buffered rows, and compared each with each deleted range, while it held the lock that commits need. It now only copies them there.
 - Each clear looked at all of the object's buffered rows, on the loop. A buffer now counts as full once a million have been looked at.
 - A move's scan had no upper bound, and went on into the next object's tombstones.
-- The lookup of an opaque key read the disk on the loop. Now only filters in memory are asked there, and anything else is first read aside.
+- The lookup of an opaque key read the disk on the loop. Now a mark that is not in memory is first read aside.
+  Our first version read every repeated key aside, and in the simulation the retries of a turn with a hundred calls then took too long.
 - A table ran one merge at a time, so new files could pile up during a long one until writes stopped. It may now run a second.
 
 ## What is left
@@ -67,4 +68,4 @@ These were found by reading, and their gains were not measured.
 - RocksDB does not count the rows under a deleted range if both are in the same sorted run. That happens within one memtable, and in files that it merges by itself while a backup holds a snapshot.
   Such a step can be long. It occupies one reader for each question, and is not taken for a stall.
 - A replica that starts reads its list of moves in one scan, tombstones included. It leads nothing by then.
-- A lease that is in no cache, and the result of a repeated UUIDv7, are still read on the loop. Each is one row.
+- A lease that is in no cache, and the result of a repeated key, may still be read on the loop. Each takes a bounded number of lookups.

@@ -13,6 +13,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptions;
+import org.rocksdb.Holder;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -58,6 +59,11 @@ final class Database implements AutoCloseable {
 
   boolean isKnownToLack(byte[] key) {
     return !expiring.mayHold(key) && !db.keyMayExist(key, null);
+  }
+
+  boolean hasInMemory(byte[] key) {
+    Holder<byte[]> value = new Holder<>();
+    return !expiring.mayHold(key) && db.keyMayExist(key, value) && value.getValue() != null;
   }
 
   /** Checks every block of every family. */

@@ -104,6 +104,12 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
+  public boolean hasInMemory(byte[] key) {
+    requireOpen();
+    return rows.hasInMemory(key);
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     putIn(key, ALONE, value);
   }

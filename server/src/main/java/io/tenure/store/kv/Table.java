@@ -28,6 +28,9 @@ public interface Table {
   /** Whether memory alone shows that there is no such key. It never waits for the disk. */
   boolean isKnownToLack(byte[] key);
 
+  /** Whether the row is in memory, so that {@link #get} will probably not wait for the disk. */
+  boolean hasInMemory(byte[] key);
+
   void put(byte[] key, byte[] value);
 
   /**

@@ -88,6 +88,11 @@ final class WriteBehind {
     return findBuffered(key) == null && database.isKnownToLack(key);
   }
 
+  boolean hasInMemory(byte[] key) {
+    byte[] value = findBuffered(key);
+    return value != null ? !isDeletion(value) : database.hasInMemory(key);
+  }
+
   private synchronized byte[] findBuffered(byte[] key) {
     byte[] value = filling.find(key);
     return value != null ? value : sealed.find(key);

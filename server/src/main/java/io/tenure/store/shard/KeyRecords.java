@@ -178,6 +178,13 @@ final class KeyRecords {
         });
   }
 
+  /** Whether this opaque key was used so lately that its mark is still in memory. */
+  boolean hasMarkInMemory(String object, String key) {
+    byte[] hashedMark = Rows.hashedMark(object, hashed.hashOf(key));
+    return table.hasInMemory(hashedMark)
+        || (table.isKnownToLack(hashedMark) && table.hasInMemory(Rows.keyMark(object, key)));
+  }
+
   /** A mark without a result has come from a shard that had already forgotten that result. */
   private FoundKey findMarked(long filedMillis, String object, String key) {
     FoundKey found = read(Rows.markedKeyResult(filedMillis, object, key), filedMillis);

@@ -112,6 +112,9 @@ record Queries(
     if (reads.isEmpty()) {
       reply.accept(FoundKey.getDefaultInstance());
       return;
+    } else if (ledger.keys.hasMarkInMemory(object, key)) {
+      reply.accept(ledger.keys.find(object, key));
+      return;
     }
     scans.read(
         asker,

@@ -49,6 +49,12 @@ public final class MemoryTable implements Table {
     return get(key) == null && Arrays.hashCode(key) % 8 != 0;
   }
 
+  /** Likewise, one row in eight passes for one that is only on disk. */
+  @Override
+  public boolean hasInMemory(byte[] key) {
+    return get(key) != null && Arrays.hashCode(key) % 8 != 0;
+  }
+
   @Override
   public void scan(
       byte[] series,

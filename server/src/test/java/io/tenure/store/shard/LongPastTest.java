@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,11 +185,17 @@ class LongPastTest {
 
   @Test
   void anOpaqueKeyMayHaveAMarkOnDisk_itIsReadAside_andThenFound() {
-    KeyRecord.Builder record = KeyRecord.newBuilder().setKey("opaque").setStatus(Status.OK);
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "opaque-" + number)
+            .filter(it -> !table.isKnownToLack(Rows.keyMark(OBJECT, it)))
+            .findFirst()
+            .orElseThrow();
+    KeyRecord.Builder record = KeyRecord.newBuilder().setKey(key).setStatus(Status.OK);
     shard.write(OBJECT, Commit.newBuilder().setKey(record));
     table.readAsideOn(reads::add);
 
-    shard.put(Question.newBuilder().setObject(OBJECT).setMinIndex(1).setFindKey("opaque"));
+    shard.put(Question.newBuilder().setObject(OBJECT).setMinIndex(1).setFindKey(key));
     assertThat(shard.answers()).isEmpty();
     runWaitingReads();
 
