@@ -41,7 +41,8 @@ final class GuessCheck {
   GuessCheck(HostContext shared, IntFunction<ShardClient> residences) {
     this.context = shared.context();
     this.homes = new Homes(context, shared.asker(), "host");
-    this.trials = new Trials(context, homes, shared.turns(), this::found);
+    this.trials =
+        new Trials(context, homes, shared.turns(), shared.messaging()::typeNamed, this::found);
     this.residences = residences;
     this.known = context.meters().counter("tenure.host.guesses.known");
     this.givenUp = context.meters().counter("tenure.host.guesses.given.up");
@@ -59,9 +60,9 @@ final class GuessCheck {
   }
 
   void takeAsNew(Request request) {
-    if (request.mistake != null && request.plan == null) {
+    if (request.mistake() != null && request.isForMethod()) {
       // Only a name that was never used can have no result under the call's key.
-      ask(homes::confirm, request, () -> request.reply(request.mistake));
+      ask(homes::confirm, request, () -> request.reply(request.mistake()));
     } else {
       trials.run(request);
     }
@@ -89,7 +90,7 @@ final class GuessCheck {
   }
 
   private void found(Request request, int home) {
-    request.home = home;
+    request.foundHome(home);
     if (home == request.call.getShard()) {
       residences.apply(home).offer(request);
     } else {

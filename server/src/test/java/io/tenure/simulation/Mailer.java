@@ -5,6 +5,7 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.Effect;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import io.tenure.cluster.Context;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import com.alipay.sofa.jraft.core.State;
 import com.sun.management.ThreadMXBean;
 import io.tenure.loop.Niceness;
 import io.tenure.runtime.loading.JarLoader;

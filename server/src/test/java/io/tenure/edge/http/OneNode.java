@@ -37,6 +37,7 @@ import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
 import io.tenure.yjs.Yjs;
+import io.tenure.yjs.YjsType;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,7 @@ final class OneNode implements NodeControls {
               .addGroups(group(PARTITION, Group.Kind.PARTITION))
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
+  private static final YjsType YJS = new YjsType();
   private static final Application APPLICATION =
       Application.of(
           Counter.class,
@@ -71,12 +73,12 @@ final class OneNode implements NodeControls {
           Chat.class,
           Board.class,
           Club.class,
-          Yjs.class,
           FailedAdmissionTest.Porter.class,
           StringsHeaderTest.Mirror.class);
 
   final ManualLoop loop = new ManualLoop();
   final Lane lane;
+  Layout layout = LAYOUT;
   OriginPolicy origins = new OriginPolicy(List.of(), HostNames.LOOPBACK);
   HttpSecurity security = HttpSecurity.OPEN;
 
@@ -111,7 +113,7 @@ final class OneNode implements NodeControls {
         host,
         new Host(
             context(host),
-            APPLICATION::type,
+            type -> type.equals(Yjs.TYPE) ? Optional.of(YJS) : APPLICATION.type(type),
             turns,
             IdleRelease.after(Duration.ofMinutes(1)),
             MemoryBudget.of(() -> 64 << 20)));
@@ -126,7 +128,7 @@ final class OneNode implements NodeControls {
   private Context context(Address address) {
     var meters = new CompositeMeterRegistry();
     return new Context(
-        SELF, address, loop, outbox(address), new SplittableRandom(1), () -> LAYOUT, meters);
+        SELF, address, loop, outbox(address), new SplittableRandom(1), () -> layout, meters);
   }
 
   private Outbox outbox(Address from) {
