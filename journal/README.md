@@ -13,6 +13,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [When a batch leaves](batching.md)
 - [Messages and calls between objects](between-objects.md)
 - [Big rooms](big-rooms.md)
+- [No read may stop a shard](bounded-scans.md)
 - [Bounding bytes for each process](bytes-per-process.md)
 - [Checks that could not fail](checks-that-could-not-fail.md)
 - [Clients are told the truth by default](clients-are-told-the-truth.md)
@@ -38,6 +39,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Foreign web pages](foreign-pages.md)
 - [One format for a cluster, raised in two steps](formats.md)
 - [Only an operator founds a cluster, and names the stores that a vouch gives up](founding.md)
+- [Freeing the disk after a deletion](freeing-the-disk.md)
 - [Full links between regions](full-links.md)
 - [Full survivors](full-survivors.md)
 - [Telling a getter's result from a member](getters-in-json.md)
@@ -45,6 +47,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Hosts beside their leader, or apart](hosts-and-stores.md)
 - [Idempotency](idempotency.md)
 - [What an idle cluster costs](idle-cost.md)
+- [The smallest mark for an opaque key](key-marks.md)
 - [Readiness and rollouts on Kubernetes](kubernetes.md)
 - [More state than memory](large-state.md)
 - [Leases by share](leases-by-share.md)

@@ -19,7 +19,7 @@ public final class Formats {
   /** The format of a map, a log entry or a backup that names none. */
   public static final int FIRST = 1;
 
-  /** Adds calls that are part of their turn, and dead letters. */
+  /** Adds calls that are part of their turn, dead letters, and hashed marks of keys. */
   public static final int SECOND = 2;
 
   /** The highest that this build supports. It is computed, so that no class inlines it. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Jars;
-import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.TestObject;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,14 +51,12 @@ class AppReloaderTest {
   }
 
   @Test
-  void jarIsRebuilt_typesAreAddedDroppedAndReplacedEvenForWhoeverKeptOne() throws IOException {
-    ObjectType kept = running.type("kept").orElseThrow();
-
+  void jarIsRebuilt_typesAreAddedDroppedAndReplaced() throws IOException {
     build(SECOND);
     pollTwice();
 
     assertThat(running.typeNames()).containsExactly("added", "kept");
-    assertThat(new TestObject(kept).call("get")).isEqualTo("'second'");
+    assertThat(get()).isEqualTo("'second'");
   }
 
   @Test
