@@ -2,6 +2,7 @@ package io.tenure.admin;
 
 import io.tenure.security.Reloading;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -83,16 +84,25 @@ final class Contact {
 
   /** Returns the cluster's id if it exists, and nothing if its founding has been ordered. */
   Optional<String> init(boolean isForRestore) throws Failure, InterruptedException {
-    return clusterIn(send("POST", isForRestore ? "init?for=restore" : "init"));
+    return askForCluster("POST", isForRestore ? "init?for=restore" : "init");
   }
 
   Optional<String> clusterId() throws Failure, InterruptedException {
-    return clusterIn(send("GET", "cluster"));
+    return askForCluster("GET", "cluster");
   }
 
-  private Optional<String> clusterIn(String json) throws Failure {
+  private Optional<String> askForCluster(String verb, String path)
+      throws Failure, InterruptedException {
     try {
+      String json = send(verb, path);
       return JsonMapper.shared().readTree(json).optional("cluster").map(JsonNode::asString);
+    } catch (Failure e) {
+      if (e.status == HttpURLConnection.HTTP_NOT_FOUND) {
+        throw new Failure(
+            "the node at %s runs an earlier release than this command. Upgrade it, or use its own release's commands"
+                .formatted(url));
+      }
+      throw e;
     } catch (JacksonException _) {
       throw new Failure("what answers at %s is no node; give --url".formatted(url));
     }

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Takes an operator's questions to the coordinator. When that is down the operator needs an answer
@@ -42,11 +43,13 @@ public final class Envoy implements ClusterControls, Receiver {
   private final GroupClient groupClient;
   private final ReachabilityProbe probe;
   private final StateReader stateReader;
+  private final Supplier<Optional<String>> whyNoMap;
 
   /** For each status that is polling the nodes, their answers so far. The oldest is first. */
   private final Queue<Map<String, Report>> polls = new ArrayDeque<>();
 
-  public Envoy(Context context) {
+  public Envoy(Context context, Supplier<Optional<String>> whyNoMap) {
+    this.whyNoMap = whyNoMap;
     this.context = context;
     this.groupClient = new GroupClient(context);
     this.stateReader = new StateReader(context, groupClient);
@@ -63,6 +66,10 @@ public final class Envoy implements ClusterControls, Receiver {
 
   @Override
   public CompletableFuture<Status> status() {
+    Optional<String> wait = whyNoMap.get();
+    if (wait.isPresent()) {
+      return CompletableFuture.completedFuture(Survey.withoutMap(wait.get()));
+    }
     Map<String, Report> reports = new HashMap<>();
     var asked = ask(Question.newBuilder().setOverview(Question.Plain.getDefaultInstance()));
     context.loop().after(PATIENCE_NANOS - POLL_NANOS, () -> pollNodes(asked, reports));

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Founds a cluster through its nodes' HTTP ports, for {@code init}, {@code restore} and {@code
@@ -38,9 +39,10 @@ public final class Founder {
     this.isForRestore = isForRestore;
   }
 
-  public static Founder at(List<URI> urls, AdminCredentials credentials, boolean isForRestore) {
+  public static Founder at(
+      List<URI> urls, Function<URI, AdminCredentials> credentials, boolean isForRestore) {
     return new Founder(
-        urls.stream().map(url -> Contact.at(url, credentials)).toList(), isForRestore);
+        urls.stream().map(url -> Contact.at(url, credentials.apply(url))).toList(), isForRestore);
   }
 
   /**

@@ -42,6 +42,20 @@ final class Survey {
             .anyMatch(node -> node.getState() == NodeInfo.State.SERVING);
   }
 
+  /** A node without a map knows nobody to ask, so it can only say what it waits for. */
+  static Status withoutMap(String why) {
+    return new Status(
+        /* mapVersion= */ 0,
+        /* live= */ false,
+        /* ok= */ false,
+        /* complete= */ true,
+        List.of("This node is not ready: %s.".formatted(why)),
+        List.of(),
+        List.of(),
+        Traffic.of(List.of()),
+        DeadLetterTotals.of(List.of(), Map.of()));
+  }
+
   Status status() {
     List<Status.Node> nodes = map.getNodesList().stream().map(this::describeNode).toList();
     List<Status.Group> groups = map.getGroupsList().stream().map(this::describeGroup).toList();

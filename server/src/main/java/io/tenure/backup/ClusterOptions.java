@@ -43,7 +43,7 @@ final class ClusterOptions {
     ClusterClient client = connect();
     Founder.Cluster cluster;
     try {
-      cluster = Founder.at(urls, credentials, /* isForRestore= */ true).found(patience);
+      cluster = Founder.at(urls, _ -> credentials, /* isForRestore= */ true).found(patience);
     } catch (Founder.NotFounded e) {
       throw new BackupException(e.getMessage());
     }

@@ -5,16 +5,14 @@ import static java.util.stream.Collectors.toSet;
 import io.tenure.security.certificates.CertificateAuthority;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.security.certificates.TrustedAuthorities;
+import io.tenure.security.tokens.SecretFiles;
 import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.wire.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -23,7 +21,6 @@ import javax.net.ssl.HttpsURLConnection;
 /** What {@code dev --secure} makes for its nodes, all within one folder. */
 record DevCredentials(Path folder) {
   private static final Duration LIFETIME = Duration.ofDays(3650);
-  private static final int SECRET_BYTES = 32;
 
   /**
    * The authority and the secrets last as long as the folder, and each start issues new
@@ -89,11 +86,7 @@ record DevCredentials(Path folder) {
 
   private static void writeSecretIfMissing(Path file) throws IOException {
     if (Files.notExists(file)) {
-      byte[] secret = new byte[SECRET_BYTES];
-      new SecureRandom().nextBytes(secret);
-      Files.createFile(
-          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      Files.writeString(file, HexFormat.of().formatHex(secret) + "\n");
+      SecretFiles.write(file);
     }
   }
 

@@ -2,11 +2,15 @@ package io.tenure.dev;
 
 import io.tenure.admin.AdminCredentials;
 import io.tenure.admin.Founder;
+import io.tenure.security.tokens.SecretFiles;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine;
 
 /**
@@ -14,26 +18,37 @@ import picocli.CommandLine;
  * commands have no part in it, so running them again founds nothing.
  */
 final class DevFounding {
-  private final Founder founder;
+  private final NodeCommands commands;
+  private Optional<Founder> founder = Optional.empty();
   private boolean isDone;
 
-  DevFounding(NodeCommands commands) throws CannotStart {
+  DevFounding(NodeCommands commands) {
+    this.commands = commands;
+  }
+
+  private Founder newFounder() throws CannotStart {
     List<DevNode> nodes =
         commands.nodes().stream()
             .sorted(Comparator.comparing(node -> !node.has("coordinator")))
             .toList();
-    List<String> flags = commands.flags(nodes.getFirst());
-    founder =
-        Founder.at(
-            nodes.stream().map(node -> URI.create(node.url())).toList(),
-            credentialsFor(nodes.getFirst(), flags, commands),
-            flags.contains("--await-restore"));
+    var credentials = new LinkedHashMap<URI, AdminCredentials>();
+    for (DevNode node : nodes) {
+      credentials.put(URI.create(node.url()), credentialsFor(node));
+    }
+    boolean isForRestore = commands.flags(nodes.getFirst()).contains("--await-restore");
+    return Founder.at(List.copyOf(credentials.keySet()), credentials::get, isForRestore);
   }
 
-  /** The token's file is named among the node's flags, by --secure or by the user. */
-  private static AdminCredentials credentialsFor(
-      DevNode node, List<String> flags, NodeCommands commands) throws CannotStart {
-    var arguments = new ArrayList<>(flags);
+  /**
+   * The token's file is named among the node's flags, by --secure or by the user. If it is not, the
+   * node may have made one.
+   */
+  private AdminCredentials credentialsFor(DevNode node) throws CannotStart {
+    var arguments = new ArrayList<>(commands.flags(node));
+    Path initToken = commands.folder().dataOf(node).resolve(SecretFiles.INIT_TOKEN);
+    if (Files.exists(initToken)) {
+      arguments.addFirst("--admin-token-file=" + initToken);
+    }
     if (node.isSecure()) {
       arguments.add("--ca=" + commands.folder().credentials().authorityFile());
     }
@@ -50,10 +65,13 @@ final class DevFounding {
     return credentials;
   }
 
-  /** Call this again and again while the nodes start. */
+  /** Call this again and again while the nodes start, once they all answer. */
   void advance() throws CannotStart, InterruptedException {
+    if (founder.isEmpty()) {
+      founder = Optional.of(newFounder());
+    }
     try {
-      isDone = isDone || founder.foundUnlessKnown();
+      isDone = isDone || founder.get().foundUnlessKnown();
     } catch (Founder.NotFounded e) {
       throw new CannotStart("cannot found the cluster: " + e.getMessage());
     }

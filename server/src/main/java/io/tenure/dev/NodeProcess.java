@@ -22,6 +22,7 @@ import java.util.Optional;
 record NodeProcess(DevNode node, List<String> command, Process process, Path log, long logStart) {
   private static final int PROBE_TIMEOUT_MILLIS = 2_000;
   private static final int LOG_LINES_SHOWN = 20;
+  private static final String NO_ANSWER = "not answering yet";
 
   static NodeProcess start(DevNode node, List<String> command, Path root, Path log)
       throws IOException {
@@ -54,8 +55,12 @@ record NodeProcess(DevNode node, List<String> command, Process process, Path log
         return why.startsWith(Generations.AWAITS_RESTORE) ? Optional.empty() : Optional.of(why);
       }
     } catch (IOException e) {
-      return Optional.of("not answering yet");
+      return Optional.of(NO_ANSWER);
     }
+  }
+
+  boolean answers() {
+    return whyNotReady().filter(NO_ANSWER::equals).isEmpty();
   }
 
   String lastLogLines() throws IOException {

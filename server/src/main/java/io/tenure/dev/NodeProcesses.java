@@ -46,7 +46,9 @@ final class NodeProcesses {
     long reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
     while (all().stream().anyMatch(each -> each.whyNotReady().isPresent())) {
       checkAlive();
-      founding.advance();
+      if (all().stream().allMatch(NodeProcess::answers)) {
+        founding.advance();
+      }
       if (System.nanoTime() - reportAtNanos > 0) {
         all().forEach(this::reportIfNotReady);
         reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();

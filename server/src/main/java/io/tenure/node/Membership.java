@@ -12,6 +12,7 @@ import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
+import io.tenure.wire.Generations;
 import io.tenure.wire.Hello;
 import io.tenure.wire.InitOutcome;
 import io.tenure.wire.NodeAddresses;
@@ -115,7 +116,8 @@ final class Membership implements Member.Owner {
   }
 
   ClusterControls startEnvoy() {
-    return wiring.start(Address.admin(wiring.self.getId()), loop, Envoy::new);
+    return wiring.start(
+        Address.admin(wiring.self.getId()), loop, context -> new Envoy(context, this::lackOfMap));
   }
 
   BackupRelay startBackupRelay() {
@@ -123,9 +125,12 @@ final class Membership implements Member.Owner {
   }
 
   Optional<String> obstacle() {
-    Layout layout = wiring.layout();
-    if (layout.map().getVersion() > 0) {
-      return Readiness.obstacle(layout, wiring.self);
+    return lackOfMap().or(() -> Readiness.obstacle(wiring.layout(), wiring.self));
+  }
+
+  private Optional<String> lackOfMap() {
+    if (wiring.layout().map().getVersion() > 0) {
+      return Optional.empty();
     }
     List<String> silent = seeds.silent();
     return Optional.of(
@@ -141,8 +146,9 @@ final class Membership implements Member.Owner {
           + " folder and without --cluster-id, and run ./tenure init";
     }
     return awaitsRestore
-        ? "waiting for ./tenure restore, which needs no ./tenure init. If the cluster is not lost,"
-            + " start this node without --await-restore"
+        ? "waiting for ./tenure restore, which needs no ./tenure init; "
+            + Generations.AWAITS_RESTORE
+            + ". If the cluster is not lost, start this node without --await-restore"
         : "waiting for ./tenure init if the cluster is new, and otherwise for one of its nodes";
   }
 

@@ -79,6 +79,7 @@ final class Node implements NodeControls {
     reloader = new AppReloader(options.host.app);
     application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
+    security.offerInitTokenIn(options.data);
     sockets = new SocketLoops(options);
     EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);

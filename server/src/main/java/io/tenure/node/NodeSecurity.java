@@ -12,23 +12,31 @@ import io.tenure.security.Reloading;
 import io.tenure.security.tokens.AdminTokens;
 import io.tenure.security.tokens.KeySource;
 import io.tenure.security.tokens.RemoteKeySet;
+import io.tenure.security.tokens.SecretFiles;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.NodeInfo;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's credentials. They are read before it touches its folder, and watched from then on. */
 final class NodeSecurity {
+  private static final Logger log = LoggerFactory.getLogger(NodeSecurity.class);
+
   final HttpSecurity http;
 
   private final MeterRegistry meters;
   private final Optional<Reloading<NodeCredentials>> links;
   private final Optional<TokenVerifier> tokens;
+  private final boolean areAdminPathsClosed;
 
   NodeSecurity(NodeOptions node, NodeInfo self, MeterRegistry meters) {
     this.meters = meters;
@@ -45,6 +53,7 @@ final class NodeSecurity {
                 file ->
                     watch("the admin tokens", file, () -> AdminTokens.in(file), AdminTokens.NONE));
     tokens = signingKeys(options).map(keys -> new TokenVerifier(keys, options.claimRules()));
+    areAdminPathsClosed = tokens.isPresent() && admin.isEmpty();
     ClientLimits limits = node.limits.limits();
     http = new HttpSecurity(https, new AccessControl(tokens, admin, limits), limits);
     links.ifPresent(credentials -> measureExpiry("links", () -> credentials.get().expiry()));
@@ -53,6 +62,25 @@ final class NodeSecurity {
 
   void protect(Transport transport) {
     links.ifPresent(transport::requireTls);
+  }
+
+  /**
+   * Lets whoever can read the data folder found a cluster, if no admin token could. Strangers must
+   * not, since they would found an empty one on seeds whose volumes are missing. A loopback address
+   * proves nothing, because a proxy on this machine has one too.
+   */
+  void offerInitTokenIn(Path folder) {
+    if (!areAdminPathsClosed) {
+      return;
+    }
+    Path file = folder.resolve(SecretFiles.INIT_TOKEN);
+    try {
+      SecretFiles.write(file);
+      http.access().allowFoundingWith(AdminTokens.in(file));
+    } catch (IOException | GeneralSecurityException e) {
+      // A full disk must not stop a node of an existing cluster.
+      log.warn("Cannot write {}, which ./tenure init needs: {}", file, e.toString());
+    }
   }
 
   /** Why an edge could not serve any client yet. */

@@ -14,6 +14,7 @@ import io.tenure.security.tokens.AccessToken;
 import io.tenure.security.tokens.AdminTokens;
 import io.tenure.security.tokens.InvalidTokenException;
 import io.tenure.security.tokens.Scopes.Access;
+import io.tenure.security.tokens.SecretFiles;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.security.tokens.UnverifiedTokens;
 import io.tenure.wire.CallerInfo;
@@ -48,6 +49,8 @@ public final class AccessControl {
 
   private final Map<EventLoop, KeyWithdrawalWatch> watches = new ConcurrentHashMap<>();
 
+  private volatile Optional<AdminTokens> initToken = Optional.empty();
+
   public AccessControl(
       Optional<TokenVerifier> tokens,
       Optional<Supplier<AdminTokens>> adminTokens,
@@ -60,6 +63,11 @@ public final class AccessControl {
     this.rates = rate == ClientLimits.UNLIMITED ? null : new RateLimiter(rate, System::nanoTime);
     int most = limits.socketsPerCaller();
     this.sockets = most == ClientLimits.UNLIMITED ? null : new Quota(most);
+  }
+
+  /** On a node whose admin paths are closed to everybody, lets this token found a cluster. */
+  public void allowFoundingWith(AdminTokens token) {
+    initToken = Optional.of(token);
   }
 
   boolean asksForTokens() {
@@ -118,6 +126,15 @@ public final class AccessControl {
       return;
     }
     String presented = bearerIn(request);
+    if (initToken.isPresent() && FoundingRoutes.has(path)) {
+      if (presented == null || initToken.get().accessOf(presented) != Access.WRITE) {
+        throw new Refusal(
+            Code.UNAUTHENTICATED,
+            "this path needs the token in the file %s in the node's data folder. Give that file to the command as --admin-token-file"
+                .formatted(SecretFiles.INIT_TOKEN));
+      }
+      return;
+    }
     Access access = presented == null ? Access.NONE : adminTokens.get().accessOf(presented);
     if (access == Access.NONE) {
       throw new Refusal(

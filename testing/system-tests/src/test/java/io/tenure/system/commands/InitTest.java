@@ -95,6 +95,7 @@ class InitTest {
     last.restart();
     awaitReadyz(last, "./tenure init");
     assertThat(outputOf(start(first, "cluster-id"), 1)).contains("knows no cluster");
+    assertThat(outputOf(start(first, "status"), 1)).contains("waiting for ./tenure init");
     for (Node node : nodes) {
       assertThat(node.client().get("/healthz").isOk()).isTrue();
       assertThat(node.data().resolve("groups/0")).doesNotExist();
@@ -125,6 +126,8 @@ class InitTest {
     nodes.forEach(Node::wipe);
     nodes.forEach(node -> node.restartWith("--await-restore"));
     nodes.forEach(node -> awaitReadyz(node, "./tenure restore"));
+    assertThat(outputOf(start(first, "status"), 1))
+        .contains("serves nothing until ./tenure restore has filled it");
     outputOf(start(first, "restore", "--verify-only", place), 0);
     assertThat(first.client().send(add(counter, 1)).status()).isEqualTo(503);
     nodes.forEach(node -> assertThat(node.data().resolve("groups/0")).doesNotExist());
