@@ -35,6 +35,12 @@ The 3 s of listening and the two flags by which seeds held each other back are g
 Two rules stay for nodes without `--cluster-id`, such as those of `dev` and of configurations that were written for 0af4bc01. A lone seed is believed after 3 s, or an emptied store could not return while two seeds are down. And emptied seeds take the map of their callers.
 A node with the id needs no second opinion. Callers also make `init` refuse, even beside `--await-restore`. Only a restore ignores them, since whoever runs it has said that the old cluster is lost.
 
+## A node without an admin token
+
+A node that checks clients' tokens and has no admin token closes its admin paths to everybody. At first that included `init`, so nobody could found such a cluster, not even `dev`.
+Opening that path would let any client found an empty cluster on seeds whose volumes are missing. Opening it to loopback is no better, since a proxy on the same machine calls from there.
+So such a node writes a token to its data folder, which opens only `init` and `cluster-id`.
+
 ## Vouch
 
 A word used to excuse every replica that had not answered, including a learner or a newcomer of which the operator knew nothing. The node now lists those, and refuses until each is named.
