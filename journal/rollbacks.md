@@ -22,6 +22,8 @@ end, so it reads these bytes correctly, and the change does not have to wait for
 
 - **A partial copy cannot be stored anywhere.** Guarding only the key that it came from misses `done.put(id, open.get(id)); open.remove(id)`. So the reader remembers such
   instances by identity, and the writers of state, messages, calls and effects refuse them. Results and events may show them, since reading must work.
+- **A call's result stays partial.** At first `done.put(id, open.call(Tasks::pop, id))` erased the member, which a test of real processes showed. Refusing such results would break reads across objects,
+  so the callee ends the JSON with a space and a tab, and the caller treats every part of that result as a partial copy.
 - **A rename is judged over the whole value**, and not for each record. One jar writes all of a value, so a member that has moved into a nested record is caught too.
 - **A message is not read partially.** It is consumed, so reading it erases the member. Only an unknown null is skipped, and otherwise the message waits as before.
 - **A plain class's member is unset only if it is empty.** A constructor's other values, such as today's date, may differ the next time.
@@ -31,6 +33,9 @@ end, so it reads these bytes correctly, and the change does not have to wait for
 
 The notes also name a value that was one of its class's constants. Recognising a constant by its contents would turn `new Marker()` into `Marker.NONE`. Only immutable constants count:
 `cell("settings", Settings.DEFAULT)` followed by a change to what `get()` returned would otherwise change the constant for every object.
+
+Sharing every immutable constant was too much. `Cart.EMPTY` held a `List.of()`, and a program that added to the list that `get()` returned now threw. So a constant with a collection is shared only if its class is built to have particular instances.
+A class that is used like an enum is recognised by its contents when the note is missing, since 0af4bc01 drops the note whenever it rewrites a value during an upgrade.
 
 ## What went wrong
 

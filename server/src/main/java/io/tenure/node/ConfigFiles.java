@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
 final class ConfigFiles {
   /** A shell or a reader of .env files would drop these, and here they would become data. */
   private static final Pattern SHELL_SYNTAX =
-      Pattern.compile("export\\s+[^=\\s].*|[^=]*=\\s*([\"']).*\\1|.*\\s#\\s.*");
+      Pattern.compile(
+          "export\\s+[^=\\s].*|[^=]*=\\s*([\"'])(?:\\\\.(?!$)|(?!\\1).)*+\\1|.*\\s#\\s.*");
 
   private ConfigFiles() {}
 

@@ -87,6 +87,13 @@ class OperatorFilesTest {
         .hasMessageNotContaining("green");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'self' 'unsafe-inline'", "\"a\",\"b\""})
+  void valueHasSeveralQuotedParts_itIsReadAsItIs(String value) throws IOException {
+    assertThat(ConfigFiles.read(save("app.conf", "key=" + value, UTF_8)))
+        .containsEntry("key", value);
+  }
+
   private Path save(String name, String text, Charset charset) throws IOException {
     return Files.writeString(folder.resolve(name), "\ufeff" + text.replace("\n", "\r\n"), charset);
   }

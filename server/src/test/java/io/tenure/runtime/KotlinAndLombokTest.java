@@ -163,6 +163,39 @@ class KotlinAndLombokTest {
         .hasMessageContainingAll("project", "give it a default");
   }
 
+  @Test
+  void lazyPropertyWouldNotBeWorkedOutTheSameAgain_theValueIsRefused() throws Exception {
+    for (Route route : List.of(Route.STATE, Route.TO_AN_OBJECT, Route.RESULT_OR_EFFECT)) {
+      assertThat(carry("emptyBasket", route)).hasToString("Basket(owner=ann)");
+      assertThatThrownBy(() -> carry("fullBasket", route)).hasMessageContaining("Basket.items");
+      assertThatThrownBy(() -> carry("ticket", route)).hasMessageContaining("Ticket.code");
+    }
+  }
+
+  @Test
+  void kotlinConstructorWouldChangeAStoredMemberAtEachRead_theValueIsRefused() {
+    assertThatThrownBy(() -> carry("diary", Route.STATE)).hasMessageContaining("Diary.lines");
+    assertThatThrownBy(() -> carry("diary", Route.TO_AN_OBJECT))
+        .hasMessageContaining("read as another value");
+  }
+
+  @Test
+  void privatePropertyIsDelegated_itIsNotDroppedFromJson() {
+    assertThatThrownBy(() -> carry("safe", Route.TO_AN_OBJECT)).hasMessageContaining("pin");
+  }
+
+  @Test
+  void valueClassHoldsAnUnsignedNumberOrADuration_jsonShowsWhatThatMeans() throws Exception {
+    Json device = json("{'serial':4000000000,'timeout':'PT2M','parts':[4000000001]}");
+
+    assertThat(Json.of(device.as(classOf("Device")))).isEqualTo(device);
+  }
+
+  private static Object carry(String sample, Route route) throws ReflectiveOperationException {
+    Object value = classOf("ShopKt").getMethod(sample).invoke(null);
+    return route.carry(value, value.getClass());
+  }
+
   private static Json json(String text) {
     return Json.parse(text.replace('\'', '"'));
   }

@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
@@ -12,6 +13,8 @@ import io.tenure.api.Effect;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.binding.JsonEncoder;
+import io.tenure.runtime.outgoing.CallAnswer;
+import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
 import java.lang.reflect.Type;
@@ -33,6 +36,8 @@ class RollbackTest {
   record Note(String text) {}
 
   record Folder(List<Note> notes) {}
+
+  record Flat(@JsonUnwrapped Note note, @JsonUnwrapped Renamed more) {}
 
   record Archive(Note note) implements Effect {
     @Override
@@ -64,9 +69,26 @@ class RollbackTest {
         case "append" -> log.append(folder.get().notes().getFirst());
         case "message" -> object(Older.class, "x").send(Older::take, cell.get());
         case "message by name" -> object("other", "x").send("take", Map.of("all", notes.all()));
+        case "unwrapped" ->
+            object("other", "x")
+                .send("take", Map.of("flat", new Flat(cell.get(), new Renamed("t"))));
         case "effect" -> startEffect(new Archive(cell.get()));
         default -> throw new IllegalArgumentException(way);
       }
+    }
+
+    public Note pop() {
+      Note note = notes.get("a");
+      notes.remove("a");
+      return note;
+    }
+
+    public String pull(boolean keep) {
+      Note note = object(Older.class, "x").call(Older::pop);
+      if (keep) {
+        notes.put("a", note);
+      }
+      return note.text();
     }
 
     public String take(Note note) {
@@ -101,6 +123,7 @@ class RollbackTest {
           "append",
           "message",
           "message by name",
+          "unwrapped",
           "effect");
 
   static Stream<Object> leftEmpty() {
@@ -162,6 +185,44 @@ class RollbackTest {
           .asString()
           .contains("Note.", "Another jar may succeed");
     }
+  }
+
+  @Test
+  void valueIsTheResultOfACall_theCallerMayReadItButStoresItOnlyIfItIsWhole() {
+    assertThat(pull(new With<>(null, "a"), true)).isEqualTo(TestObject.returned("'a'"));
+    assertThat(pull(new With<>(5, "a"), false)).isEqualTo(TestObject.returned("'a'"));
+    assertThat(pull(new With<>(5, "a"), true))
+        .isInstanceOf(Outcome.Failed.class)
+        .asString()
+        .contains("was read without", "Another jar may succeed");
+  }
+
+  private static Outcome pull(Object newer, boolean keep) {
+    var asCall =
+        new Arguments(
+            ByteString.EMPTY,
+            false,
+            Optional::empty,
+            0,
+            "a/b",
+            true,
+            null,
+            List.of(),
+            Reading.AS_STORED);
+    var popped = (Outcome.Returned) afterRollback(newer).run("pop", asCall);
+    var journal = new CallJournal();
+    var state =
+        new MemoryState() {
+          @Override
+          public CallJournal callJournal() {
+            return journal;
+          }
+        };
+    var caller = TestObject.of(Older.class).instance;
+    Arguments arguments = TestObject.body("{'keep':" + keep + "}");
+    caller.run("pull", arguments, state);
+    journal.answer(new CallAnswer.Returned(popped.json()));
+    return caller.run("pull", arguments, state);
   }
 
   @Test

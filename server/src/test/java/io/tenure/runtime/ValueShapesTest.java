@@ -269,6 +269,89 @@ class ValueShapesTest {
     assertThat(codec.decode(ByteString.fromHex("01010f00"))).isSameAs(Locked.INSTANCE);
   }
 
+  @Test
+  void constantOfAnEnumLikeClassWasStoredWithoutItsName_itComesBackAsItself() {
+    record Unnamed(String name) {}
+    var types = new DeclaredTypes(getClass().getClassLoader());
+    ByteString stored = new ValueCodec(types, Unnamed.class).encode(new Unnamed("hearts"), 1);
+
+    assertThat(new ValueCodec(types, Suit.class).decode(stored)).isSameAs(Suit.HEARTS);
+  }
+
+  static final class Cart {
+    static final Cart EMPTY = new Cart(List.of());
+    final List<String> items;
+
+    public Cart(List<String> items) {
+      this.items = items;
+    }
+  }
+
+  @Test
+  void ordinaryValueIsAConstant_itsCollectionCanStillBeAddedTo() {
+    var cart = (Cart) Route.STATE.carry(Cart.EMPTY, Cart.class);
+
+    cart.items.add("tea");
+
+    assertThat(cart.items).containsExactly("tea");
+  }
+
+  static final class Limit {
+    static final Limit INSTANCE = of(0);
+    private final int most;
+
+    private Limit(int most) {
+      this.most = most;
+    }
+
+    @JsonCreator
+    static Limit of(@JsonProperty("most") int most) {
+      return new Limit(most);
+    }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> classHasAnInstanceAndAFactory_itsOtherValuesArrive() {
+    return byEveryRoute((_, copy) -> assertThat(((Limit) copy).most).isEqualTo(3), Limit.of(3));
+  }
+
+  static final class Latest extends AbstractList<Integer> {
+    private final List<Integer> all = new ArrayList<>();
+    private int limit = 10;
+
+    public int getLimit() {
+      return limit;
+    }
+
+    @Override
+    public boolean add(Integer element) {
+      return all.add(element);
+    }
+
+    @Override
+    public Integer get(int index) {
+      return all.get(all.size() - size() + index);
+    }
+
+    @Override
+    public int size() {
+      return Math.min(limit, all.size());
+    }
+  }
+
+  @Test
+  void ownCollectionShowsAFieldThatItsElementsDoNot_itIsSentOnlyIfThatArrivesToo() {
+    var latest = new Latest();
+    latest.add(1);
+    assertThat(Route.TO_AN_OBJECT.carry(latest, Latest.class)).isEqualTo(latest);
+
+    latest.limit = 3;
+
+    assertThat(Route.TO_AN_OBJECT.carry(latest, List.class)).isEqualTo(List.of(1));
+    assertThatThrownBy(() -> Route.TO_AN_OBJECT.carry(latest, Latest.class))
+        .hasMessageContaining("read as another value");
+  }
+
   record Offer(String id) {
     private static final AtomicLong CLOCK = new AtomicLong();
 
@@ -281,6 +364,29 @@ class ValueShapesTest {
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BACK_FROM_A_CLIENT")
   void getterReadsTheClock_theValueStillArrives(Route route) {
     assertThat(route.carry(new Offer("a"), Offer.class)).isEqualTo(new Offer("a"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BACK_FROM_A_CLIENT")
+  void suchAGetterSharesItsNameWithAMemberOrAKey_theValueStillArrives(Route route) {
+    record Deal(Offer offer, int age, Map<String, List<String>> notes) {}
+    var deal = new Deal(new Offer("a"), -1, Map.of("age", List.of("old")));
+
+    assertThat(route.carry(deal, Deal.class)).isEqualTo(deal);
+  }
+
+  @Test
+  void oneMemberOfANameIsMarked_anotherIsStillCompared() {
+    record Next(int degrees, boolean wide) {}
+    record Sent(Ajar first, Next second) {}
+    record Read(Ajar first, Ajar second) {}
+    for (int degrees : List.of(1, 90)) {
+      ByteString json =
+          JsonEncoder.ARGUMENTS.encode(new Sent(new Ajar(degrees), new Next(1, true)));
+
+      assertThatThrownBy(() -> Route.read(JsonMapping.SENT_ARGUMENTS, json, Read.class))
+          .hasMessageContaining("'wide' follows");
+    }
   }
 
   @Test

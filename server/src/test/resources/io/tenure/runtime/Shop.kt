@@ -63,6 +63,27 @@ fun samples(): List<Any> = listOf(
     House(listOf(Door.Locked, Door.Open, Door.Ajar(5)), listOf(Status.Idle, Status.Busy(1))), Door.Locked, Status.Idle,
 )
 
+@JvmInline value class Serial(val number: UInt)
+@JvmInline value class Timeout(val length: kotlin.time.Duration)
+data class Device(val serial: Serial, val timeout: Timeout, val parts: List<Serial>)
+
+data class Basket(val owner: String) { val items by lazy { mutableListOf<Id>() } }
+data class Ticket(val owner: String) { val code by lazy { java.util.UUID.randomUUID() } }
+class Diary(val lines: MutableList<String>) {
+    init { lines.add("opened") }
+    val title by lazy { "diary" }
+}
+class Safe {
+    private var pin: Int by kotlin.properties.Delegates.notNull()
+    fun lock() = apply { pin = 7 }
+}
+
+fun emptyBasket() = Basket("ann").apply { items.clear() }
+fun fullBasket() = Basket("ann").apply { items.add(Id("tea")) }
+fun ticket() = Ticket("ann").apply { code.toString() }
+fun diary() = Diary(mutableListOf()).apply { title.uppercase() }
+fun safe() = Safe().lock()
+
 class Shop : DurableObject() {
     private val tasks = map("tasks", Task::class.java)
     private val door: Cell<Door> = cell("door", object : TypeOf<Door>() {}, Door.Locked)

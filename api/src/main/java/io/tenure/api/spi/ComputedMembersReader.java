@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -149,29 +150,30 @@ final class ComputedMembersReader extends DelegatingDeserializer {
           case NONE, ANY_SETTER -> true;
           case ALIAS, SETTER -> given.contains(member.primary());
           // It cannot be given to the value afterwards, so only the writer's word holds it back.
-          case ANY_PARAMETER -> isVouchedFor(name, context);
+          case ANY_PARAMETER -> isVouchedFor(marks -> marks.cover(name), context);
         };
   }
 
   private void settle(Object value, String name, Json given, DeserializationContext context) {
     Taker taker = members.get(name).taker();
+    boolean isVouchedFor = isVouchedFor(marks -> marks.cover(name, given), context);
     if (taker == Taker.ANY_SETTER) {
       // Without an any-getter, a getter may be all that shows one of the any-setter's entries.
-      boolean isRedundant =
-          hasAnyGetter && isVouchedFor(name, context) && resultOf(value, name) != null;
+      boolean isRedundant = hasAnyGetter && isVouchedFor && resultOf(value, name) != null;
       if (!isRedundant && !agrees(value, name, given)) {
         giveTo(value, name, given, context);
       }
     } else if (taker == Taker.SETTER) {
       requireAgreement(value, name, given, context);
       giveTo(value, name, given, context);
-    } else if (!isVouchedFor(name, context) && !(ignoresUnknown && taker == Taker.NONE)) {
+    } else if (!isVouchedFor && !(ignoresUnknown && taker == Taker.NONE)) {
       requireAgreement(value, name, given, context);
     }
   }
 
   /** Whether the member can be taken for a getter's result without looking at its value. */
-  private static boolean isVouchedFor(String name, DeserializationContext context) {
+  private static boolean isVouchedFor(
+      Predicate<GetterMarks> isMarked, DeserializationContext context) {
     GetterMarks marks =
         context.getParser() instanceof ExactNumberParser whole ? whole.marks() : null;
     boolean isFromAnObject =
@@ -180,7 +182,7 @@ final class ComputedMembersReader extends DelegatingDeserializer {
             || !context.isEnabled(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     return marks == null
         ? isFromAnObject
-        : marks.cover(name) || (isFromAnObject && !marks.areComplete());
+        : isMarked.test(marks) || (isFromAnObject && !marks.areComplete());
   }
 
   private void requireAgreement(

@@ -1,10 +1,15 @@
 package io.tenure.api.spi;
 
+import io.tenure.api.Json;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.util.MinimalPrettyPrinter;
@@ -29,6 +34,9 @@ public final class GetterMarks {
 
   private static final String MARKED_COLON = "\t\t:";
 
+  private static final String SCALAR = "(\"(?:[^\"\\\\]++|\\\\.)*+\"|[-+.\\w]++)?";
+  private static final Json ANY_CONTAINER = Json.parse("[]");
+
   /** The names of the members that each class writes from a getter and not from a field. */
   private static final ClassValue<Set<String>> GETTERS =
       new ClassValue<>() {
@@ -47,6 +55,7 @@ public final class GetterMarks {
   private final Supplier<String> source;
   private String text;
   private Map<String, Boolean> marked;
+  private Map<String, Predicate<Json>> markedValues;
 
   public GetterMarks(Supplier<String> source) {
     this.source = source;
@@ -55,7 +64,7 @@ public final class GetterMarks {
   /**
    * Makes a writer mark the getters. It does not add {@link #END}.
    *
-   * @param check sees each value whose members are written, and may throw
+   * @param check sees each value whose members are written, perhaps several times, and may throw
    */
   public static ObjectWriter addedBy(ObjectWriter writer, Consumer<Object> check) {
     return writer.with(new Printer(check));
@@ -76,6 +85,39 @@ public final class GetterMarks {
                 && !text().contains('"' + name + "\":"));
   }
 
+  /**
+   * Whether every member with this name and value is marked. Another class in the text may have a
+   * field of the same name, or a map such a key. A member's position would not tell them apart,
+   * because Jackson reads some objects from copied tokens.
+   */
+  boolean cover(String name, Json value) {
+    markedValues = markedValues != null ? markedValues : new HashMap<>();
+    return cover(name) || markedValues.computeIfAbsent(name, this::markedValuesOf).test(value);
+  }
+
+  /**
+   * Arrays and objects are not told from each other, since nested ones would be read many times.
+   */
+  private Predicate<Json> markedValuesOf(String name) {
+    if (!text().contains('"' + name + '"' + MARKED_COLON)) {
+      return _ -> false;
+    }
+    Set<Json> unmarked = new HashSet<>();
+    Matcher member = Pattern.compile(Pattern.quote('"' + name + "\":") + SCALAR).matcher(text());
+    try {
+      while (member.find()) {
+        unmarked.add(member.group(1) == null ? ANY_CONTAINER : Json.parse(member.group(1)));
+      }
+    } catch (IllegalArgumentException _) {
+      return _ -> false;
+    }
+    return value -> !unmarked.contains(isContainer(value) ? ANY_CONTAINER : value);
+  }
+
+  private static boolean isContainer(Json value) {
+    return value != null && "[{".indexOf(value.toString().charAt(0)) >= 0;
+  }
+
   private String text() {
     text = text != null ? text : source.get();
     return text;
@@ -85,6 +127,7 @@ public final class GetterMarks {
     private static final long serialVersionUID = 1;
 
     private final transient Consumer<Object> check;
+    private transient Object lastChecked;
 
     Printer(Consumer<Object> check) {
       this.check = check;
@@ -93,6 +136,10 @@ public final class GetterMarks {
     @Override
     public void writeObjectNameValueSeparator(JsonGenerator out) {
       Object owner = out.currentValue();
+      // A value that is @JsonUnwrapped has members, but no end of its own.
+      if (hasMembers(owner)) {
+        checkUnlessLast(owner);
+      }
       boolean isGetter =
           hasMembers(owner)
               && GETTERS.get(owner.getClass()).contains(out.streamWriteContext().currentName());
@@ -102,9 +149,17 @@ public final class GetterMarks {
     @Override
     public void writeEndObject(JsonGenerator out, int memberCount) {
       if (hasMembers(out.currentValue())) {
-        check.accept(out.currentValue());
+        checkUnlessLast(out.currentValue());
       }
       super.writeEndObject(out, memberCount);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void checkUnlessLast(Object value) {
+      if (value != lastChecked) {
+        lastChecked = value;
+        check.accept(value);
+      }
     }
 
     private static boolean hasMembers(Object value) {

@@ -1,6 +1,7 @@
 package io.tenure.api.spi;
 
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.introspect.AccessorNamingStrategy;
@@ -15,10 +16,16 @@ import tools.jackson.databind.introspect.AnnotatedMethod;
 final class KotlinNaming extends AccessorNamingStrategy {
   private final AccessorNamingStrategy standard;
   private final List<String> fields;
+  private final List<String> hiddenFields;
 
   KotlinNaming(AccessorNamingStrategy standard, Class<?> type) {
     this.standard = standard;
     this.fields = LossGuard.userFields(type).stream().map(Field::getName).toList();
+    this.hiddenFields =
+        LossGuard.userFields(type).stream()
+            .filter(field -> KotlinClasses.isLazyProperty(field) || isShownDelegate(field))
+            .map(Field::getName)
+            .toList();
   }
 
   @Override
@@ -40,10 +47,22 @@ final class KotlinNaming extends AccessorNamingStrategy {
         : fieldLike(member).or(() -> fieldLike("is" + member)).orElse(member);
   }
 
-  /** A delegated property is shown by its getter, and not by the object that it delegates to. */
   @Override
   public String modifyFieldName(AnnotatedField field, String name) {
-    return name.endsWith("$delegate") ? null : name;
+    return hiddenFields.contains(name) ? null : name;
+  }
+
+  /**
+   * A delegated property is shown by its getter, and not by the object that it delegates to. A
+   * private one has no such getter, so hiding its delegate would lose it.
+   */
+  private static boolean isShownDelegate(Field field) {
+    return field.getName().endsWith("$delegate")
+        && Arrays.stream(field.getDeclaringClass().getMethods())
+            .map(method -> withoutSuffix(method.getName()) + "$delegate")
+            .anyMatch(
+                name ->
+                    name.equals(field.getName()) || name.equalsIgnoreCase("get" + field.getName()));
   }
 
   private Optional<String> fieldLike(String member) {

@@ -51,6 +51,10 @@ final class KotlinValueClass {
   private static final int SUFFIX_BYTES = 5;
 
   private final Class<?> type;
+
+  /** The same as {@link #type}, unless that holds another value class without a box. */
+  private final Class<?> innermost;
+
   private final boolean isBoxed;
   private final Method check;
   private final Method box;
@@ -58,6 +62,7 @@ final class KotlinValueClass {
 
   private KotlinValueClass(Class<?> type, boolean isBoxed) {
     this.type = type;
+    this.innermost = innermostOf(type);
     this.isBoxed = isBoxed;
     this.unbox = method(type, "unbox-impl");
     this.box = method(type, "box-impl", unbox.getReturnType());
@@ -68,10 +73,10 @@ final class KotlinValueClass {
   static Optional<KotlinValueClass> of(Annotated place) {
     if (place instanceof AnnotatedMember member) {
       Class<?> owner = member.getDeclaringClass();
-      return KotlinClasses.classesNamedBy(owner)
-          .filter(each -> isValueClass(each) && each != member.getRawType())
-          .filter(each -> hasGetter(owner, propertyOf(member), each))
-          .findFirst()
+      if (!KotlinClasses.includes(owner)) {
+        return Optional.empty();
+      }
+      return unboxedIn(owner, propertyOf(member), member.getRawType())
           .map(each -> new KotlinValueClass(each, /* isBoxed= */ false));
     }
     return Optional.<Class<?>>of(place.getRawType())
@@ -96,7 +101,7 @@ final class KotlinValueClass {
 
   private JavaType shownType(JavaType declared) {
     TypeFactory types = JsonMapping.VALUES.getTypeFactory();
-    if (UNSIGNED_BITS.containsKey(type.getName()) || isDuration()) {
+    if (UNSIGNED_BITS.containsKey(innermost.getName()) || isDuration()) {
       return types.constructType(isDuration() ? Duration.class : BigInteger.class);
     }
     Field inner = LossGuard.userFields(type).getFirst();
@@ -109,7 +114,7 @@ final class KotlinValueClass {
   }
 
   private boolean isDuration() {
-    return type.getName().equals("kotlin.time.Duration");
+    return innermost.getName().equals("kotlin.time.Duration");
   }
 
   private Object show(Object inner) {
@@ -117,7 +122,7 @@ final class KotlinValueClass {
       long bits = (Long) inner;
       return (bits & 1) == 0 ? Duration.ofNanos(bits >> 1) : Duration.ofMillis(bits >> 1);
     }
-    Integer bits = UNSIGNED_BITS.get(type.getName());
+    Integer bits = UNSIGNED_BITS.get(innermost.getName());
     return bits == null
         ? inner
         : BigInteger.valueOf(((Number) inner).longValue()).mod(BigInteger.TWO.pow(bits));
@@ -126,7 +131,7 @@ final class KotlinValueClass {
   /** Throws {@link Misfit} if the class has no such value. */
   private Object innerOf(Object shown) {
     Object inner =
-        switch (type.getName()) {
+        switch (innermost.getName()) {
           case "kotlin.UByte" -> (Object) ((BigInteger) shown).byteValue();
           case "kotlin.UShort" -> (Object) ((BigInteger) shown).shortValue();
           case "kotlin.UInt" -> (Object) ((BigInteger) shown).intValue();
@@ -145,6 +150,19 @@ final class KotlinValueClass {
     return length.compareTo(MAX_NANOS) < 0 && length.compareTo(MAX_NANOS.negated()) > 0
         ? length.toNanos() << 1
         : ((length.toSeconds() * 1_000 + length.toMillisPart()) << 1) | 1;
+  }
+
+  private static Class<?> innermostOf(Class<?> type) {
+    Field inner = LossGuard.userFields(type).getFirst();
+    return unboxedIn(type, inner.getName(), inner.getType())
+        .<Class<?>>map(KotlinValueClass::innermostOf)
+        .orElse(type);
+  }
+
+  private static Optional<Class<?>> unboxedIn(Class<?> owner, String property, Class<?> held) {
+    return KotlinClasses.classesNamedBy(owner)
+        .filter(each -> isValueClass(each) && each != held && hasGetter(owner, property, each))
+        .findFirst();
   }
 
   private static boolean isValueClass(Class<?> type) {

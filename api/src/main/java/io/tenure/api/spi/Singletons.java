@@ -79,6 +79,8 @@ public final class Singletons {
   private final Method readResolve;
 
   private final boolean hasOnlyPrivateConstructors;
+  private final boolean areComparedByIdentity;
+  private final boolean isMadeOnlyByInitialisers;
 
   /** Whether the class is used like an enum, so that a copy would equal none of its instances. */
   private final boolean hasOnlyConstants;
@@ -92,8 +94,15 @@ public final class Singletons {
     this.hasOnlyPrivateConstructors =
         Arrays.stream(type.getDeclaredConstructors())
             .allMatch(each -> each.isSynthetic() || Modifier.isPrivate(each.getModifiers()));
-    this.hasOnlyConstants =
-        !holders.isEmpty() && areComparedByIdentity() && isMadeOnlyByInitialisers(type);
+    this.areComparedByIdentity =
+        mayExist()
+            && (hasOnlyPrivateConstructors || MEMBERS.get(type).isEmpty())
+            && !hasEquals(type);
+    this.isMadeOnlyByInitialisers =
+        !holders.isEmpty()
+            && (hasOnlyPrivateConstructors || areComparedByIdentity)
+            && isMadeOnlyByInitialisers(type);
+    this.hasOnlyConstants = areComparedByIdentity && isMadeOnlyByInitialisers;
   }
 
   /** This runs none of the class's code. The other methods may. */
@@ -111,10 +120,24 @@ public final class Singletons {
   public String nameOf(Object value) {
     for (Field holder : holders) {
       if (valueOf(holder, null) == value) {
-        return isImmutable(value, 0) ? holder.getName() : null;
+        return canBeShared(value) ? holder.getName() : null;
       }
     }
     return null;
+  }
+
+  /**
+   * A copy's collections are mutable, and code may rely on adding to them. So a constant that holds
+   * a collection is shared only if its class is built to have particular instances.
+   */
+  private boolean canBeShared(Object value) {
+    return isImmutable(
+        value,
+        0,
+        areComparedByIdentity
+            || isMadeOnlyByInitialisers
+            || readResolve != null
+            || soleInstance() != null);
   }
 
   /**
@@ -122,11 +145,19 @@ public final class Singletons {
    * and either no fields or no constructor that others can use.
    */
   public boolean areComparedByIdentity() {
-    return (hasOnlyPrivateConstructors || MEMBERS.get(type).isEmpty())
-        && Arrays.stream(type.getMethods())
-            .anyMatch(
-                each ->
-                    each.getName().equals("equals") && each.getDeclaringClass() == Object.class);
+    return areComparedByIdentity;
+  }
+
+  private static boolean hasEquals(Class<?> type) {
+    return Arrays.stream(type.getMethods())
+        .noneMatch(
+            each -> each.getName().equals("equals") && each.getDeclaringClass() == Object.class);
+  }
+
+  /** Whether readers share this very instance. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean include(Object value) {
+    return nameOf(value) != null || resolved(value) == value;
   }
 
   /** Whether this is a singleton that can change, so that no reader can restore it. */
@@ -136,7 +167,7 @@ public final class Singletons {
         value == soleInstance()
             || (hasOnlyConstants
                 && holders.stream().anyMatch(each -> valueOf(each, null) == value));
-    return isSingleton && !isImmutable(value, 0);
+    return isSingleton && !canBeShared(value);
   }
 
   /** Whether the classes that may call a private constructor do so only as they are initialised. */
@@ -171,11 +202,16 @@ public final class Singletons {
     return Stream.concat(named, Stream.of(sole, resolved(copy)))
         .filter(each -> canStandFor(each, copy))
         .findFirst()
+        .or(() -> hasOnlyConstants ? onlyConstantLike(copy) : Optional.empty())
         .orElse(copy);
   }
 
   /** The instance that a copy read from JSON stands for, as far as its contents tell. */
   Object recognise(Object copy) {
+    return onlyConstantLike(copy).orElseGet(() -> restore(copy, null));
+  }
+
+  private Optional<Object> onlyConstantLike(Object copy) {
     if (hasOnlyPrivateConstructors) {
       Set<Object> alike = Collections.newSetFromMap(new IdentityHashMap<>());
       holders.stream()
@@ -183,17 +219,23 @@ public final class Singletons {
           .filter(each -> canStandFor(each, copy))
           .forEach(alike::add);
       if (alike.size() == 1) {
-        return alike.iterator().next();
+        return alike.stream().findAny();
       }
     }
-    return restore(copy, null);
+    return Optional.empty();
   }
 
   /** Whether this is a copy of a class that has only one instance. */
   @SuppressWarnings("ReferenceEquality")
   boolean isSecondInstance(Object value) {
     Object sole = soleInstance();
-    return sole != null && sole != value && nameOf(value) == null;
+    return sole != null && sole != value && nameOf(value) == null && !hasFactory();
+  }
+
+  /** A method that makes an instance may only be there to fill a field that is not final. */
+  private boolean hasFactory() {
+    return !isMadeOnlyByInitialisers
+        && holders.stream().allMatch(each -> Modifier.isFinal(each.getModifiers()));
   }
 
   /** By Kotlin's rule and Java's custom, a class's only instance is in a field of this name. */
@@ -216,8 +258,8 @@ public final class Singletons {
     }
   }
 
-  private static boolean canStandFor(Object instance, Object copy) {
-    return instance != null && isAlike(instance, copy, 0) && isImmutable(instance, 0);
+  private boolean canStandFor(Object instance, Object copy) {
+    return instance != null && isAlike(instance, copy, 0) && canBeShared(instance);
   }
 
   private static boolean isAlike(Object one, Object other, int depth) {
@@ -234,12 +276,12 @@ public final class Singletons {
             .allMatch(field -> isAlike(valueOf(field, one), valueOf(field, other), depth + 1));
   }
 
-  private static boolean isImmutable(Object value, int depth) {
+  private static boolean isImmutable(Object value, int depth, boolean mayHoldCollections) {
     if (value == null || value instanceof Enum || isImmutableLeaf(value.getClass())) {
       return true;
     }
     Class<?> actual = value.getClass();
-    boolean isFixed = FIXED_COLLECTIONS.matcher(actual.getName()).matches();
+    boolean isFixed = mayHoldCollections && FIXED_COLLECTIONS.matcher(actual.getName()).matches();
     Stream<?> parts =
         switch (value) {
           case Optional<?> optional -> optional.stream();
@@ -252,7 +294,7 @@ public final class Singletons {
         };
     return parts != null
         && depth < MAX_DEPTH
-        && parts.allMatch(part -> isImmutable(part, depth + 1));
+        && parts.allMatch(part -> isImmutable(part, depth + 1, mayHoldCollections));
   }
 
   private static boolean isImmutableLeaf(Class<?> type) {

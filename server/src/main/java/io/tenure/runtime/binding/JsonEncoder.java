@@ -83,14 +83,18 @@ public final class JsonEncoder {
   /** The same JSON with {@link GetterMarks}, for a reader that makes Java values of it. */
   ByteString encodeForAnObject(Object value) {
     var hasMembers = new AtomicBoolean();
+    var isPartial = new AtomicBoolean();
     Consumer<Object> check =
         part -> {
           hasMembers.setPlain(true);
-          if (isInput) {
-            SentValues.requireWhole(part);
+          if (SentValues.checkPart(part, /* mayBePartial= */ !isInput)) {
+            isPartial.setPlain(true);
           }
         };
     ByteString json = encode(value, GetterMarks.addedBy(writer, check));
+    if (isPartial.getPlain()) {
+      return json.concat(SentValues.END_OF_PARTIAL_RESULT);
+    }
     return hasMembers.getPlain() ? json.concat(END_OF_MARKS) : json;
   }
 
@@ -102,9 +106,9 @@ public final class JsonEncoder {
     try {
       writer.writeValue(out, value);
     } catch (JacksonException e) {
-      if (e.getCause() instanceof UnfitValue partial && partial.needsAnotherJar()) {
-        throw Violation.jarMismatch(
-            Limits.shorten(what + " cannot be sent: " + partial.getMessage()), null);
+      if (e.getCause() instanceof UnfitValue unfit) {
+        String detail = Limits.shorten(what + " cannot be sent: " + unfit.getMessage());
+        throw unfit.needsAnotherJar() ? Violation.jarMismatch(detail, null) : new Violation(detail);
       }
       if (e.getCause() != null && !(e.getCause() instanceof JacksonException)) {
         // The user's own code threw, or the limit was passed.

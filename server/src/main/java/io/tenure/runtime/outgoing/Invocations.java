@@ -272,12 +272,12 @@ public final class Invocations {
     return JsonEncoder.ARGUMENTS.encode(new TreeMap<>(invocation.arguments()));
   }
 
-  private static Object decode(ByteString json, Type type, ObjectCall call) {
+  private Object decode(ByteString json, Type type, ObjectCall call) {
     if (type instanceof JavaType resolved && resolved.hasRawClass(void.class)) {
       return null;
     }
     try {
-      return SentValues.read(json, type);
+      return sent.readResult(json, type);
     } catch (UnfitValue e) {
       throw Violation.jarMismatch(
           Limits.shorten("the result of " + call + " does not fit its type"), e);

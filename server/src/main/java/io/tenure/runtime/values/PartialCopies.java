@@ -21,9 +21,14 @@ final class PartialCopies {
     lackedMembers.put(new Key(copy, collected), lackedMember);
   }
 
+  /** Null unless the value is one of them. */
+  String memberLackedBy(Object value) {
+    return lackedMembers.isEmpty() ? null : lackedMembers.get(new Key(value, null));
+  }
+
   /** Throws {@link UnfitValue} if the value is one of them. */
   void requireWhole(Object value) {
-    String lacked = lackedMembers.isEmpty() ? null : lackedMembers.get(new Key(value, null));
+    String lacked = memberLackedBy(value);
     if (lacked != null) {
       throw UnfitValue.forAnotherJar(
           "it was read without " + lacked + ", which another jar has stored");

@@ -8,6 +8,8 @@ import io.tenure.api.Json;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +47,20 @@ final class SentContents {
         }
       };
 
+  /**
+   * The fields that a collection of the user's shows by a getter, such as its capacity. They mean
+   * something beyond the elements, which are all that JSON carries.
+   */
+  private static final ClassValue<List<Field>> PROPERTIES =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          return ClassLayout.isOfJdk(type) || type.isInterface() || IS_ANNOTATED.get(type)
+              ? List.of()
+              : ClassLayout.fieldsOf(type).stream().filter(SentContents::isProperty).toList();
+        }
+      };
+
   /** A method that is called by its name may be given a stand-in, such as a map for a record. */
   private boolean hasStandIn;
 
@@ -69,11 +85,38 @@ final class SentContents {
     return switch (value) {
       case Optional<?> optional -> of(optional.orElse(null), declared.element(0));
       case Object[] elements -> ofElements(Arrays.asList(elements), declared);
-      case Collection<?> elements -> ofElements(elements, declared);
-      case Map<?, ?> map -> ofElements(map.entrySet(), declared);
+      case Collection<?> elements ->
+          withProperties(ofElements(elements, declared), value, declared);
+      case Map<?, ?> map -> withProperties(ofElements(map.entrySet(), declared), value, declared);
       case Map.Entry<?, ?> entry -> ofEntry(entry, declared);
       default -> ofSingle(value, declared);
     };
+  }
+
+  private static Object withProperties(Object elements, Object collection, DeclaredType declared) {
+    Object contents = elements;
+    for (Field field : PROPERTIES.get(declared.boxed)) {
+      try {
+        contents = Arrays.asList(contents, field.get(collection));
+      } catch (IllegalAccessException impossible) {
+        throw new IllegalStateException(impossible);
+      }
+    }
+    return contents;
+  }
+
+  private static boolean isProperty(Field field) {
+    Class<?> type = field.getType();
+    String name = field.getName();
+    return (type.isPrimitive() || type.isEnum() || Scalars.CLASSES.contains(type))
+        && !Modifier.isTransient(field.getModifiers())
+        && Stream.of(field.getDeclaringClass().getMethods())
+            .filter(method -> method.getParameterCount() == 0 && method.getReturnType() == type)
+            .anyMatch(
+                method ->
+                    Stream.of(name, "get" + name, "is" + name)
+                        .anyMatch(method.getName()::equalsIgnoreCase))
+        && field.trySetAccessible();
   }
 
   private static boolean isEmptyArray(Object value) {

@@ -4,6 +4,7 @@ import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
+import io.tenure.api.spi.GetterMarks;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collection;
@@ -28,6 +29,13 @@ import java.util.function.Supplier;
  * to look for those. Any thread may use this.
  */
 public final class SentValues {
+  /**
+   * Ends a call's result that holds one of the {@link PartialCopies}, so that the caller does not
+   * store it either. It is white space, which means nothing to any other reader.
+   */
+  public static final ByteString END_OF_PARTIAL_RESULT =
+      ByteString.copyFromUtf8(" " + GetterMarks.END);
+
   private final DeclaredTypes types = new DeclaredTypes(/* loader= */ null);
 
   /**
@@ -68,11 +76,38 @@ public final class SentValues {
     }
   }
 
-  /** Throws {@link UnfitValue} if the value itself was read without a member that is stored. */
-  public static void requireWhole(Object value) {
-    if (ClassLayout.of(value.getClass()) instanceof Struct struct) {
-      struct.partialCopies.requireWhole(value);
+  /**
+   * Reads a call's result. If the callee had read a part of it without a stored member, nothing
+   * says which, so every part counts as partial.
+   */
+  public Object readResult(ByteString json, Type type) {
+    Object result = read(json, type);
+    if (json.endsWith(END_OF_PARTIAL_RESULT)) {
+      for (Object part : new Traits(result, types.of(type)).visited) {
+        if (ClassLayout.of(part.getClass()) instanceof Struct struct
+            && (struct.singletons == null || !struct.singletons.include(part))) {
+          struct.partialCopies.add(part, "a member");
+        }
+      }
     }
+    return result;
+  }
+
+  /**
+   * Checks one part of a value that is being sent, but not the parts within it. Returns whether it
+   * is one of the {@link PartialCopies}.
+   *
+   * @throws UnfitValue if it is and may not be, or if it would lose a lazy property
+   */
+  public static boolean checkPart(Object part, boolean mayBePartial) {
+    if (!(ClassLayout.of(part.getClass()) instanceof Struct struct)) {
+      return false;
+    }
+    if (!mayBePartial) {
+      struct.partialCopies.requireWhole(part);
+    }
+    struct.requireLazyPropertiesFollow(part);
+    return struct.partialCopies.memberLackedBy(part) != null;
   }
 
   /** Checks a value whose reader's type is not known, as if each element had its own class. */

@@ -85,6 +85,8 @@ final class Struct implements ClassLayout {
   /** Null unless this is a Kotlin class that its primary constructor can restore. */
   private final KotlinConstruction kotlin;
 
+  private final List<LazyProperty> lazyProperties;
+
   private volatile ObjectInstantiator<?> allocator;
 
   /**
@@ -104,6 +106,8 @@ final class Struct implements ClassLayout {
     this.kotlin = isRecord ? null : KotlinConstruction.of(type, eager);
     this.constructor = isRecord ? canonicalConstructor(type) : constructorWithoutParameters(type);
     List<Field> stored = kotlin != null || constructor != null ? eager : fields;
+    this.lazyProperties =
+        fields.stream().filter(field -> !stored.contains(field)).map(LazyProperty::new).toList();
     this.singletons = Singletons.of(type).mayExist() ? Singletons.of(type) : null;
     this.members =
         stored.stream()
@@ -122,12 +126,22 @@ final class Struct implements ClassLayout {
     return -1;
   }
 
+  /** Whether a plain class's instance is made from these members by code that could change them. */
+  boolean passesMembersToConstructor(Object[] values) {
+    return kotlin != null && kotlin.isNeededFor(values);
+  }
+
+  /** Throws {@link UnfitValue} if a {@link LazyProperty} holds something that a copy would lack. */
+  void requireLazyPropertiesFollow(Object value) {
+    for (int i = 0; i < lazyProperties.size(); i++) {
+      lazyProperties.get(i).requireSameInACopyOf(value);
+    }
+  }
+
   /** Makes a plain class's instance. A member that is absent keeps what the constructor gave it. */
   Object newPlainObject(Object[] values) {
     Object object =
-        kotlin != null && kotlin.isNeededFor(values)
-            ? kotlin.newInstance(this, values)
-            : newInstance();
+        passesMembersToConstructor(values) ? kotlin.newInstance(this, values) : newInstance();
     for (int i = 0; i < values.length; i++) {
       if (!ABSENT.equals(values[i])) {
         members[i].set(object, values[i]);

@@ -241,7 +241,7 @@ final class ValueReader {
       refuseIfRenamed();
     }
     Object value =
-        struct.isRecord ? newRecord(struct, types, values) : struct.newPlainObject(values);
+        struct.isRecord ? newRecord(struct, types, values) : newPlainObject(struct, types, values);
     Object restored =
         struct.singletons == null
             ? value
@@ -334,6 +334,26 @@ final class ValueReader {
       }
     }
     return record;
+  }
+
+  /** Kotlin's constructor is given the members themselves, and must leave them as they are. */
+  private static Object newPlainObject(Struct struct, DeclaredType[] types, Object[] values) {
+    if (!struct.passesMembersToConstructor(values)) {
+      return struct.newPlainObject(values);
+    }
+    var contents = new byte[values.length][];
+    Arrays.setAll(
+        contents,
+        i -> Struct.ABSENT.equals(values[i]) ? null : ValueWriter.contentsOf(values[i], types[i]));
+    Object object = struct.newPlainObject(values);
+    for (int i = 0; i < values.length; i++) {
+      if (contents[i] != null
+          && !Arrays.equals(contents[i], ValueWriter.contentsOf(values[i], types[i]))) {
+        throw new UnfitValue("the class's constructor changes it each time that it is read")
+            .within(struct.type, struct.members[i].name);
+      }
+    }
+    return object;
   }
 
   private static UnfitValue mismatch(String stored, DeclaredType declared) {

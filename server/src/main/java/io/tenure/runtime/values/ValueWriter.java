@@ -237,6 +237,7 @@ final class ValueWriter {
     DeclaredType[] memberTypes = type.members(struct);
     if (isStoring) {
       struct.partialCopies.requireWhole(value);
+      struct.requireLazyPropertiesFollow(value);
       noteSingleton(value, struct);
     }
     out.writeByte(Tag.STRUCT);

@@ -1,0 +1,65 @@
+package io.tenure.runtime.values;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Arrays;
+import java.util.Objects;
+import tools.jackson.databind.util.ClassUtil;
+
+/**
+ * A Kotlin property that is declared {@code by lazy}. It is neither stored nor sent, because a copy
+ * works it out again. That would lose a random id, or what has been added to a lazily made list. So
+ * once the property has a value, a writer checks that a copy would get the same.
+ */
+final class LazyProperty {
+  private final Field field;
+  private final DeclaredType anyType;
+
+  LazyProperty(Field field) {
+    this.field = field;
+    this.anyType = new DeclaredTypes(field.getDeclaringClass().getClassLoader()).of(Object.class);
+    field.setAccessible(true);
+  }
+
+  /** Throws {@link UnfitValue} if the owner has a value here that its copy would not have. */
+  void requireSameInACopyOf(Object owner) {
+    try {
+      if ((Boolean) ask(owner, "isInitialized") && differsInACopyOf(owner)) {
+        throw refusal(null);
+      }
+    } catch (InvocationTargetException e) {
+      ClassUtil.throwIfError(e.getCause());
+      throw refusal(e.getCause());
+    } catch (ReflectiveOperationException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
+  private Object ask(Object owner, String method) throws ReflectiveOperationException {
+    return field.getType().getMethod(method).invoke(field.get(owner));
+  }
+
+  /** The copy shares nothing with the owner, because the user's code may change it. */
+  private boolean differsInACopyOf(Object owner) throws ReflectiveOperationException {
+    try {
+      var bytes = new ByteSink(ValueCodec.MAX_CONTENTS_BYTES);
+      new ValueWriter(bytes).write(owner, anyType);
+      Object copy = new ValueReader(new ByteSource(bytes.toByteArray())).read(anyType);
+      Object value = ask(owner, "getValue");
+      Object again = ask(copy, "getValue");
+      return !Objects.equals(value, again)
+          && !Arrays.equals(
+              ValueWriter.contentsOf(value, anyType), ValueWriter.contentsOf(again, anyType));
+    } catch (UnfitValue | ByteSink.Full _) {
+      // What could never be stored, such as a logger or a formatter, is taken for a cache.
+      return false;
+    }
+  }
+
+  private UnfitValue refusal(Throwable cause) {
+    return new UnfitValue(
+            "it is lazy, and a copy would work out another value; make it an ordinary property",
+            cause)
+        .within(field.getDeclaringClass(), field.getName().replace("$delegate", ""));
+  }
+}
