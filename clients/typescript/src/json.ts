@@ -21,6 +21,10 @@ export function strictJson(library?: Json): Json {
   };
 }
 
+/** A private field in a class's source, or what tsc, esbuild and Babel make of one before ES2022. */
+const PRIVATE_FIELD =
+  /\bthis\.#[\w$]+(?![\w$(])|\b(_[\w$]+\.set|__privateGet|_classPrivateFieldInitSpec)\(this,/;
+
 type Holder = Record<string, unknown>;
 
 /** A host reads the strings "NaN", "Infinity" and "-Infinity" as those numbers. */
@@ -112,7 +116,7 @@ function hidesData(instance: object, prototype: object): boolean {
   const members = Object.values(Object.getOwnPropertyDescriptors(prototype));
   return (
     members.some(({ enumerable, value }) => enumerable && typeof value !== "function") ||
-    /\bthis\.#[\w$]+(?![\w$(])/.test(String(prototype.constructor)) ||
+    PRIVATE_FIELD.test(String(prototype.constructor)) ||
     (Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0) ||
     hidesData(instance, parent)
   );

@@ -22,6 +22,15 @@ class Compiled {
   }
 }
 
+// This is how tsc compiles a private field for a target before ES2022.
+const _Lowered_cents = new WeakMap();
+class Lowered {
+  constructor() {
+    this.currency = "EUR";
+    _Lowered_cents.set(this, 5);
+  }
+}
+
 class Point {
   x = 1;
   get twice() {
@@ -56,6 +65,7 @@ const WOULD_CHANGE = {
   "undefined in an array": [undefined],
   "an instance with private fields": new Money(),
   "an instance that inherits private fields": new (class extends Money {})(),
+  "an instance with private fields for an older target": new Lowered(),
   "an instance with only getters": new Compiled(),
   "an object that inherits data": Object.create({ a: 1 }),
 };

@@ -377,6 +377,7 @@ function strictJson(library) {
     }
   };
 }
+var PRIVATE_FIELD = /\bthis\.#[\w$]+(?![\w$(])|\b(_[\w$]+\.set|__privateGet|_classPrivateFieldInitSpec)\(this,/;
 function keepWhole(name, value) {
   if (typeof value === "number") {
     return Number.isFinite(value) ? value : String(value);
@@ -450,7 +451,7 @@ function hidesData(instance, prototype) {
     return false;
   }
   const members = Object.values(Object.getOwnPropertyDescriptors(prototype));
-  return members.some(({ enumerable, value }) => enumerable && typeof value !== "function") || /\bthis\.#[\w$]+(?![\w$(])/.test(String(prototype.constructor)) || Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0 || hidesData(instance, parent);
+  return members.some(({ enumerable, value }) => enumerable && typeof value !== "function") || PRIVATE_FIELD.test(String(prototype.constructor)) || Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0 || hidesData(instance, parent);
 }
 
 // src/options.ts
