@@ -9,18 +9,21 @@ import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +181,25 @@ class LongPastTest {
     }
 
     assertThat(woken).containsExactly("test/0400", "test/0401", "test/0700");
+  }
+
+  @Test
+  void anOpaqueKeyMayHaveAMarkOnDisk_itIsReadAside_andThenFound() {
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "opaque-" + number)
+            .filter(it -> !table.isKnownToLack(Rows.keyMark(OBJECT, it)))
+            .findFirst()
+            .orElseThrow();
+    KeyRecord.Builder record = KeyRecord.newBuilder().setKey(key).setStatus(Status.OK);
+    shard.write(OBJECT, Commit.newBuilder().setKey(record));
+    table.readAsideOn(reads::add);
+
+    shard.put(Question.newBuilder().setObject(OBJECT).setMinIndex(1).setFindKey(key));
+    assertThat(shard.answers()).isEmpty();
+    runWaitingReads();
+
+    assertThat(shard.answers().getFirst().getKey().getRecord().getStatus()).isEqualTo(Status.OK);
   }
 
   private void removeMostRows() {
