@@ -98,7 +98,7 @@ record NameIndex(Table table) {
     return new Scans.Sliced<>() {
       private byte[] from = Arrays.compareUnsigned(prefix, after) > 0 ? prefix : after;
 
-      /** Null once the prepared commits have been read. They come first, so none is missed. */
+      // Null once the prepared commits have been read. They come first, so none is missed.
       private byte[] preparedFrom = request.getHasDeadLetters() ? null : from;
 
       @Override
