@@ -11,6 +11,7 @@ import io.tenure.admin.StateReader.StatePage;
 import io.tenure.edge.ObjectLister;
 import io.tenure.wire.Address;
 import io.tenure.wire.Methods;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -74,7 +75,7 @@ class PreparedCalleeViewsTest {
 
   private CompletableFuture<StatePage> stateOf(String object) {
     Address address = Address.member(edge.id());
-    var envoy = new Envoy(cluster.context(edge, address));
+    var envoy = new Envoy(cluster.context(edge, address), Optional::empty);
     edge.mailboxes.put(address.mailbox(), envoy);
     return envoy.state(object, ByteString.EMPTY, 100);
   }
