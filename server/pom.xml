@@ -171,6 +171,12 @@
     </dependency>
     <dependency>
       <groupId>io.tenure</groupId>
+      <artifactId>mill</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tenure</groupId>
       <artifactId>quillroom</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
