@@ -99,6 +99,13 @@ final class SimGroup {
     node.mailboxes.put(address.mailbox(), replica.machine);
   }
 
+  /** Takes every replica back to this index of the log. They must all be dead. */
+  void cutLogAfter(long index) {
+    proposed.clear();
+    committed.subList((int) index, committed.size()).clear();
+    replicas.values().forEach(replica -> replica.table = new MemoryTable());
+  }
+
   SimNode leader() {
     return leader;
   }

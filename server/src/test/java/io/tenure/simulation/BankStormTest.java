@@ -1,0 +1,39 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@link BankStorm}. {@code -Dseeds=N} takes more seeds, and {@code -Dseed=N} replays one. */
+class BankStormTest {
+  private static final String[] RARE_PATHS = {
+    "committed by CLIENT", "committed by MESSAGE", "committed by ALARM", "committed by UNDELIVERED",
+    "committed by EFFECT", "PAY at depth 2", "LOCK at depth 2", "PEEK at depth 2",
+    "INDEPENDENT at depth 2", "MESSAGE in a callee", "ALARM in a callee", "EFFECT in a callee",
+    "DELETION in a callee", "caught timeout", "caught rejected", "caught object_failed",
+    "caught cycle", "read of an own step", "thrown after calls", "independent before a throw",
+    "answered timeout", "events", "restores"
+  };
+
+  @Test
+  void underAnyFaults_transfersAreAtomicAndStrictlySerializable() {
+    Long only = Long.getLong("seed");
+    if (only != null) {
+      System.out.println(BankStorm.run(only));
+      return;
+    }
+    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+
+    LongStream.rangeClosed(1, Long.getLong("seeds", 200))
+        .parallel()
+        .mapToObj(BankStorm::run)
+        .forEach(run -> run.forEach((what, count) -> counts.merge(what, count, Integer::sum)));
+
+    System.out.println(counts);
+    counts.values().removeIf(count -> count == 0);
+    assertThat(counts).containsKeys(RARE_PATHS);
+  }
+}
