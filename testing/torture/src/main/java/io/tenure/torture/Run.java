@@ -87,6 +87,7 @@ record Run(
         load.startBetweenObjects();
         load.startYjs();
         load.startMoves();
+        load.startBank();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(cluster.lostIds());
       }

@@ -13,6 +13,7 @@ public enum Promise {
   SOCKETS("Sockets"),
   ALARMS("Alarms"),
   MESSAGES("Messages"),
+  CALLS("Atomic calls"),
   EFFECTS("Effects"),
   YJS("Yjs"),
   REPAIR("Repair"),

@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
  */
 public record Request(Name object, String method, JsonNode args, String key, boolean quorum) {
   private static final Set<String> READS =
-      Set.of("get", "history", "snapshot", "rings", "books", "payments");
+      Set.of("get", "history", "snapshot", "rings", "books", "payments", "page");
 
   public static Request of(Name object, String method, JsonNode args) {
     return new Request(object, method, args, null, false);

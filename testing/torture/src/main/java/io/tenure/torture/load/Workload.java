@@ -156,6 +156,11 @@ public final class Workload {
     }
   }
 
+  /** Adds transfers by calls, for a cluster that serves the mill's jar. */
+  public void startBank() {
+    start(new BankTransfers(caller, prefix, random.split()));
+  }
+
   public void startYjs() {
     start(new YjsEditors(caller.recorder(), prefix + "-document"));
   }
