@@ -1,13 +1,11 @@
 package io.tenure.simulation;
 
-import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.mill.Bank;
 import io.tenure.testkit.bank.BankAudit;
 import io.tenure.testkit.bank.Transfer;
 import io.tenure.testkit.bank.Transfers;
-import io.tenure.wire.Formats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +46,6 @@ public final class BankStorm {
     world = bench.world;
     cluster = bench.cluster;
     transfers = new Transfers("bank", world.pick(List.of(5, 6, 10)), world.random.split());
-    var layout = new Layout(cluster.layout.map().toBuilder().setFormat(Formats.SECOND).build());
-    cluster.network.nodes.keySet().forEach(node -> cluster.laterLayouts.put(node, layout));
   }
 
   /**
@@ -162,10 +158,14 @@ public final class BankStorm {
       socket.marks.forEach((number, digest) -> transfers.heard(account, number, digest.intValue()));
       counts.merge("events", socket.marks.size(), Integer::sum);
     }
+    double inquiriesBefore = inquiries();
     BankAudit audit =
         backup.exists()
             ? BankAudit.ofBackup(transfers, this::page, backup.begunAtStep())
             : BankAudit.of(transfers, this::page);
+    if (inquiries() > inquiriesBefore) {
+      throw new AssertionError("progress: an account was still locked when its book was read");
+    }
     if (!audit.complaints().isEmpty()) {
       throw new AssertionError(String.join("\n", audit.complaints()));
     }
@@ -176,6 +176,11 @@ public final class BankStorm {
       throw new AssertionError("deadlock: calls timed out without any fault: " + counts);
     }
     return counts;
+  }
+
+  /** How often a locked callee has asked its root for the verdict. */
+  private double inquiries() {
+    return cluster.meters.counter("tenure.host.transaction.inquiries").count();
   }
 
   private JsonNode page(String account, int from) {

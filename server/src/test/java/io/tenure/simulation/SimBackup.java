@@ -117,6 +117,7 @@ final class SimBackup {
   private Message overhear(Address to, Message message) {
     if (to.equals(RELAY)
         && message instanceof Answer answer
+        && asked.containsKey(answer.getId())
         && (answer.getSnapshot() > 0 || answer.getMessagesWereHeld())) {
       asked.remove(answer.getId()).accept(answer);
     }

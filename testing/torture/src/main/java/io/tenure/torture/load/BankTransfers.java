@@ -79,14 +79,14 @@ final class BankTransfers implements SelfChecking {
     }
     JsonNode problem = reply.json();
     String code = problem.path("code").asString("");
-    boolean isOwnRejection = problem.path("reason").asString("").equals(transfer.id());
+    boolean isOwnRejection = problem.at("/rejection/code").asString("").equals(transfer.id());
     // A key expires early when clocks jump, and that answer says nothing of the outcome.
     return new Transfer.Answer(
         now,
         code,
         !reply.isRetryable() && !code.equals("key_expired"),
         !problem.path("applied").asString("").equals("no"),
-        isOwnRejection ? problem.path("data").toString() : "");
+        isOwnRejection ? problem.at("/rejection/data").toString() : "");
   }
 
   @Override
