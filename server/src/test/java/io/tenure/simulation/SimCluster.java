@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import io.tenure.raft.api.StampedMachine;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -140,7 +141,10 @@ final class SimCluster {
                 node.id(), new Layout(layoutAt(node).map().toBuilder().setFormat(format).build())));
   }
 
-  /** The map as this node knows it. */
+  /** Changes every host's jar, as a reload does. */
+ void deploy(Function<String, Optional<ObjectType>> types) { otherTypes = types; hosts.forEach(host -> loopsOf(host).forEach(Host::releaseObjects)); }
+
+ /** The map as this node knows it. */
   Layout layoutAt(SimNode node) {
     return laterLayouts.getOrDefault(node.id(), layout);
   }
@@ -182,7 +186,7 @@ final class SimCluster {
             .addAllMembers(members.stream().map(SimNode::id).toList());
     if (kind == Group.Kind.PARTITION) {
       Machine.Factory partitions = parts -> new Partition(parts, oracles::containsKey);
-      groups.add(new SimGroup(world, network, id, members, partitions, (entry, _) -> note(entry)));
+      groups.add(new SimGroup(world, network, id, members, stamped(partitions), (entry, _) -> note(entry)));
       return group.build();
     }
     var oracle = new LeaseOracle();
@@ -193,8 +197,7 @@ final class SimCluster {
             network,
             id,
             members,
-            parts ->
-                new Shard(
+            stamped(parts -> new Shard(
                         parts,
                         weather.keyWindow(),
                         weather.eventsKept(),
@@ -204,7 +207,7 @@ final class SimCluster {
                                 .crew(id)
                                 .choose(object, isUsable),
                         new MappedGroups(() -> layoutAt(network.nodes.get(parts.node()))))
-                    .doubtingPeers(shardsDoubtPeers),
+                    .doubtingPeers(shardsDoubtPeers)),
             (entry, index) -> {
               if (checksLeases) {
                 oracle.committed(entry, index);
@@ -213,7 +216,10 @@ final class SimCluster {
     return group.addAllHosts(hosts.stream().map(SimNode::id).toList()).build();
   }
 
-  private void bootEdge(SimNode node) {
+  private Machine.Factory stamped(Machine.Factory machines) {
+ return parts -> StampedMachine.around(machines, () -> layoutAt(network.nodes.get(parts.node())).map().getFormat()).create(parts); }
+
+ private void bootEdge(SimNode node) {
     for (int lane = 0; lane < lanesPerEdge; lane++) {
       Address address = Address.edgeLane(node.id(), lane);
       node.mailboxes.put(

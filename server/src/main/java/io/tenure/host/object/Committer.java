@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import io.tenure.host.idempotency.UsualSpelling;
+import io.tenure.wire.Call;
 import io.tenure.host.Request;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.commit.Response;
@@ -69,7 +71,9 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
       return 0;
     }
     if (record != null) {
-      leaveMarker(request, record);
+      Call keys = UsualSpelling.keysToRecord(request, tenancy.shared.context().layout());
+ record = request.usualSpelling == null ? record : record.toBuilder().setKey(keys.getKey()).build();
+ leaveMarker(request, keys.getMarkerKey(), record);
     }
     Commit.Builder next = live.nextCommit();
     turn.addTo(next);
@@ -82,8 +86,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   }
 
   /** The marker has a commit of its own, which goes first, so the key is never used without it. */
-  private void leaveMarker(Request request, KeyRecord record) {
-    String marker = request.call.getMarkerKey();
+  private void leaveMarker(Request request, String marker, KeyRecord record) {
     Status status = record.getStatus();
     if (!marker.isEmpty() && !Keys.leavesKeyFree(status) && status != Status.KEY_EXPIRED) {
       KeyRecord.Builder marking =
@@ -99,7 +102,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     live.committed(commit, batch);
     if (commit.hasKey()) {
       tenancy.recentKeys.add(
-          live.keys, commit.getKey(), request.keyMillis(), batch, tenancy.nanoTime());
+          live.keys, commit.getKey(), UsualSpelling.timeOf(request, commit.getKey()), batch, tenancy.nanoTime());
     }
     return batch;
   }

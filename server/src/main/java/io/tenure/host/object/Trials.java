@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import io.tenure.runtime.ObjectType;
+import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
@@ -32,7 +34,7 @@ public final class Trials {
 
   final Context context;
   final Homes homes;
-  final Turns turns;
+  final Turns turns; final Function<String, ObjectType> types;
   final ObjIntConsumer<Request> found;
 
   private final Map<String, Trial> byName = new LinkedHashMap<>();
@@ -43,10 +45,10 @@ public final class Trials {
   private long longLeasesUntilNanos;
 
   /** {@code found} takes back a read whose name turns out to have a home, with that shard. */
-  public Trials(Context context, Homes homes, Turns turns, ObjIntConsumer<Request> found) {
+  public Trials(Context context, Homes homes, Turns turns, Function<String, ObjectType> types, ObjIntConsumer<Request> found) {
     this.context = context;
     this.homes = homes;
-    this.turns = turns;
+    this.turns = turns; this.types = types;
     this.found = found;
     this.longLeasesUntilNanos = context.nanoTime();
   }
