@@ -5,16 +5,23 @@
 //   node checks/upgrade.js OLD_TREE stop       all are killed under load, and start on this build
 //   node checks/upgrade.js OLD_TREE restore    this build restores a backup that the old one made
 //
+// Some turns have paid on the old build, and finish only while builds are mixed, after the format is raised, or in a cluster that this build has restored.
+// 0476bc1 has no alarms, messages, calls or backups, so it takes only `stop`, which checks its state, events and keys.
 // With --tls after these, the nodes have certificates. OLD_TREE is a built checkout. The exit status is that of the checks in defects/.
-const assert = require('assert'), path = require('path'), { spawnSync } = require('child_process'), { isDeepStrictEqual } = require('util');
+const assert = require('assert'), fs = require('fs'), path = require('path'), { isDeepStrictEqual } = require('util');
 const { check, defect, tmp, say, sleep, until, together, Cluster, THREE_NODES, jar, write, read, must, newKey, show } = require('./defects/lib');
 const { restore, urlOf } = require('./defects/lib/backups');
 const { certificate } = require('./defects/lib/secured');
+const { Relays, HalfDoneTurns } = require('./upgrade/calls');
+const { tenure, requireRaised, requireOldReleaseRefused } = require('./upgrade/format');
+const { store, requireOldEvents } = require('./upgrade/stored');
 
 const [oldTree, way] = process.argv.slice(2), SHOPS = 6, FLOOD = 100, label = { text: 'é😀', weight: 1.5, tags: [null, true] };
-const flags = build => ['--partitions', '1', '--checkpoint-bytes', '8192', '--config', `build=${build}`];
+const oldTreeHas = file => fs.existsSync(`${oldTree}/${file}`), hasSavedWork = oldTreeHas('api/src/main/java/io/tenure/api/Alarm.java');
+const hasCallLogs = oldTreeHas('server/src/main/java/io/tenure/host/calls/CallLogs.java');
+const flags = build => ['--partitions', '1', '--checkpoint-bytes', '8192', ...hasSavedWork ? ['--config', `build=${build}`] : []];
 const orders = [];
-let longestMs = 0;
+let longestMs = 0, relays, halfDone;
 
 const send = (node, { shop, id, waitsForUpgrade, key }, seconds) => write(node, `orders/shop${shop}/place`, { id, waitsForUpgrade, label }, { key, seconds });
 
@@ -35,10 +42,11 @@ async function underLoad(cluster, change) {
   let isOver = false;
   longestMs = 0;
   const load = together(3, async () => { for (; !isOver; await sleep(500)) await place(cluster, false); });
+  const calls = relays.run(() => isOver);
   await sleep(2000);
   await change();
   isOver = true;
-  await load;
+  await Promise.all([load, calls]);
   say(`${orders.length} orders are placed, and the slowest took ${longestMs} ms`);
 }
 
@@ -51,8 +59,14 @@ async function oneAtATime(cluster, whileDown) {
     whileDown(node);
     if (!await node.start().settled()) defect(`${node.id} ended on this build: ${node.lastWords}`);
     say(`${node.id} runs this build`);
-    await sleep(6000);
+    await Promise.all([sleep(6000), node === cluster.a && halfDone.finish('mixed')]);
   }
+}
+
+async function restartAll(cluster) {
+  await Promise.all(cluster.nodes.map(node => node.kill()));
+  useThisBuild(cluster);
+  await Promise.all(cluster.nodes.map(node => node.start().ready()));
 }
 
 const ways = {
@@ -60,17 +74,13 @@ const ways = {
 
   refill: cluster => underLoad(cluster, () => oneAtATime(cluster, node => node.wipe())),
 
-  stop: cluster => underLoad(cluster, async () => {
-    await Promise.all(cluster.nodes.map(node => node.kill()));
-    useThisBuild(cluster);
-    await Promise.all(cluster.nodes.map(node => node.start().ready()));
-  }),
+  stop: cluster => underLoad(cluster, () => restartAll(cluster)),
 
   async restore(cluster) {
     const place = path.join(tmp, 'backup');
     await underLoad(cluster, () => {});
-    const backup = spawnSync(path.join(oldTree, 'tenure'), ['backup', place, '--url', urlOf(cluster.a)], { encoding: 'utf8' });
-    if (backup.status !== 0) throw new Error(`the old build's backup failed: ${backup.stdout} ${backup.stderr}`);
+    const backup = await tenure(oldTree, 'backup', place, '--url', urlOf(cluster.a));
+    if (backup.hasFailed) throw new Error(`the old build's backup failed: ${backup.output}`);
     useThisBuild(cluster);
     await restore(cluster, place).catch(error => defect(`the restore failed: ${error.message}`));
   },
@@ -103,15 +113,36 @@ async function judge(cluster) {
 
 check(async () => {
   assert(Object.hasOwn(ways, way), 'usage: node checks/upgrade.js OLD_TREE rolling|refill|stop|restore [--tls]');
-  const cluster = await Cluster.start({}, { tree: oldTree, flags: flags('old'), heap: '512m', apps: [await jar('Orders.java', oldTree)] });
+  assert(hasSavedWork || way === 'stop', 'that release can be upgraded only by `stop`');
+  const apps = hasSavedWork ? [await jar('Orders.java', oldTree), await jar('Debtor.java', oldTree)] : [];
+  const cluster = await Cluster.start({}, { tree: oldTree, flags: flags('old'), heap: '512m', apps });
   for (const [id, roles] of Object.entries(THREE_NODES)) {
     cluster.add(id, roles).ownFlags = process.argv.includes('--tls') ? ['--tls-dir', await certificate(id, roles)] : [];
   }
   await Promise.all(cluster.nodes.map(node => node.start().ready()));
+  const requireStored = await store(cluster);
+  if (!hasSavedWork) {
+    await restartAll(cluster);
+    await requireRaised(cluster);
+    await requireStored();
+    await requireOldEvents(cluster);
+    return 'all state, events and keys are whole';
+  }
+  relays = await Relays.create(cluster);
+  const mixesBuilds = way === 'rolling' || way === 'refill';
+  halfDone = await HalfDoneTurns.create(cluster, [...mixesBuilds ? ['mixed'] : [], 'raised', 'restored'], hasCallLogs);
   await together(2 * SHOPS, () => place(cluster, true));
   await must(write(cluster.a, 'orders/sender/flood', { messages: FLOOD }));
   say('the old build has work waiting');
   await ways[way](cluster);
-  await judge(cluster);
-  return `all ${orders.length} orders, and their alarms, messages and effects, were applied once`;
+  if (mixesBuilds) assert(relays.directions.has('old to new') && relays.directions.has('new to old'), 'old and new hosts did not call each other');
+  await requireRaised(cluster);
+  await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('raised'), way !== 'restore' && requireOldEvents(cluster)]);
+
+  const later = path.join(tmp, 'later-backup'), backup = await tenure('.', 'backup', later, '--url', urlOf(cluster.a));
+  if (backup.hasFailed) defect(`a backup of the upgraded cluster failed: ${backup.output}`);
+  if (hasCallLogs) await requireOldReleaseRefused(cluster, oldTree, later);
+  await restore(cluster, later).catch(error => defect(`the restore of the upgraded cluster failed: ${error.message}`));
+  await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('restored')]);
+  return `all ${orders.length} orders, and their alarms, messages and effects, were applied once, and no half-done turn paid twice`;
 });

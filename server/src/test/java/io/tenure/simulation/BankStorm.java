@@ -6,6 +6,7 @@ import io.tenure.mill.Bank;
 import io.tenure.testkit.bank.BankAudit;
 import io.tenure.testkit.bank.Transfer;
 import io.tenure.testkit.bank.Transfers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,9 @@ public final class BankStorm {
     /** Faults, while accounts move between the shards and hosts hand their objects over. */
     MOVES,
     /** A backup is taken under load and light faults, and the cluster is later put back to it. */
-    RESTORE
+    RESTORE,
+    /** Faults, while clocks run at rates far beyond the lease's margin. Locks rely on no clock. */
+    WILD_CLOCKS
   }
 
   private static final int TRANSFERS = 80;
@@ -42,10 +45,13 @@ public final class BankStorm {
 
   private BankStorm(long seed) {
     kind = Kind.values()[(int) (seed % Kind.values().length)];
-    bench = new Workbench(seed, Bank.class);
+    bench = new Workbench(seed, Duration.ofHours(1), kind != Kind.WILD_CLOCKS, Bank.class);
     world = bench.world;
     cluster = bench.cluster;
     transfers = new Transfers("bank", world.pick(List.of(5, 6, 10)), world.random.split());
+    if (kind == Kind.WILD_CLOCKS) {
+      transfers.drawNoPeeks();
+    }
   }
 
   /**

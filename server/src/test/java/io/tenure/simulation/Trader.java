@@ -86,13 +86,19 @@ public final class Trader extends DurableObject {
     if (!path.isEmpty()) {
       String latest = diary.last(1).stream().map(Note::token).findAny().orElse("");
       List<String> rest = path.subList(1, path.size());
-      hops += trader(path.getFirst()).call(Trader::relay, token, rest, latest);
+      ObjectRef<Trader> next = trader(path.getFirst());
+      hops += (isIndependent(token) ? next.independently() : next).call(Trader::relay, token, rest, latest);
     }
     note("relayed", token, "");
     if (!seen.isEmpty()) {
       note("saw", seen, callingObject().orElseThrow().name());
     }
     return hops;
+  }
+
+  /** Only an independent call can outlive a lost write of its caller, and so give that away. */
+  static boolean isIndependent(String token) {
+    return token.startsWith("independent");
   }
 
   /** The time differs in each attempt at the calling turn. */

@@ -34,6 +34,7 @@ public final class TradingStorm {
   private final Set<String> promised = new HashSet<>();
 
   private final List<Note> notes = new ArrayList<>();
+  private final Map<String, Integer> relayLengths = new HashMap<>();
   private final boolean hasMoves;
   private int tokens;
 
@@ -106,7 +107,7 @@ public final class TradingStorm {
         ask(
             TRADERS.get(i),
             "relay",
-            Map.of("token", "call" + tokens++, "path", path, "seen", ""),
+            Map.of("token", "independent" + tokens++, "path", path, "seen", ""),
             null);
       }
     }
@@ -127,9 +128,10 @@ public final class TradingStorm {
             name + " sent " + batch.getLast());
       }
       case 5, 6, 7 -> {
-        String token = "call" + tokens++;
+        String token = (tokens % 2 == 0 ? "call" : "independent") + tokens++;
         List<String> path =
             Stream.generate(() -> world.pick(TRADERS)).limit(1 + world.random.nextInt(2)).toList();
+        relayLengths.put(token, 1 + path.size());
         ask(
             name,
             "relay",
@@ -220,6 +222,12 @@ public final class TradingStorm {
     for (Note note : notes("relayed")) {
       demand(applied.add(note.owner() + " " + note.token()), "calls: %s was applied twice", note);
     }
+    relayLengths.forEach(
+        (token, length) -> {
+          long hops = notes("relayed").stream().filter(it -> it.token().equals(token)).count();
+          boolean isWhole = hops == 0 || hops == length || Trader.isIndependent(token);
+          demand(isWhole, "calls: only a part of %s was applied", token);
+        });
     for (Note saw : notes("saw")) {
       demand(
           notes.stream()

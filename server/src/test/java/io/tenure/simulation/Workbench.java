@@ -34,9 +34,13 @@ final class Workbench {
   }
 
   Workbench(long seed, Duration keyWindow, Class<?>... classes) {
+    this(seed, keyWindow, /* clocksAreSound= */ true, classes);
+  }
+
+  Workbench(long seed, Duration keyWindow, boolean clocksAreSound, Class<?>... classes) {
     world = new World(seed);
     Duration idleRelease = Duration.ofMillis(world.pick(List.of(100, 1000, 60_000)));
-    var weather = new Weather(true, idleRelease, keyWindow, 1, 1, 1, false, false, 4096);
+    var weather = new Weather(clocksAreSound, idleRelease, keyWindow, 1, 1, 1, false, false, 4096);
     cluster = new SimCluster(world, weather, 1 + world.random.nextInt(2));
     types =
         Application.of(new Environment(Map.of(), () -> Instant.ofEpochMilli(nowMillis())), classes);

@@ -99,15 +99,53 @@ public enum PlantedBug {
   /** Messages and calls are sent again whether or not their object's owner still has its lease. */
   RESEND_WITHOUT_LEASE("edge/HostLane.java", " && maySend.getAsBoolean()", ""),
 
-  /** Each attempt at a turn gives its calls new keys. */
-  CALL_KEYS_NOT_DERIVED(
-      "host/calls/WaitingTurn.java",
-      "this.turnKey = turnKey;",
-      "this.turnKey = CallKeys.fresh(context);"),
+  /** Each attempt at a turn gives its independent calls new keys. */
+  CALL_KEYS_NOT_DERIVED("host/calls/CallingTurn.java", "orSpare(request.work.independentKeys(request))", "orSpare(TurnKeys.getDefaultInstance())"),
 
-  /** A call does not wait for the commits of earlier turns. */
-  CALL_SKIPS_GATE(
-      "host/calls/WaitingTurn.java", "activation.tenancy.hold(batch, started);", "started.send();"),
+  /** A call, and a root's verdict, do not wait for the sender's commits to be durable. */
+  CALL_SKIPS_GATE("host/calls/Exchange.java", "sender.onceDurable(this);", "send();"),
+
+  /** A callee votes without saving what it has promised. */
+  PROMISE_NOT_SAVED("host/calls/Participant.java", "TransactionRows.put(turn, lock.prepared);", ""),
+
+  /** A root keeps its decision only in memory. */
+  DECISION_NOT_SAVED("host/calls/CallingTurn.java", "TransactionRows.put(saved, decision);", ""),
+
+  /** A root forgets its decision as soon as one callee has confirmed it. */
+  DECISION_FORGOTTEN_EARLY("host/calls/Decisions.java", " && callees.isEmpty()", ""),
+
+  /** A root commits although a callee has lost its step. */
+  LOST_STEP_IGNORED("host/calls/Participant.java", "return TransactionState.TRANSACTION_ABORTED;", "return TransactionState.TRANSACTION_UNCHANGED;"),
+
+  /** A callee prepares its latest step, even one whose call has failed or timed out. */
+  LATEST_STEP_PREPARED("host/calls/Participant.java", "keepSteps(index + 1);", ""),
+
+  /** A call that writes nothing keeps no lock. */
+  EMPTY_STEP_NOT_LOCKED("host/object/TurnRunner.java", "hasReturned && !request.isReadOnly()", "hasReturned && !request.isReadOnly() && !turn.changes().isEmpty()"),
+
+  /** A client's read does not wait for a lock. */
+  READ_PASSES_LOCK("host/object/TurnRunner.java", "activation.isLocked() && !woundWait()", "activation.isLocked() && (request.call.hasOrigin() || !request.isReadOnly()) && !woundWait()"),
+
+  /** An object keeps its plain fields when its steps are dropped. */
+  INSTANCE_OUTLIVES_STEP("host/calls/Participant.java", "steps wrote.\n      activation.discardInstance();", ""),
+
+  /** An older call waits for a younger turn that is waiting for a call of its own. */
+  WAITING_TURN_NOT_WOUNDED("host/object/WoundWait.java", "turn != null && turn.mayBeWounded()", "false"),
+
+  /** Calls and verdicts leave while a backup holds messages back. */
+  CALLS_IGNORE_BACKUP("host/calls/Exchange.java", " && !sender.tenancy.holdsMessages()", ""),
+
+  /** A prepared callee whose owner has gone waits until somebody calls it. */
+  PROMISE_NOT_WOKEN("host/calls/Participant.java", "head.getWakeMillis() == 0", "false"),
+
+  /** x */
+  EMPTY_VOTE_UNFENCED("host/calls/Ballot.java", ".setQuorum(true)", ""),
+
+  /** x */
+  OLD_ROOT_ANSWERS("host/calls/Decisions.java", " || attempt.getEpoch() > root.epoch()", ""),
+
+  /** x */
+  OLD_CALLEE_CONFIRMS("host/object/Work.java", "signal.getStep().getEpoch() > activation.epoch()", "false"),
 
   /** An effect starts as soon as its row has been read, and not once that is durable. */
   EFFECT_BEFORE_COMMIT(

@@ -259,7 +259,10 @@ public final class BankAudit {
 
   private void checkFailure(Step call, String code, List<Step> callers) {
     boolean isSlow =
-        code.equals("timeout") && call.timeoutMillis() == Transfers.USUAL_TIMEOUT_MILLIS;
+        code.equals("timeout")
+            && with(callers, call).stream()
+                .skip(1)
+                .allMatch(step -> step.timeoutMillis() == Transfers.USUAL_TIMEOUT_MILLIS);
     count(isSlow ? "caught long timeout" : "caught " + code);
     boolean isExplained =
         switch (code) {

@@ -26,12 +26,18 @@ public final class Transfers {
   private final SplittableRandom random;
   private final List<Transfer> drawn = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
+  private Kind looseRead = Kind.PEEK;
 
   /** The bank's name begins that of each account, and must be new to the cluster. */
   public Transfers(String bank, int accounts, SplittableRandom random) {
     this.bank = bank;
     this.accounts = IntStream.range(0, accounts).mapToObj(i -> bank + "." + i).toList();
     this.random = random;
+  }
+
+  /** From now on every read takes a lock, so that nothing may rely on a clock. */
+  public void drawNoPeeks() {
+    looseRead = Kind.LOCK;
   }
 
   /** The accounts that most steps use. */
@@ -49,7 +55,7 @@ public final class Transfers {
   public synchronized Transfer draw(long now) {
     Root root = chance(0.75) ? Root.CLIENT : pick(List.of(Root.values()));
     Kind kind =
-        root != Root.CLIENT || chance(0.65) ? Kind.PAY : chance(0.5) ? Kind.LOCK : Kind.PEEK;
+        root != Root.CLIENT || chance(0.65) ? Kind.PAY : chance(0.5) ? Kind.LOCK : looseRead;
     var transfer = new Transfer(root, step(root, "t" + drawn.size(), kind, 0, List.of()), now);
     drawn.add(transfer);
     return transfer;
@@ -116,7 +122,7 @@ public final class Transfers {
     }
     return chance(caller == Kind.LOCK ? 0.3 : 0.65)
         ? Kind.PAY
-        : chance(0.65) ? Kind.LOCK : Kind.PEEK;
+        : chance(0.65) ? Kind.LOCK : looseRead;
   }
 
   private Extra extra(String account) {
