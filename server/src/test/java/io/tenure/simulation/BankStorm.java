@@ -87,6 +87,10 @@ public final class BankStorm {
     for (int i = 0; i < TRANSFERS; i++) {
       if (kind == Kind.RESTORE && i % 20 == 10) {
         backup.take();
+        // These fall between the snapshots of the two shards.
+        for (int more = 0; more < 8; more++) {
+          world.after(world.nanosBetween(0, 2000), () -> begin(transfers.draw(world.step())));
+        }
       }
       begin(transfers.draw(world.step()));
       world.runFor(world.chance(0.6) ? 0 : world.random.nextInt(kind == Kind.CALM ? 4000 : 2000));

@@ -1,11 +1,14 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link BankStorm}. {@code -Dseeds=N} takes more seeds, and {@code -Dseed=N} replays one. */
 class BankStormTest {
@@ -17,6 +20,12 @@ class BankStormTest {
     "caught cycle", "read of an own step", "thrown after calls", "independent before a throw",
     "answered timeout", "events", "restores"
   };
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aMessageReachesAReplacedOwner_itsAnswerDoesNotCount(int scenario) {
+    assertThatCode(() -> ReplacedOwner.run(scenario)).doesNotThrowAnyException();
+  }
 
   @Test
   void underAnyFaults_transfersAreAtomicAndStrictlySerializable() {

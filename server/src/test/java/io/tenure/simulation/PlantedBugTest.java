@@ -53,6 +53,36 @@ class PlantedBugTest {
     assertBreaks(TradingStorm.class, bug, promise, 1, scratch);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PROMISE_NOT_SAVED, atomic",
+    "DECISION_NOT_SAVED, atomic",
+    "DECISION_FORGOTTEN_EARLY, atomic",
+    "LOST_STEP_IGNORED, atomic",
+    "LATEST_STEP_PREPARED, atomic",
+    "CALLS_IGNORE_BACKUP, atomic",
+    "EMPTY_STEP_NOT_LOCKED, serializable",
+    "READ_PASSES_LOCK, isolated",
+    "INSTANCE_OUTLIVES_STEP, isolated",
+    "WAITING_TURN_NOT_WOUNDED, deadlock",
+    "CALL_KEYS_NOT_DERIVED, once"
+  })
+  void withABugInAtomicCalls_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(BankStorm.class, bug, rule, 1, 600, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OLD_CALLEE_CONFIRMS, atomic",
+    "OLD_ROOT_ANSWERS, atomic",
+    "EMPTY_VOTE_UNFENCED, serializable"
+  })
+  void ifAReplacedOwnerAnswers_itsScenarioBreaksTheRule(
+      PlantedBug bug, String rule, @TempDir Path scratch) throws Exception {
+    assertBreaks(ReplacedOwner.class, bug, rule, 0, 3, scratch);
+  }
+
   @Test
   void withSharesThatExcludeNobody_someSeedRunsTwoCopies(@TempDir Path scratch) throws Exception {
     assertBreaks(ShareRace.class, PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", 1, scratch);

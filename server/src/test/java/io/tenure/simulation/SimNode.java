@@ -27,6 +27,7 @@ final class SimNode {
   private Life process;
   private boolean frozen;
   private long wallErrorMillis;
+  private long clocksStopAtNanos = Long.MAX_VALUE;
 
   SimNode(World world, NodeInfo info, double clockRate, Consumer<SimNode> boot) {
     this.world = world;
@@ -87,6 +88,11 @@ final class SimNode {
     return (long) ((world.nowNanos() - trueNanos) * clockRate);
   }
 
+  /** Its timers still fire, but by its clocks no lease ever ends. */
+  void stopClocks() {
+    clocksStopAtNanos = world.nowNanos();
+  }
+
   void setWallError(long millis) {
     wallErrorMillis = millis;
   }
@@ -101,12 +107,13 @@ final class SimNode {
 
     @Override
     public long nanoTime() {
-      return originNanos + (long) (world.nowNanos() * clockRate);
+      return originNanos + (long) (Math.min(world.nowNanos(), clocksStopAtNanos) * clockRate);
     }
 
     @Override
     public long wallMillis() {
-      return trueWallMillis(world) + wallErrorMillis;
+      long stoppedMillis = Math.max(0, world.nowNanos() - clocksStopAtNanos) / 1_000_000;
+      return trueWallMillis(world) + wallErrorMillis - stoppedMillis;
     }
 
     @Override

@@ -121,7 +121,7 @@ public enum PlantedBug {
   LATEST_STEP_PREPARED("host/calls/Participant.java", "keepSteps(index + 1);", ""),
 
   /** A call that writes nothing keeps no lock. */
-  EMPTY_STEP_NOT_LOCKED("host/object/TurnRunner.java", "hasReturned && !request.isReadOnly()", "hasReturned && !request.isReadOnly() && !turn.changes().isEmpty()"),
+  EMPTY_STEP_NOT_LOCKED("host/object/TurnRunner.java", "hasReturned && !request.isReadOnly()", "hasReturned && !request.isReadOnly() && (request.isInMidTurn() || !turn.changes().isEmpty())"),
 
   /** A client's read does not wait for a lock. */
   READ_PASSES_LOCK("host/object/TurnRunner.java", "activation.isLocked() && !woundWait()", "activation.isLocked() && (request.call.hasOrigin() || !request.isReadOnly()) && !woundWait()"),
@@ -138,13 +138,13 @@ public enum PlantedBug {
   /** A prepared callee whose owner has gone waits until somebody calls it. */
   PROMISE_NOT_WOKEN("host/calls/Participant.java", "head.getWakeMillis() == 0", "false"),
 
-  /** x */
+  /** A replaced owner may vote for a step that wrote nothing, if its clock is slow. */
   EMPTY_VOTE_UNFENCED("host/calls/Ballot.java", ".setQuorum(true)", ""),
 
-  /** x */
+  /** A root's replaced owner takes an attempt of its successor for aborted. */
   OLD_ROOT_ANSWERS("host/calls/Decisions.java", " || attempt.getEpoch() > root.epoch()", ""),
 
-  /** x */
+  /** A callee's replaced owner confirms a commit that only its successor has prepared. */
   OLD_CALLEE_CONFIRMS("host/object/Work.java", "signal.getStep().getEpoch() > activation.epoch()", "false"),
 
   /** An effect starts as soon as its row has been read, and not once that is durable. */

@@ -61,6 +61,12 @@ public final class Transfers {
     return transfer;
   }
 
+  /** Adds a client's transfer that a test has planned itself. */
+  public synchronized Transfer add(Step root, long now) {
+    drawn.add(new Transfer(Root.CLIENT, root, now));
+    return drawn.getLast();
+  }
+
   /** Notes an event that a socket has received. */
   public synchronized void heard(String account, long number, int digest) {
     events.add(new Event(account, number, digest));
