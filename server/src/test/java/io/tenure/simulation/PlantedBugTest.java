@@ -65,6 +65,7 @@ class PlantedBugTest {
     "READ_PASSES_LOCK, isolated",
     "INSTANCE_OUTLIVES_STEP, isolated",
     "WAITING_TURN_NOT_WOUNDED, deadlock",
+    "PROMISE_NOT_WOKEN, progress",
     "CALL_KEYS_NOT_DERIVED, once"
   })
   void withABugInAtomicCalls_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)

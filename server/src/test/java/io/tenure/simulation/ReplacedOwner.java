@@ -11,6 +11,8 @@ import io.tenure.testkit.bank.Transfer;
 import io.tenure.testkit.bank.Transfers;
 import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
+import io.tenure.wire.Reply;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class ReplacedOwner {
   private final SimNode oldOwner;
   private final Transfers transfers;
   private final List<Runnable> delayed = new ArrayList<>();
+  private final Map<Long, Address> meantFor = new HashMap<>();
 
   private ReplacedOwner() {
     // With this seed, hosts keep an idle object for a minute.
@@ -113,9 +116,14 @@ public final class ReplacedOwner {
     network.loses = nothing::equals;
     network.forger =
         (from, to, message) -> {
-          if (!(message instanceof Call call) || to.equals(wrong)) {
+          if (from.equals(wrong) && message instanceof Reply reply && meantFor.containsKey(reply.getId())) {
+            // A router takes a reply only from the host that it thinks it has asked.
+            network.outbox(meantFor.get(reply.getId())).send(to, reply);
+            return nothing;
+          } else if (!(message instanceof Call call) || to.equals(wrong)) {
             return message;
           } else if (call.getMethod().equals(method) && call.getObject().endsWith(FAR)) {
+            meantFor.put(call.getId(), to);
             network.outbox(from).send(wrong, call);
             return nothing;
           } else if (isSlow.test(call)) {
