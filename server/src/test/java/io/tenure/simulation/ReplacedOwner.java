@@ -135,7 +135,7 @@ public final class ReplacedOwner {
   }
 
   private void judge() {
-    world.runFor(4000);
+    world.runFor(9000);
     misdirect("", _ -> false);
     oldOwner.kill();
     world.runFor(30_000);
