@@ -49,6 +49,9 @@ public final class StateKeys {
   /** The whole key of an empty row, which says that the object has been prepared at some time. */
   public static final byte WAS_PREPARED = (byte) 0xf9;
 
+  /** Its value is a {@link DeadLetterHead}. The key of each {@link DeadLetter} starts with it. */
+  public static final ByteString DEAD_LETTER_HEAD = ByteString.copyFrom(new byte[] {(byte) 0xfa});
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

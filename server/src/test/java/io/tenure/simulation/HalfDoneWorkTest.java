@@ -46,6 +46,7 @@ class HalfDoneWorkTest {
         RepeatedInputsTest.forEach(
             RepeatedInputsTest.RETRIED_TURNS,
             "rate|rates|1 0|1",
+            "clock, and throws||1 0|1",
             "undoes|rates|0 0|0",
             "complains|rates|1 0|0"));
   }
@@ -85,12 +86,14 @@ class HalfDoneWorkTest {
     bench.cluster.hosts.forEach(SimNode::kill);
     bench.cluster.hosts.forEach(SimNode::start);
     bench.world.runFor(20_000);
-    setValue("mailer", 0);
     Stream.of(changed.split(" ", -1)).filter(it -> !it.isEmpty()).forEach(it -> setValue(it, 1));
     network.loses = _ -> false;
     if (turn.equals("client")) {
       assertThat(bench.await("chooser/payer", "bill", Map.of(), "key").mayHaveApplied()).isTrue();
     }
+    // A turn that threw on the old hosts throws a few more times on the new ones.
+    bench.world.runFor(10_000);
+    setValue("mailer", 0);
     bench.world.runFor(40_000);
 
     assertThat(count("first", "charges") + " " + count("second", "charges")).isEqualTo(charges);

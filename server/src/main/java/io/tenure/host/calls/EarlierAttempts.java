@@ -91,6 +91,9 @@ public final class EarlierAttempts {
   /** The ids of the calls that a run has to repeat if it makes a new one. */
   private final Set<Long> owed = new HashSet<>(0);
 
+  /** The ids of calls that earlier attempts have made, also to no effect. */
+  private final Set<Long> madeBefore = new HashSet<>(0);
+
   private final Set<Long> haveSetTheClock = new HashSet<>(0);
   private Inputs inputs = Inputs.AS_BEFORE;
   private List<Long> clockReadings;
@@ -113,6 +116,7 @@ public final class EarlierAttempts {
     this.rows = rows;
     this.clockReadings = log.getClockReadingsList();
     log.getAppliedList().forEach(it -> applied.put(it.getId(), it));
+    log.getHarmlessList().forEach(it -> madeBefore.add(it.getId()));
     // Code that has thrown knew that its calls stayed done, and was free to go another way.
     log.getAppliedList().stream()
         .filter(it -> !it.getPrecedesThrow() && !it.getIsOptional())
@@ -201,12 +205,15 @@ public final class EarlierAttempts {
     return null;
   }
 
-  /** Whether the call is new, and may be taking the place of one that was applied. */
-  boolean mayBeSubstitute(long id) {
-    return !made.containsAll(owed)
-        && made.size() >= settledCalls
-        && !applied.containsKey(id)
-        && log.getHarmlessList().stream().noneMatch(it -> it.getId() == id);
+  /**
+   * How the turn ends rather than make this call, if that could not be rolled back and may be
+   * taking the place of an applied one. Otherwise null.
+   */
+  Outcome refusalOfPlainCall(long id) {
+    if (made.containsAll(owed) || applied.containsKey(id) || madeBefore.contains(id)) {
+      return null;
+    }
+    return firstFailure != null ? firstFailure : AWAITS_UPGRADE;
   }
 
   /**
@@ -243,6 +250,7 @@ public final class EarlierAttempts {
     }
     if (inputs == Inputs.AS_BEFORE) {
       firstFailure = failure;
+      madeBefore.addAll(made);
       for (long id : repeated) {
         // A call between a failure and its rethrow is no fallback for it, and may be left out.
         if (fatalCall >= 0
