@@ -71,7 +71,9 @@ class AtomicCallsTest {
           purchase.awaitMonitor();
           assertThat(purchase.actuallyCharged()).as("%s after a throw", purchase).isEmpty();
 
-          purchase.removeObstacles();
+          purchase.endPatience();
+          purchase.setClosed("card", false);
+          purchase.setClosed("gate", false);
           if (purchase.root == Root.CLIENT) {
             assertThat(purchase.answer.join().status()).as("%s", purchase).isEqualTo(409);
           }
@@ -91,6 +93,18 @@ class AtomicCallsTest {
 
           purchase.assertTakesEffectOnce();
           assertThat(purchase.actuallyCharged()).containsExactly("invoice", "seat");
+        });
+  }
+
+  @Test
+  void aTurnTimesOutAndThenGivesUp_itsEarlierCallsAreNeverApplied() {
+    together(
+        lingeringPurchases(),
+        purchase -> {
+          purchase.endPatience();
+
+          purchase.assertTakesEffectOnce();
+          assertThat(purchase.actuallyCharged()).containsExactly("invoice");
         });
   }
 
@@ -196,10 +210,8 @@ class AtomicCallsTest {
     }
 
     /** The shop takes a write, although its turn is still failing. */
-    void removeObstacles() {
+    void endPatience() {
       edge.insist(shop.post("endPatience", "{}").withKey(Keys.timed())).value();
-      setClosed("card", false);
-      setClosed("gate", false);
     }
 
     void assertTakesEffectOnce() {

@@ -53,7 +53,7 @@ public final class Shop extends DurableObject {
     GIVING_UP,
     /** Never fails. It catches the card's rejection and the desk's time-out, and sends an invoice. */
     CAUGHT_FAILURES,
-    /** Chooses by a set's order, the clock and its jar, and then waits for the gate to open. */
+    /** Chooses by a set's order, the clock and its jar, and then waits for the gate to open. It too gives up at the deadline. */
     LINGERING
   }
 
@@ -198,6 +198,10 @@ public final class Shop extends DurableObject {
   }
 
   private void linger() {
+    if (now().toEpochMilli() >= deadlineMillis.get()) {
+      charge("invoice");
+      return;
+    }
     charge(COURIERS.iterator().next());
     charge(now().toEpochMilli() % 2 == 0 ? "seat" : "desk");
     charge(isSecondEdition() ? "invoice" : "card");
