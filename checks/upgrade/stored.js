@@ -23,10 +23,12 @@ async function store(cluster) {
     for (const call of readsOf(name)) await note(call, () => read(node, call));
   });
   return async () => {
-    for (const { call, ask, first } of repeats) {
-      const answer = await ask();
-      if (answer.status !== 200 || !isDeepStrictEqual(answer.body, first)) defect(`${call} gave ${JSON.stringify(first)}, and now gives ${show(answer)}`);
-    }
+    await together(NAMES, async lane => {
+      for (const { call, ask, first } of repeats.filter((_, i) => i % NAMES === lane)) {
+        const answer = await ask();
+        if (answer.status !== 200 || !isDeepStrictEqual(answer.body, first)) defect(`${call} gave ${JSON.stringify(first)}, and now gives ${show(answer)}`);
+      }
+    });
     say(`${4 * NAMES} objects have their state, and ${4 * NAMES * WRITES} keys their results`);
   };
 }

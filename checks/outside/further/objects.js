@@ -29,13 +29,13 @@ module.exports = ({ cluster, dice, load, expect, attempt, call, during, show, us
       expect(23, await total(name) === 0, 'a call with wrong arguments ran');
     },
 
-    /** Chains come back to their start, and separate requests make two objects wait for each other. */
+    /** Chains come back to their start, and separate requests cross, which must both succeed. */
     async cycles() {
       for (let round = 0; round < 10; round++) {
         const [x, y, z] = [0, 1, 2].map(() => `link-${count++}`), chain = (name, ...names) => call(`sundry/${name}/chain`, { names });
         const answer = await chain(x, y, z, x), crossed = await Promise.all([chain(x, y), chain(y, x)]);
         expect(37, answer.body === 'cycle', `a cycle of three got ${show(answer)}`);
-        expect(37, crossed.every(({ body }) => ['cycle', 'end'].includes(body)), `crossed calls got ${show(crossed)}`);
+        expect(37, crossed.every(({ body }) => body === 'end'), `crossed calls got ${show(crossed)}`);
       }
     },
 

@@ -31,7 +31,7 @@ class PlantedBugsTest {
    */
   private static final Map<Promise, String> TELLING_WORDS =
       Map.of(
-          Promise.NO_AMNESIA, "no write commits through", Promise.MESSAGES, "got payments twice");
+          Promise.NO_AMNESIA, "no write commits through", Promise.MESSAGES, "got payments twice", Promise.CALLS, "atomic: ");
 
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest(name = "{0} under {1} breaks {2}")
@@ -42,7 +42,8 @@ class PlantedBugsTest {
     "READ_AFTER_LEASE,    ISOLATE_REGION, ONE_COPY LINEARIZABLE",
     "KEYS_NOT_SAVED,      RESTART_ALL,    AT_MOST_ONCE",
     "MOVE_DROPS_COMMITS,  ISOLATE_REGION, SAVED",
-    "MESSAGE_APPLIED_AGAIN, RESTART_ALL,  MESSAGES"
+    "MESSAGE_APPLIED_AGAIN, RESTART_ALL,  MESSAGES",
+    "LOST_STEP_IGNORED,   RESTART_ALL,    CALLS"
   })
   void withAPlantedBug_theBrokenPromisesAreNamed(PlantedBug bug, Fault fault, String promises)
       throws IOException {
