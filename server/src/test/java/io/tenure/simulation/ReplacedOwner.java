@@ -69,6 +69,9 @@ public final class ReplacedOwner {
     replaceOwner();
     misdirect(Methods.VERDICT, call -> call.getMethod().equals(Methods.INQUIRE));
     send(step("t", NEAR, Kind.PAY, 0, step("t.0", FAR, Kind.PAY, 5)));
+    // The call itself goes to the old owner first. A lost link sends it on to the successor.
+    world.runFor(1000);
+    bench.cluster.hosts.subList(0, 2).forEach(host -> network.reset(host, oldOwner));
   }
 
   /** It has no decision row, and must not take that for an abort. */
