@@ -38,6 +38,9 @@ public final class ReplacedOwner {
   private final List<Runnable> delayed = new ArrayList<>();
   private final Map<Long, Address> meantFor = new HashMap<>();
 
+  /** The far account's new owner, or null while calls are routed as usual. */
+  private String successor;
+
   private ReplacedOwner() {
     // With this seed, hosts keep an idle object for a minute.
     bench = new Workbench(1, Bank.class);
@@ -69,9 +72,6 @@ public final class ReplacedOwner {
     replaceOwner();
     misdirect(Methods.VERDICT, call -> call.getMethod().equals(Methods.INQUIRE));
     send(step("t", NEAR, Kind.PAY, 0, step("t.0", FAR, Kind.PAY, 5)));
-    // The call itself goes to the old owner first. A lost link sends it on to the successor.
-    world.runFor(1000);
-    bench.cluster.hosts.subList(0, 2).forEach(host -> network.reset(host, oldOwner));
   }
 
   /** It has no decision row, and must not take that for an abort. */
@@ -103,6 +103,7 @@ public final class ReplacedOwner {
       send(step("at the successor " + i, FAR, Kind.PAY, 0));
     }
     world.runFor(4000);
+    successor = bench.await("bank/" + FAR, "page", Map.of("from", 0), "").owner();
     bench.cluster.hosts.stream().filter(others::contains).forEach(it -> network.mend(it, oldOwner));
   }
 
@@ -111,34 +112,40 @@ public final class ReplacedOwner {
    * kept back. Those that were kept back so far are delivered.
    */
   private void misdirect(String method, Predicate<Call> isSlow) {
-    network.forger = (_, _, message) -> message;
-    List.copyOf(delayed).forEach(Runnable::run);
+    delayed.forEach(Runnable::run);
     delayed.clear();
-    Address wrong = Address.host(oldOwner.id());
     Message nothing = Call.getDefaultInstance();
     network.loses = nothing::equals;
     network.forger =
         (from, to, message) -> {
-          if (from.equals(wrong) && message instanceof Reply reply && meantFor.containsKey(reply.getId())) {
+          switch (message) {
+            case Call call when isSlow.test(call) -> delayed.add(() -> deliver(from, to, call));
+            case Call call when successor != null && call.hasOrigin() && call.getObject().endsWith(FAR) -> {
+              meantFor.put(call.getId(), to);
+              String owner = call.getMethod().equals(method) ? oldOwner.id() : successor;
+              deliver(from, Address.host(owner), call);
+            }
             // A router takes a reply only from the host that it thinks it has asked.
-            network.outbox(meantFor.get(reply.getId())).send(to, reply);
-            return nothing;
-          } else if (!(message instanceof Call call) || to.equals(wrong)) {
-            return message;
-          } else if (call.getMethod().equals(method) && call.getObject().endsWith(FAR)) {
-            meantFor.put(call.getId(), to);
-            network.outbox(from).send(wrong, call);
-            return nothing;
-          } else if (isSlow.test(call)) {
-            delayed.add(() -> network.outbox(from).send(to, call));
-            return nothing;
+            case Reply reply when meantFor.containsKey(reply.getId()) ->
+                deliver(meantFor.get(reply.getId()), to, reply);
+            default -> {
+              return message;
+            }
           }
-          return message;
+          return nothing;
         };
   }
 
+  private void deliver(Address from, Address to, Message message) {
+    SimNetwork.Forger forger = network.forger;
+    network.forger = (_, _, meant) -> meant;
+    network.outbox(from).send(to, message);
+    network.forger = forger;
+  }
+
   private void judge() {
-    world.runFor(9000);
+    world.runFor(4000);
+    successor = null;
     misdirect("", _ -> false);
     oldOwner.kill();
     world.runFor(30_000);
