@@ -41,6 +41,7 @@ New hosts write no call logs, even before the format is raised. In that window a
 ## What went wrong
 
 - Fresh inputs for a half-done alarm were first all or nothing. Commits recorded from 0af4bc01 (`HalfDoneWorkTest`) showed a turn that needs its old read for an applied call, and a fresh one for the next. Late answers are now refreshed first.
+- Fresh inputs went wrong twice more while the turn still threw. Before the raise, a fresh clock chose another callee, which was paid at once. After it, a fresh read changed an applied call's arguments, and the code caught `key_reused` and returned. Both runs are now dropped.
 - We deleted the code that notes which call's failure a turn has rethrown, and had to bring it back. Without it, an alarm that had reported a failure and rethrown it could never finish after the upgrade.
 - A timeout on a lock named the wrong object in 17 of 91 failures with one level of nesting, because caller and callee gave up at the same moment. A called turn now gives up a little sooner.
 

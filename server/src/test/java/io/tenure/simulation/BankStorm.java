@@ -65,7 +65,8 @@ public final class BankStorm {
     } catch (AssertionError | RuntimeException failure) {
       String diary = String.join("\n", storm.world.diary);
       throw new AssertionError(
-          "%s%nReplay with -Dseed=%d. %s%n%s".formatted(failure.getMessage(), seed, storm.kind, diary),
+          "%s%nReplay with -Dseed=%d. %s%n%s"
+              .formatted(failure.getMessage(), seed, storm.kind, diary),
           failure);
     }
   }

@@ -68,8 +68,8 @@ class PlantedBugTest {
     "PROMISE_NOT_WOKEN, progress",
     "CALL_KEYS_NOT_DERIVED, once"
   })
-  void withABugInAtomicCalls_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
-      throws Exception {
+  void withABugInAtomicCalls_someSeedBreaksTheRule(
+      PlantedBug bug, String rule, @TempDir Path scratch) throws Exception {
     assertBreaks(BankStorm.class, bug, rule, 1, 600, scratch);
   }
 

@@ -3,17 +3,17 @@ package io.tenure.simulation;
 import com.google.protobuf.Message;
 import io.tenure.edge.Code;
 import io.tenure.mill.Bank;
-import io.tenure.wire.Address;
 import io.tenure.testkit.bank.BankAudit;
 import io.tenure.testkit.bank.Step;
 import io.tenure.testkit.bank.Step.Kind;
 import io.tenure.testkit.bank.Transfer;
 import io.tenure.testkit.bank.Transfers;
+import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -85,7 +85,13 @@ public final class ReplacedOwner {
   private void oldOwnerIsAskedToVoteForAnEmptyStep() {
     misdirect("", call -> call.getArguments().toStringUtf8().contains("t.1") && call.hasOrigin());
     send(
-        step("t", NEAR, Kind.PAY, 0, step("t.0", FAR, Kind.LOCK, 0), step("t.1", OTHER, Kind.PAY, 5)));
+        step(
+            "t",
+            NEAR,
+            Kind.PAY,
+            0,
+            step("t.0", FAR, Kind.LOCK, 0),
+            step("t.1", OTHER, Kind.PAY, 5)));
     world.runFor(500);
     replaceOwner();
     send(step("u", FAR, Kind.PAY, 0, step("u.0", OTHER, Kind.LOCK, 0)));
@@ -95,7 +101,8 @@ public final class ReplacedOwner {
 
   private void replaceOwner() {
     oldOwner.stopClocks();
-    List<SimNode> others = network.nodes.values().stream().filter(it -> !it.equals(oldOwner)).toList();
+    List<SimNode> others =
+        network.nodes.values().stream().filter(it -> !it.equals(oldOwner)).toList();
     others.forEach(other -> network.cut(other, oldOwner));
     bench.cluster.stores.forEach(store -> network.cut(oldOwner, store));
     // There are several, so that both edges learn of the successor.
@@ -108,8 +115,8 @@ public final class ReplacedOwner {
   }
 
   /**
-   * From now on, calls of this method to the far account go to its old owner, and the slow calls are
-   * kept back. Those that were kept back so far are delivered.
+   * From now on, calls of this method to the far account go to its old owner, and the slow calls
+   * are kept back. Those that were kept back so far are delivered.
    */
   private void misdirect(String method, Predicate<Call> isSlow) {
     delayed.forEach(Runnable::run);
@@ -120,7 +127,8 @@ public final class ReplacedOwner {
         (from, to, message) -> {
           switch (message) {
             case Call call when isSlow.test(call) -> delayed.add(() -> deliver(from, to, call));
-            case Call call when successor != null && call.hasOrigin() && call.getObject().endsWith(FAR) -> {
+            case Call call
+                when successor != null && call.hasOrigin() && call.getObject().endsWith(FAR) -> {
               meantFor.put(call.getId(), to);
               String owner = call.getMethod().equals(method) ? oldOwner.id() : successor;
               deliver(from, Address.host(owner), call);
@@ -176,6 +184,14 @@ public final class ReplacedOwner {
 
   private static Step step(String id, String account, Kind kind, long amount, Step... calls) {
     return new Step(
-        id, account, kind, amount, Step.Extra.NONE, Step.Ending.RETURN, Step.Caught.NONE, 9000, List.of(calls));
+        id,
+        account,
+        kind,
+        amount,
+        Step.Extra.NONE,
+        Step.Ending.RETURN,
+        Step.Caught.NONE,
+        9000,
+        List.of(calls));
   }
 }

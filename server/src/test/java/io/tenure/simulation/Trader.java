@@ -87,7 +87,9 @@ public final class Trader extends DurableObject {
       String latest = diary.last(1).stream().map(Note::token).findAny().orElse("");
       List<String> rest = path.subList(1, path.size());
       ObjectRef<Trader> next = trader(path.getFirst());
-      hops += (isIndependent(token) ? next.independently() : next).call(Trader::relay, token, rest, latest);
+      hops +=
+          (isIndependent(token) ? next.independently() : next)
+              .call(Trader::relay, token, rest, latest);
     }
     note("relayed", token, "");
     if (!seen.isEmpty()) {

@@ -31,7 +31,12 @@ class PlantedBugsTest {
    */
   private static final Map<Promise, String> TELLING_WORDS =
       Map.of(
-          Promise.NO_AMNESIA, "no write commits through", Promise.MESSAGES, "got payments twice", Promise.CALLS, "atomic: ");
+          Promise.NO_AMNESIA,
+          "no write commits through",
+          Promise.MESSAGES,
+          "got payments twice",
+          Promise.CALLS,
+          "atomic: ");
 
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest(name = "{0} under {1} breaks {2}")

@@ -126,7 +126,9 @@ class AtomicCallsTest {
   void theRootAndALockedCalleeMoveHalfway_onlyTheLastAttemptCharges() {
     List<Purchase> purchases = lingeringPurchases();
     together(
-        purchases.stream().flatMap(purchase -> Stream.of(purchase.shop, purchase.party("card"))).toList(),
+        purchases.stream()
+            .flatMap(purchase -> Stream.of(purchase.shop, purchase.party("card")))
+            .toList(),
         object -> {
           Call move = Call.of("POST", object.adminPath() + "/move").withBody("{\"home\": \"c\"}");
           Patience.await("the move of " + object).until(() -> edge.send(move).isOk());
@@ -161,7 +163,9 @@ class AtomicCallsTest {
         purchase -> {
           purchase.setClosed("gate", false);
           purchase.assertTakesEffectOnce();
-          assertThat(purchase.chargesOf("monitor")).as("%s's independent call", purchase).isEqualTo(1);
+          assertThat(purchase.chargesOf("monitor"))
+              .as("%s's independent call", purchase)
+              .isEqualTo(1);
         });
   }
 
@@ -175,12 +179,16 @@ class AtomicCallsTest {
 
   private static <T> void together(List<T> items, Consumer<T> action) {
     items.stream()
-        .map(item -> CompletableFuture.runAsync(() -> action.accept(item), Thread::startVirtualThread))
+        .map(
+            item ->
+                CompletableFuture.runAsync(() -> action.accept(item), Thread::startVirtualThread))
         .toList()
         .forEach(CompletableFuture::join);
   }
 
-  /** One program in one kind of turn, with a shop in region a and parties of its own in region b. */
+  /**
+   * One program in one kind of turn, with a shop in region a and parties of its own in region b.
+   */
   private final class Purchase {
     final Name shop = Name.fresh("shop");
     final Root root;
@@ -194,7 +202,8 @@ class AtomicCallsTest {
 
     void begin() {
       for (String role : PARTIES) {
-        setClosed(role, role.equals("gate") || (role.equals("card") && program != Program.LINGERING));
+        setClosed(
+            role, role.equals("gate") || (role.equals("card") && program != Program.LINGERING));
       }
       send();
     }

@@ -17,8 +17,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Runs one of several programs that charge parties. None of them does anything to make a retry safe.
- * The shop notes whom it has charged in the same turn, so its notes must agree with the parties.
+ * Runs one of several programs that charge parties. None of them does anything to make a retry
+ * safe. The shop notes whom it has charged in the same turn, so its notes must agree with the
+ * parties.
  */
 public final class Shop extends DurableObject {
   /** Each JVM lists these in an order of its own. */
@@ -51,9 +52,14 @@ public final class Shop extends DurableObject {
     BY_THE_CLOCK,
     /** Takes a seat and throws, until a deadline has passed. Then it only sends an invoice. */
     GIVING_UP,
-    /** Never fails. It catches the card's rejection and the desk's time-out, and sends an invoice. */
+    /**
+     * Never fails. It catches the card's rejection and the desk's time-out, and sends an invoice.
+     */
     CAUGHT_FAILURES,
-    /** Chooses by a set's order, the clock and its jar, and then waits for the gate to open. It too gives up at the deadline. */
+    /**
+     * Chooses by a set's order, the clock and its jar, and then waits for the gate to open. It too
+     * gives up at the deadline.
+     */
     LINGERING
   }
 

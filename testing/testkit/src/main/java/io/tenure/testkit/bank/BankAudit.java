@@ -45,7 +45,9 @@ public final class BankAudit {
   /** The time of an answer that never came. */
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** {@code versions} has the version at which the transaction holds each account that it locked. */
+  /**
+   * {@code versions} has the version at which the transaction holds each account that it locked.
+   */
   private record Transaction(String id, long sentAt, long doneAt, Map<String, Long> versions) {}
 
   private record Read(String transaction, String account, long version) {}
@@ -146,8 +148,15 @@ public final class BankAudit {
       Entry last = byLabel.get("out " + step.id());
       if (last != null) {
         demand(transfer.mayHaveApplied(), "refused: %s was applied all the same", step.id());
-        if ((step.equals(root) || step.kind() == Kind.INDEPENDENT) && !counted.contains(step.id())) {
-          commit(step.id(), step, last.outcome().getFirst(), transfer.sentAt, NEVER, chainTo(step, root));
+        if ((step.equals(root) || step.kind() == Kind.INDEPENDENT)
+            && !counted.contains(step.id())) {
+          commit(
+              step.id(),
+              step,
+              last.outcome().getFirst(),
+              transfer.sentAt,
+              NEVER,
+              chainTo(step, root));
         }
       }
     }
@@ -158,8 +167,8 @@ public final class BankAudit {
   }
 
   /**
-   * A root that writes nothing leaves its outcome only in its answer. Without that, any of its calls
-   * may have returned, and all that can be checked is their place in the order.
+   * A root that writes nothing leaves its outcome only in its answer. Without that, any of its
+   * calls may have returned, and all that can be checked is their place in the order.
    */
   private void adoptUntoldSteps(Transfer transfer) {
     order.happened(transfer.id(), transfer.sentAt, NEVER);
@@ -316,7 +325,8 @@ public final class BankAudit {
     return step.ending() != Ending.RETURN
         || callers.stream().anyMatch(caller -> caller.account().equals(step.account()))
         || (chain.stream().anyMatch(it -> it.kind() == Kind.INDEPENDENT)
-            && chain.getFirst().tree().filter(it -> it.account().equals(step.account())).count() > 1)
+            && chain.getFirst().tree().filter(it -> it.account().equals(step.account())).count()
+                > 1)
         || step.calls().stream()
             .anyMatch(call -> call.caught() == Caught.NONE && mayFail(call, chain));
   }

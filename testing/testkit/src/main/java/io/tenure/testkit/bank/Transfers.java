@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Draws random transfers between a few accounts, and keeps the record of what clients saw. There are
- * so few accounts that calls cross, nest, repeat and come back to their callers all the time.
+ * Draws random transfers between a few accounts, and keeps the record of what clients saw. There
+ * are so few accounts that calls cross, nest, repeat and come back to their callers all the time.
  */
 public final class Transfers {
   static final int USUAL_TIMEOUT_MILLIS = 5000;

@@ -49,7 +49,8 @@ final class BankTransfers implements SelfChecking {
             }
           });
     }
-    var mover = new Mover(caller, nameOf(transfers.busyAccounts().getLast()), edges, random.split());
+    var mover =
+        new Mover(caller, nameOf(transfers.busyAccounts().getLast()), edges, random.split());
     crew.start(() -> mover.run(crew));
   }
 
