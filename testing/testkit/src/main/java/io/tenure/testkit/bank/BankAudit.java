@@ -69,7 +69,7 @@ public final class BankAudit {
   /**
    * Reads the books of a cluster that has come to rest, and judges them.
    *
-   * @param pages gives the result of an account's method {@code page}, from an index on
+   * @param pages gives a part of an account's book, from an index on
    */
   public static BankAudit of(Transfers transfers, BiFunction<String, Integer, JsonNode> pages) {
     BankAudit audit = ofBackup(transfers, pages, NEVER);
@@ -101,7 +101,10 @@ public final class BankAudit {
 
   private void read(String account, BiFunction<String, Integer, JsonNode> pages) {
     int from = 0;
-    for (JsonNode page; !(page = pages.apply(account, from)).isEmpty(); from += page.size()) {
+    for (JsonNode page = pages.apply(account, 0);
+        !page.isEmpty();
+        page = pages.apply(account, from)) {
+      from += page.size();
       for (JsonNode json : page) {
         Entry entry = JsonMapper.shared().treeToValue(json, Entry.class);
         books.computeIfAbsent(entry.account(), _ -> new ArrayList<>()).add(entry);
