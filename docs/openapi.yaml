@@ -23,12 +23,16 @@ paths:
         in: header
         description: The names of the arguments in the query that are strings, with commas between.
         schema: {type: string, maxLength: 512}
+      - name: Tenure-Path
+        in: header
+        description: The path as the client sent it, from /v1 on. The request is refused if a proxy has changed its meaning.
+        schema: {type: string}
     post:
       summary: Call a method
       parameters:
         - name: Idempotency-Key
           in: header
-          description: Scoped to the object. A repeat gets the first result. Best a UUIDv7.
+          description: Scoped to the object. A repeat gets the first result. Best a UUIDv7. Quotes around it and the case of a UUID make no difference.
           schema: {type: string, pattern: "^[!-~]{1,128}$"}
         - name: Tenure-Home
           in: header
@@ -74,6 +78,16 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/generation:
+    get:
+      summary: Say which history the cluster's event numbers belong to
+      responses:
+        "200":
+          description: It is 0 unless the cluster was restored from a backup.
+          content:
+            application/json:
+              schema: {type: object, required: [generation], properties: {generation: {type: integer}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/openapi.json:
     get:
@@ -179,6 +193,46 @@ paths:
         - {name: Idempotency-Key, in: header, schema: {type: string}}
       responses:
         "200": {description: Its methods run again.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/dead-letters:
+    get:
+      summary: List the objects that have dead letters
+      parameters:
+        - {name: after, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+      responses:
+        "200": {description: "`objects` has them as type/name, and `next` is the `after` of the next page or null."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/dead-letters:
+    get:
+      summary: List the dead letters that an object has sent
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: after, in: query, schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+      responses:
+        "200": {description: "It has `letters`, `next`, `count`, `lastId` and `full`."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/dead-letters/{ids}:
+    delete:
+      summary: Discard dead letters
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: ids, in: path, required: true, schema: {type: string}, example: 1-250}
+      responses:
+        "200": {description: "Unless `rest` is null, repeat the request with those ids."}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/dead-letters/{ids}/resend:
+    post:
+      summary: Resend dead letters, as new messages. It is safe to repeat
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: ids, in: path, required: true, schema: {type: string}, example: 1-250}
+      responses:
+        "200": {description: "Unless `rest` is null, repeat the request with those ids."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/objects/{type}/{name}/move:
     post:
@@ -310,16 +364,39 @@ paths:
       responses:
         "200": {description: The node is removed.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/init:
+    post:
+      summary: Found a cluster. Repeat this until the answer names it
+      parameters:
+        - {name: for, in: query, schema: {enum: [restore]}, description: "The old cluster is lost, so its nodes' calls do not count. The coordinators must await a restore."}
+      responses:
+        "200": {description: "An empty object if the founding has been ordered, or the id as `cluster` once the cluster exists."}
+        "409": {description: "A seed knows of a cluster, or the seeds cannot form one."}
+        "503": {description: A seed is silent.}
+  /v1/admin/cluster:
+    get:
+      summary: Say which cluster this node belongs to
+      responses:
+        "200": {description: "The id as `cluster`, or an empty object if the node knows none."}
   /v1/admin/vouch:
     post:
       summary: Give your word that this node's disk is current
+      parameters:
+        - {name: give-up, in: query, schema: {type: string}, description: "The ids of the silent stores that are gone for good, with commas between them."}
       responses:
         "200": {description: The groups that were waiting for a silent peer.}
+        "409": {description: "Nothing was changed, because a silent store was not named. The detail lists them."}
   /healthz:
     get:
       summary: Say whether the process runs
       responses:
         "200": {description: The process runs.}
+  /healthz/socket:
+    get:
+      summary: Show whether WebSockets get through to this node
+      responses:
+        "101": {description: "Upgraded, and closed at once."}
+        "200": {description: The request was no upgrade.}
   /readyz:
     get:
       summary: Say whether every role can serve
