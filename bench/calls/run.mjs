@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // Measures calls between objects: a turn's wait, and the rate to one callee. It checks every answer.
 //
-//   node bench/calls/run.mjs [--tree BUILT_CHECKOUT] [--port 7400] [--seconds 8]
+//   node bench/calls/run.mjs [--tree BUILT_CHECKOUT] [--port 7400] [--seconds 5]
 //
 // It starts that checkout's `./tenure dev`, with round trips of 30, 80 and 150 ms. The clients and
 // the calling objects are in region a. A near callee is there too, and a far one is in region c.
@@ -18,7 +18,7 @@ import { Connection } from "../peers/connection.mjs";
 
 const text = (value) => ({ type: "string", default: value });
 const { values: options } = parseArgs({
-  options: { tree: text("."), port: text("7400"), seconds: text("8") },
+  options: { tree: text("."), port: text("7400"), seconds: text("5") },
 });
 const tenure = path.resolve(options.tree, "tenure");
 const scratch = fs.mkdtempSync(path.join(os.tmpdir(), "tenure-calls-"));

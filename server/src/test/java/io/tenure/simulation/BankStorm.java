@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -28,7 +29,11 @@ public final class BankStorm {
     /** A backup is taken under load and light faults, and the cluster is later put back to it. */
     RESTORE,
     /** Faults, while clocks run at rates far beyond the lease's margin. Locks rely on no clock. */
-    WILD_CLOCKS
+    WILD_CLOCKS;
+
+    LongStream seeds() {
+      return LongStream.iterate(ordinal(), seed -> seed + values().length);
+    }
   }
 
   private static final int TRANSFERS = 80;

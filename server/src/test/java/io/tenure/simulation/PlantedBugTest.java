@@ -55,22 +55,22 @@ class PlantedBugTest {
 
   @ParameterizedTest
   @CsvSource({
-    "PROMISE_NOT_SAVED, atomic",
-    "DECISION_NOT_SAVED, atomic",
-    "DECISION_FORGOTTEN_EARLY, atomic",
-    "LOST_STEP_IGNORED, atomic",
-    "LATEST_STEP_PREPARED, atomic",
-    "CALLS_IGNORE_BACKUP, atomic",
-    "EMPTY_STEP_NOT_LOCKED, serializable",
-    "READ_PASSES_LOCK, isolated",
-    "INSTANCE_OUTLIVES_STEP, isolated",
-    "WAITING_TURN_NOT_WOUNDED, deadlock",
-    "PROMISE_NOT_WOKEN, progress",
-    "CALL_KEYS_NOT_DERIVED, once"
+    "PROMISE_NOT_SAVED, MOVES, atomic",
+    "DECISION_NOT_SAVED, MOVES, atomic",
+    "DECISION_FORGOTTEN_EARLY, FAULTS, atomic",
+    "LOST_STEP_IGNORED, MOVES, atomic",
+    "LATEST_STEP_PREPARED, CALM, atomic",
+    "CALLS_IGNORE_BACKUP, RESTORE, atomic",
+    "EMPTY_STEP_NOT_LOCKED, WILD_CLOCKS, serializable",
+    "READ_PASSES_LOCK, CALM, isolated",
+    "INSTANCE_OUTLIVES_STEP, CALM, isolated",
+    "WAITING_TURN_NOT_WOUNDED, CALM, deadlock",
+    "PROMISE_NOT_WOKEN, RESTORE, progress",
+    "CALL_KEYS_NOT_DERIVED, MOVES, once"
   })
   void withABugInAtomicCalls_someSeedBreaksTheRule(
-      PlantedBug bug, String rule, @TempDir Path scratch) throws Exception {
-    assertBreaks(BankStorm.class, bug, rule, 1, 600, scratch);
+      PlantedBug bug, BankStorm.Kind kind, String rule, @TempDir Path scratch) throws Exception {
+    assertBreaks(BankStorm.class, bug, rule, kind.seeds().limit(SEEDS), scratch);
   }
 
   @ParameterizedTest
@@ -118,6 +118,11 @@ class PlantedBugTest {
   private static void assertBreaks(
       Class<?> simulation, PlantedBug bug, String promise, long firstSeed, int seeds, Path scratch)
       throws Exception {
+    assertBreaks(simulation, bug, promise, LongStream.range(firstSeed, firstSeed + seeds), scratch);
+  }
+
+  private static void assertBreaks(
+      Class<?> simulation, PlantedBug bug, String promise, LongStream seeds, Path scratch) throws Exception {
     String classPath = System.getProperty("java.class.path");
     List<URL> urls = new ArrayList<>();
     urls.add(bug.compile(Path.of(".."), classPath, scratch).toUri().toURL());
@@ -129,7 +134,8 @@ class PlantedBugTest {
     try (var loader =
         new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
       Method run = loader.loadClass(simulation.getName()).getMethod("run", long.class);
-      for (long seed = firstSeed; seed < firstSeed + seeds && !broken.contains(promise); seed++) {
+      for (var rest = seeds.iterator(); rest.hasNext() && !broken.contains(promise); ) {
+ long seed = rest.nextLong();
         try {
           run.invoke(null, seed);
         } catch (InvocationTargetException failure) {
