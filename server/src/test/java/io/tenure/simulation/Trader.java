@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Sends, calls and starts effects, and keeps a diary of all of it. A token names each piece of
@@ -81,7 +82,8 @@ public final class Trader extends DurableObject {
   /**
    * Calls along the path. It passes on its latest token, so that one which was not durable shows.
    */
-  public long relay(String token, List<String> path, String seen) {
+  public long relay(String token, List<String> path, String seen, Optional<String> seenAbove) {
+    String allSeen = seenAbove.orElse("") + "/" + seen;
     long hops = 1;
     if (!path.isEmpty()) {
       String latest = diary.last(1).stream().map(Note::token).findAny().orElse("");
@@ -89,9 +91,9 @@ public final class Trader extends DurableObject {
       ObjectRef<Trader> next = trader(path.getFirst());
       hops +=
           (isIndependent(token) ? next.independently() : next)
-              .call(Trader::relay, token, rest, latest);
+              .call("relay", Map.of("token", token, "path", rest, "seen", latest, "seenAbove", allSeen)).as(Long.class);
     }
-    note("relayed", token, "");
+    note("relayed", token, isIndependent(token) ? allSeen : "");
     if (!seen.isEmpty()) {
       note("saw", seen, callingObject().orElseThrow().name());
     }

@@ -220,7 +220,9 @@ public final class TradingStorm {
   private void checkCalls() {
     Set<String> applied = new HashSet<>();
     for (Note note : notes("relayed")) {
-      demand(applied.add(note.owner() + " " + note.token()), "calls: %s was applied twice", note);
+      // An independent call with other arguments is a new one, and so are the calls that it makes.
+      String arguments = Trader.isIndependent(note.token()) ? note.detail() : "";
+      demand(applied.add(note.owner() + " " + note.token() + arguments), "calls: %s was applied twice", note);
     }
     relayLengths.forEach(
         (token, length) -> {
