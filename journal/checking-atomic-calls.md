@@ -27,6 +27,8 @@ Of 16 planted bugs, 60 seeds of the first bank storm missed four. A backup's hol
 The other three need a replaced owner that still believes in its lease, and a message that is routed to it. Clocks up to 60% wrong did not bring that about, nor did 100 seeds for each with the lease check removed.
 `ReplacedOwner` therefore plays those counterexamples, with a host whose clocks stand still. Its first versions passed with two of the bugs planted, because the misdirected message or its answer never arrived. Only the planted bugs showed that.
 
+A torture run with one fault commits only about 15 transfers. It missed two planted bugs that most seeds of the simulation catch, so its own planted bug is a gross one, and subtle bugs are left to the simulation.
+
 The storm's first alarm was false. A nested call inherits its caller's short deadline, and the judge took that time-out for a deadlock.
 
 ## What found real bugs

@@ -117,6 +117,10 @@ public enum PlantedBug {
   /** A root forgets its decision as soon as one callee has confirmed it. */
   DECISION_FORGOTTEN_EARLY("host/calls/Decisions.java", " && callees.isEmpty()", ""),
 
+  /** A callee confirms a transaction that has committed, and does not apply its step. */
+  COMMITTED_STEP_DROPPED(
+      "host/calls/Participant.java", "if (verdict.getIsCommitted())", "if (false)"),
+
   /** A root commits although a callee has lost its step. */
   LOST_STEP_IGNORED(
       "host/calls/Participant.java",

@@ -36,7 +36,7 @@ class PlantedBugsTest {
           Promise.MESSAGES,
           "got payments twice",
           Promise.CALLS,
-          "isolated: ");
+          "atomic: ");
 
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest(name = "{0} under {1} breaks {2}")
@@ -48,7 +48,7 @@ class PlantedBugsTest {
     "KEYS_NOT_SAVED,      RESTART_ALL,    AT_MOST_ONCE",
     "MOVE_DROPS_COMMITS,  ISOLATE_REGION, SAVED",
     "MESSAGE_APPLIED_AGAIN, RESTART_ALL,  MESSAGES",
-    "INSTANCE_OUTLIVES_STEP, RESTART_ALL, CALLS"
+    "COMMITTED_STEP_DROPPED, RESTART_ALL, CALLS"
   })
   void withAPlantedBug_theBrokenPromisesAreNamed(PlantedBug bug, Fault fault, String promises)
       throws IOException {
