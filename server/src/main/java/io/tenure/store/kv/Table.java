@@ -25,6 +25,12 @@ public interface Table {
   /** Returns null if there is no such key. */
   byte[] get(byte[] key);
 
+  /** Whether memory alone shows that there is no such key. It never waits for the disk. */
+  boolean isKnownToLack(byte[] key);
+
+  /** Whether the row is in memory, so that {@link #get} will probably not wait for the disk. */
+  boolean hasInMemory(byte[] key);
+
   void put(byte[] key, byte[] value);
 
   /**
