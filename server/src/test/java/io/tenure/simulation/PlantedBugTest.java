@@ -122,7 +122,8 @@ class PlantedBugTest {
   }
 
   private static void assertBreaks(
-      Class<?> simulation, PlantedBug bug, String promise, LongStream seeds, Path scratch) throws Exception {
+      Class<?> simulation, PlantedBug bug, String promise, LongStream seeds, Path scratch)
+      throws Exception {
     String classPath = System.getProperty("java.class.path");
     List<URL> urls = new ArrayList<>();
     urls.add(bug.compile(Path.of(".."), classPath, scratch).toUri().toURL());
@@ -135,7 +136,7 @@ class PlantedBugTest {
         new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
       Method run = loader.loadClass(simulation.getName()).getMethod("run", long.class);
       for (var rest = seeds.iterator(); rest.hasNext() && !broken.contains(promise); ) {
- long seed = rest.nextLong();
+        long seed = rest.nextLong();
         try {
           run.invoke(null, seed);
         } catch (InvocationTargetException failure) {

@@ -91,7 +91,10 @@ public final class Trader extends DurableObject {
       ObjectRef<Trader> next = trader(path.getFirst());
       hops +=
           (isIndependent(token) ? next.independently() : next)
-              .call("relay", Map.of("token", token, "path", rest, "seen", latest, "seenAbove", allSeen)).as(Long.class);
+              .call(
+                  "relay",
+                  Map.of("token", token, "path", rest, "seen", latest, "seenAbove", allSeen))
+              .as(Long.class);
     }
     note("relayed", token, isIndependent(token) ? allSeen : "");
     if (!seen.isEmpty()) {

@@ -222,7 +222,10 @@ public final class TradingStorm {
     for (Note note : notes("relayed")) {
       // An independent call with other arguments is a new one, and so are the calls that it makes.
       String arguments = Trader.isIndependent(note.token()) ? note.detail() : "";
-      demand(applied.add(note.owner() + " " + note.token() + arguments), "calls: %s was applied twice", note);
+      demand(
+          applied.add(note.owner() + " " + note.token() + arguments),
+          "calls: %s was applied twice",
+          note);
     }
     relayLengths.forEach(
         (token, length) -> {
