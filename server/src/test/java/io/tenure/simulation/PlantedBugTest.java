@@ -53,6 +53,37 @@ class PlantedBugTest {
     assertBreaks(TradingStorm.class, bug, promise, 1, scratch);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PROMISE_NOT_SAVED, MOVES, atomic",
+    "DECISION_NOT_SAVED, MOVES, atomic",
+    "DECISION_FORGOTTEN_EARLY, FAULTS, atomic",
+    "LOST_STEP_IGNORED, MOVES, atomic",
+    "LATEST_STEP_PREPARED, CALM, atomic",
+    "CALLS_IGNORE_BACKUP, RESTORE, atomic",
+    "EMPTY_STEP_NOT_LOCKED, WILD_CLOCKS, serializable",
+    "READ_PASSES_LOCK, CALM, isolated",
+    "INSTANCE_OUTLIVES_STEP, CALM, isolated",
+    "WAITING_TURN_NOT_WOUNDED, CALM, deadlock",
+    "PROMISE_NOT_WOKEN, RESTORE, progress",
+    "CALL_KEYS_NOT_DERIVED, MOVES, once"
+  })
+  void withABugInAtomicCalls_someSeedBreaksTheRule(
+      PlantedBug bug, BankStorm.Kind kind, String rule, @TempDir Path scratch) throws Exception {
+    assertBreaks(BankStorm.class, bug, rule, kind.seeds().limit(SEEDS), scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OLD_CALLEE_CONFIRMS, atomic",
+    "OLD_ROOT_ANSWERS, atomic",
+    "EMPTY_VOTE_UNFENCED, serializable"
+  })
+  void ifAReplacedOwnerAnswers_itsScenarioBreaksTheRule(
+      PlantedBug bug, String rule, @TempDir Path scratch) throws Exception {
+    assertBreaks(ReplacedOwner.class, bug, rule, 0, 3, scratch);
+  }
+
   @Test
   void withSharesThatExcludeNobody_someSeedRunsTwoCopies(@TempDir Path scratch) throws Exception {
     assertBreaks(ShareRace.class, PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", 1, scratch);
@@ -87,6 +118,12 @@ class PlantedBugTest {
   private static void assertBreaks(
       Class<?> simulation, PlantedBug bug, String promise, long firstSeed, int seeds, Path scratch)
       throws Exception {
+    assertBreaks(simulation, bug, promise, LongStream.range(firstSeed, firstSeed + seeds), scratch);
+  }
+
+  private static void assertBreaks(
+      Class<?> simulation, PlantedBug bug, String promise, LongStream seeds, Path scratch)
+      throws Exception {
     String classPath = System.getProperty("java.class.path");
     List<URL> urls = new ArrayList<>();
     urls.add(bug.compile(Path.of(".."), classPath, scratch).toUri().toURL());
@@ -98,7 +135,8 @@ class PlantedBugTest {
     try (var loader =
         new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
       Method run = loader.loadClass(simulation.getName()).getMethod("run", long.class);
-      for (long seed = firstSeed; seed < firstSeed + seeds && !broken.contains(promise); seed++) {
+      for (var rest = seeds.iterator(); rest.hasNext() && !broken.contains(promise); ) {
+        long seed = rest.nextLong();
         try {
           run.invoke(null, seed);
         } catch (InvocationTargetException failure) {
