@@ -15,6 +15,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Big rooms](big-rooms.md)
 - [No read may stop a shard](bounded-scans.md)
 - [Bounding bytes for each process](bytes-per-process.md)
+- [Checking atomic calls](checking-atomic-calls.md)
 - [Checks that could not fail](checks-that-could-not-fail.md)
 - [Clients are told the truth by default](clients-are-told-the-truth.md)
 - [Clients](clients.md)
