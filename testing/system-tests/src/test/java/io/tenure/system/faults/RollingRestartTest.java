@@ -24,12 +24,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each node in turn gets SIGTERM, and is started again. How long calls wait is for a benchmark. */
 @Order(2)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RollingRestartTest {
   private static final int SERVICE_RESTART = 1012;
   private static final Duration PAUSE = Duration.ofMillis(20);
@@ -42,7 +45,9 @@ class RollingRestartTest {
     restartInTurn(Node::restart);
   }
 
+  /** It comes last, because this build cannot run the cluster afterwards. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void nodesAreUpgradedInTurn_anIncompatibleBuildIsRefusedAndACompatibleOneFailsNoCall(
       @TempDir Path scratch) throws IOException {
     String incompatible = NextRelease.incompatible(scratch);
