@@ -2,6 +2,7 @@ package io.tenure.api;
 
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.PartialValues;
 import io.tenure.api.spi.SavedJson;
 import io.tenure.api.spi.SurrogateEscapes;
 import io.tenure.api.spi.WholeReading;
@@ -35,9 +36,12 @@ public final class Json {
     return read(text, Json.class);
   }
 
-  /** The JSON that a caller would get for this record, list, map, string or number. */
+  /**
+   * The JSON that a caller would get for this record, list, map, string or number. It throws if the
+   * value was read without a member that a newer jar has stored.
+   */
   public static Json of(Object value) {
-    return parse(JsonMapping.VALUES.writeValueAsString(value));
+    return parse(PartialValues.textOfWhole(value));
   }
 
   /**

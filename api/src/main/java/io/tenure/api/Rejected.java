@@ -1,5 +1,6 @@
 package io.tenure.api;
 
+import io.tenure.api.spi.JsonMapping;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -37,7 +38,8 @@ public final class Rejected extends RuntimeException {
       throw new IllegalArgumentException("the code comes first, and is one word: " + code);
     }
     this.code = code;
-    this.data = data == null ? null : Json.of(data);
+    // Like a result, this may show a value that lacks a newer member, which Json.of refuses.
+    this.data = data == null ? null : Json.parse(JsonMapping.VALUES.writeValueAsString(data));
   }
 
   /** The code, if one was given. */

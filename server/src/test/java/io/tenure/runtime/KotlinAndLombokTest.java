@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
+import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
 import java.io.IOException;
@@ -189,6 +190,57 @@ class KotlinAndLombokTest {
     Json device = json("{'serial':4000000000,'timeout':'PT2M','parts':[4000000001]}");
 
     assertThat(Json.of(device.as(classOf("Device")))).isEqualTo(device);
+  }
+
+  @Test
+  void privatePropertyIsUnsignedOrADuration_jsonShowsWhatItMeans_andSavedBitsAreRead()
+      throws Exception {
+    Json meaning = json("{'count':4000000000,'period':'PT1S','offset':-1}");
+    Json bits = json("{'count':-294967296,'period':2000000000,'offset':-1}");
+    for (ClassLoader build : builds) {
+      Class<?> meter = build.loadClass("shop.Meter");
+      assertThat(Json.of(meaning.as(meter))).isEqualTo(meaning);
+      assertThat(Json.of(bits.as(meter))).isEqualTo(meaning);
+      assertThat(fromAClient(json("{'count':4000000000,'period':1,'offset':-1}"), meter))
+          .isEqualTo(meaning.as(meter));
+      assertThatThrownBy(() -> fromAClient(bits, meter)).hasMessageContaining("it would change");
+    }
+  }
+
+  @Test
+  void valueClassHoldsItsTypeParameter_itIsStoredButRefusedAsJson() throws Exception {
+    for (String sample : List.of("unboxed", "hidden", "boxed")) {
+      assertThat(carry(sample, Route.STATE))
+          .isEqualTo(classOf("ShopKt").getMethod(sample).invoke(null));
+      assertThatThrownBy(() -> carry(sample, Route.TO_AN_OBJECT))
+          .hasMessageContaining("Wrapper is a generic value class");
+    }
+    assertThatThrownBy(() -> fromAClient(json("{'id':1}"), classOf("Unboxed")))
+        .hasMessageContaining("Wrapper is a generic value class");
+  }
+
+  @Test
+  void mapHasADefault_itIsRefused() {
+    for (String sample : List.of("stock", "mutableStock")) {
+      for (Route route : List.of(Route.STATE, Route.TO_AN_OBJECT, Route.RESULT_OR_EFFECT)) {
+        assertThatThrownBy(() -> carry(sample, route))
+            .message()
+            .containsIgnoringCase("withDefault");
+      }
+    }
+  }
+
+  @Test
+  void kotlinViewIsStoredBesideWhatItShows_theValueIsRefused() throws Exception {
+    assertThat(carry("separateHistory", Route.STATE))
+        .hasToString("History(lines=[1, 2], newestFirst=[2, 1])");
+    for (String sample : List.of("linkedHistory", "linkedSamples")) {
+      assertThatThrownBy(() -> carry(sample, Route.STATE)).hasMessageContaining("a view of it");
+    }
+  }
+
+  private static Object fromAClient(Json json, Class<?> type) {
+    return Route.read(JsonMapping.ARGUMENTS, ByteString.copyFromUtf8(json.toString()), type);
   }
 
   private static Object carry(String sample, Route route) throws ReflectiveOperationException {

@@ -10,6 +10,8 @@ import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Effect;
+import io.tenure.api.Json;
+import io.tenure.api.Rejected;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.binding.JsonEncoder;
@@ -49,6 +51,7 @@ class RollbackTest {
   public static final class Older extends DurableObject {
     private final Cell<Note> cell = cell("cell", Note.class);
     private final Cell<Folder> folder = cell("folder", Folder.class);
+    private final Cell<Json> any = cell("any", Json.class);
     private final DurableMap<Note> notes = map("notes", Note.class);
     private final DurableLog<Note> log = log("log", Note.class);
 
@@ -72,6 +75,7 @@ class RollbackTest {
         case "unwrapped" ->
             object("other", "x")
                 .send("take", Map.of("flat", new Flat(cell.get(), new Renamed("t"))));
+        case "as Json" -> any.set(Json.of(notes.all()));
         case "effect" -> startEffect(new Archive(cell.get()));
         default -> throw new IllegalArgumentException(way);
       }
@@ -89,6 +93,16 @@ class RollbackTest {
         notes.put("a", note);
       }
       return note.text();
+    }
+
+    public void pullByName() {
+      any.set(object("other", "x").call("pop", Map.of()));
+    }
+
+    public void reject() {
+      if (cell.get() != null) {
+        throw new Rejected("taken", "it is taken", cell.get());
+      }
     }
 
     public String take(Note note) {
@@ -124,6 +138,7 @@ class RollbackTest {
           "message",
           "message by name",
           "unwrapped",
+          "as Json",
           "effect");
 
   static Stream<Object> leftEmpty() {
@@ -197,7 +212,27 @@ class RollbackTest {
         .contains("was read without", "Another jar may succeed");
   }
 
+  @Test
+  void valueIsTheResultOfACallByName_itArrivesOnlyIfItIsWhole() {
+    assertThat(pull(new With<>(null, "a"), "pullByName", "{}"))
+        .isEqualTo(TestObject.returned("null"));
+    assertThat(pull(new With<>(5, "a"), "pullByName", "{}"))
+        .isInstanceOf(Outcome.Failed.class)
+        .asString()
+        .contains("lacks a member", "Another jar may succeed");
+  }
+
+  @Test
+  void valueLacksAStoredMember_aRejectionMayShowIt() {
+    assertThat(afterRollback(new With<>(5, "a")).run("reject"))
+        .isInstanceOf(Outcome.Rejected.class);
+  }
+
   private static Outcome pull(Object newer, boolean keep) {
+    return pull(newer, "pull", "{'keep':" + keep + "}");
+  }
+
+  private static Outcome pull(Object newer, String method, String body) {
     var asCall =
         new Arguments(
             ByteString.EMPTY,
@@ -219,10 +254,10 @@ class RollbackTest {
           }
         };
     var caller = TestObject.of(Older.class).instance;
-    Arguments arguments = TestObject.body("{'keep':" + keep + "}");
-    caller.run("pull", arguments, state);
+    Arguments arguments = TestObject.body(body);
+    caller.run(method, arguments, state);
     journal.answer(new CallAnswer.Returned(popped.json()));
-    return caller.run("pull", arguments, state);
+    return caller.run(method, arguments, state);
   }
 
   @Test

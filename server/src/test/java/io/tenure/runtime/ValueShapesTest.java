@@ -278,6 +278,40 @@ class ValueShapesTest {
     assertThat(new ValueCodec(types, Suit.class).decode(stored)).isSameAs(Suit.HEARTS);
   }
 
+  record Slots(List<Object> all) {}
+
+  static final class Memo {
+    static final Object UNSET = new Object();
+    final Object content = UNSET;
+  }
+
+  static final class Guarded {
+    final Object lock = new Object();
+    int count = 1;
+  }
+
+  @Test
+  void valueHoldsABareObject_itIsRefusedUnlessThatIsItsOwnLock() {
+    for (Route route : List.of(Route.STATE, Route.TO_AN_OBJECT, Route.RESULT_OR_EFFECT)) {
+      for (Object value : List.of(new Memo(), new Slots(List.of(Memo.UNSET)))) {
+        assertThatThrownBy(() -> route.carry(value, value.getClass()))
+            .hasMessageContaining("a bare Object");
+      }
+      var guarded = new Guarded();
+      guarded.count = 2;
+      assertThat(((Guarded) route.carry(guarded, Guarded.class)).count).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void bareObjectThatAnEarlierReleaseStored_isRead() {
+    var codec = new ValueCodec(new DeclaredTypes(getClass().getClassLoader()), Slots.class);
+
+    var slots = (Slots) codec.decode(ByteString.fromHex("01010f01" + "03616c6c" + "1100010f00"));
+
+    assertThat(slots.all()).singleElement().isExactlyInstanceOf(Object.class);
+  }
+
   static final class Cart {
     static final Cart EMPTY = new Cart(List.of());
     final List<String> items;

@@ -56,7 +56,7 @@ data class House(val doors: List<Door>, val statuses: List<Status>)
 fun samples(): List<Any> = listOf(
     Task("water", true, null), Task("feed", false, "ann", "soon", 1, listOf("a")), Defaults(), Defaults(0),
     Line(Sku("a"), Cents(7), Cents(1), listOf(Sku("b")), 4u), Names(1, "u", true, true, "i", 2), Square(3), Id("x"),
-    Secondary(1, 2), Overloaded(1, 5),
+    Secondary(1, 2), Overloaded(1, 5), Meter(4000000000u, 90.seconds, -1), Keyed(Key(1)),
     Collections(
         buildList { add(1) }, buildMap { put(Colour.RED, buildSet { add(2) }) }, Colour.entries, intArrayOf(1).asList(),
         ArrayDeque(listOf(1L, 2L)), "a" to Instant.EPOCH, Triple(1, 2, Box(Id("y")))),
@@ -78,6 +78,25 @@ class Safe {
     fun lock() = apply { pin = 7 }
 }
 
+data class Meter(private val count: UInt, private val period: kotlin.time.Duration, private val offset: Int)
+@JvmInline value class Wrapper<T>(val content: T)
+@JvmInline value class Key<T>(val number: Long)
+data class Unboxed(val id: Wrapper<Long>)
+data class Hidden(private val id: Wrapper<Long>)
+data class Boxed(val ids: List<Wrapper<Long>>)
+data class Keyed(val key: Key<Task>)
+data class Stock(val counts: Map<String, Int>)
+data class History(val lines: List<Int>, val newestFirst: List<Int>)
+class Samples(val array: IntArray, val list: List<Int>)
+
+fun unboxed() = Unboxed(Wrapper(1))
+fun hidden() = Hidden(Wrapper(1))
+fun boxed() = Boxed(listOf(Wrapper(1)))
+fun stock() = Stock(mapOf("tea" to 1).withDefault { 0 })
+fun mutableStock() = Stock(mutableMapOf("tea" to 1).withDefault { 0 })
+fun linkedHistory() = mutableListOf(1, 2).let { History(it, it.asReversed()) }
+fun separateHistory() = History(mutableListOf(1, 2), mutableListOf(1, 2).asReversed())
+fun linkedSamples() = intArrayOf(1).let { Samples(it, it.asList()) }
 fun emptyBasket() = Basket("ann").apply { items.clear() }
 fun fullBasket() = Basket("ann").apply { items.add(Id("tea")) }
 fun ticket() = Ticket("ann").apply { code.toString() }

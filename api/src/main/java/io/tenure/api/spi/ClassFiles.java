@@ -7,9 +7,13 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
@@ -19,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Reads from class files what reflection does not show. It runs none of a class's code. */
 public final class ClassFiles {
@@ -35,6 +40,40 @@ public final class ClassFiles {
         .filter(Instruction.class::isInstance)
         .map(Instruction.class::cast)
         .toList();
+  }
+
+  /** Whether the field is only ever given a {@code new Object()} of its own, as a lock is. */
+  public static boolean holdsOwnObject(Field field) {
+    if (field.getGenericType() != Object.class
+        || (field.getModifiers() & (Modifier.FINAL | Modifier.PRIVATE)) == 0) {
+      return false;
+    }
+    String owner = field.getDeclaringClass().getName().replace('.', '/');
+    List<Instruction> code =
+        Arrays.stream(field.getDeclaringClass().getNestMembers())
+            .flatMap(type -> modelOf(type).stream())
+            .flatMap(type -> type.methods().stream())
+            .flatMap(method -> instructionsOf(method).stream())
+            .toList();
+    // Such an assignment is five instructions: aload_0, new, dup, the constructor's call and
+    // putfield.
+    List<Integer> puts =
+        IntStream.range(0, code.size())
+            .filter(
+                at ->
+                    code.get(at) instanceof FieldInstruction put
+                        && put.opcode() == Opcode.PUTFIELD
+                        && put.owner().asInternalName().equals(owner)
+                        && put.name().equalsString(field.getName()))
+            .boxed()
+            .toList();
+    return !puts.isEmpty()
+        && puts.stream()
+            .allMatch(
+                at ->
+                    at >= 4
+                        && code.get(at - 4).opcode() == Opcode.ALOAD_0
+                        && code.get(at - 3) instanceof NewObjectInstruction);
   }
 
   /** Empty for a class that was made at run time, such as a lambda's or a proxy's. */

@@ -20,6 +20,13 @@ import java.util.stream.Stream;
 public final class KotlinClasses {
   private static final String METADATA = "kotlin.Metadata";
 
+  // The numbers of fields in Kotlin's metadata.proto.
+  private static final int CLASS_FLAGS = 1;
+  private static final int CLASS_PROPERTY = 10;
+  private static final int PROPERTY_NAME = 2;
+  private static final int PROPERTY_TYPE = 3;
+  private static final int TYPE_CLASS = 6;
+
   /** The classes behind emptyList(), buildMap, asList() and the like, which are only elements. */
   private static final Pattern COLLECTIONS =
       Pattern.compile(
@@ -59,6 +66,16 @@ public final class KotlinClasses {
         && COLLECTIONS.matcher(type.getName()).matches();
   }
 
+  /** Whether this is a class behind asReversed() or asList(), which show a list or an array. */
+  public static boolean isView(Class<?> type) {
+    return isStandardCollection(type)
+        && (type.getName().contains(".Reversed") || type.getName().contains("$asList$"));
+  }
+
+  public static boolean isMapWithDefault(Class<?> type) {
+    return type.getName().startsWith("kotlin.") && type.getName().endsWith("MapWithDefaultImpl");
+  }
+
   /** Whether the field is the cache of a property that is declared {@code by lazy}. */
   public static boolean isLazyProperty(Field field) {
     return field.getName().endsWith("$delegate") && field.getType().getName().equals("kotlin.Lazy");
@@ -69,10 +86,7 @@ public final class KotlinClasses {
    * 17 or later, Kotlin lists them only among the strings of its own metadata.
    */
   static List<Class<?>> sealedSubtypesOf(Class<?> type) {
-    boolean isSealed =
-        metadataOf(type)
-            .filter(each -> saysSealed(String.join("", stringsOf(each, "d1"))))
-            .isPresent();
+    boolean isSealed = metadataOf(type).filter(KotlinClasses::saysSealed).isPresent();
     return isSealed
         ? classesNamedBy(type)
             .filter(
@@ -89,27 +103,32 @@ public final class KotlinClasses {
         .flatMap(text -> classOf(text, type.getClassLoader()).stream());
   }
 
-  /**
-   * The text has one byte in each character: a zero, a protobuf message with its length in front,
-   * and then the class's message. That begins with its flags, unless they are the usual ones.
-   */
-  private static boolean saysSealed(String bytes) {
-    int flagsTag = 0x08;
+  /** The class that a property has in the source, unless that is one of Kotlin's basic types. */
+  static Optional<Class<?>> classOfProperty(Class<?> owner, String name) {
+    return metadataOf(owner)
+        .flatMap(
+            metadata -> {
+              String[] strings = stringsOf(metadata, "d2");
+              return messageOf(metadata)
+                  .messages(CLASS_PROPERTY)
+                  .filter(
+                      each -> each.numbers(PROPERTY_NAME).anyMatch(at -> strings[at].equals(name)))
+                  .flatMap(property -> property.messages(PROPERTY_TYPE))
+                  .flatMap(type -> type.numbers(TYPE_CLASS))
+                  .findFirst()
+                  .flatMap(at -> classOf(strings[at], owner.getClassLoader()));
+            });
+  }
+
+  private static boolean saysSealed(Annotation metadata) {
     int sealedBits = 0x30;
-    int at = 1;
-    int length = 0;
-    for (int shift = 0; at < bytes.length(); shift += 7) {
-      char next = bytes.charAt(at++);
-      length |= (next & 0x7f) << shift;
-      if (next < 0x80) {
-        break;
-      }
-    }
-    at += length;
-    return bytes.startsWith("\0")
-        && at + 1 < bytes.length()
-        && bytes.charAt(at) == flagsTag
-        && (bytes.charAt(at + 1) & sealedBits) == sealedBits;
+    return messageOf(metadata)
+        .numbers(CLASS_FLAGS)
+        .anyMatch(flags -> (flags & sealedBits) == sealedBits);
+  }
+
+  private static KotlinMessage messageOf(Annotation metadata) {
+    return KotlinMessage.ofClass(String.join("", stringsOf(metadata, "d1")));
   }
 
   private static Optional<Class<?>> classOf(String descriptor, ClassLoader loader) {

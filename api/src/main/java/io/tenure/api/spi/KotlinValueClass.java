@@ -2,6 +2,7 @@ package io.tenure.api.spi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.api.Json;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
@@ -13,8 +14,9 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import tools.jackson.databind.DatabindContext;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.SerializationContext;
@@ -56,14 +58,20 @@ final class KotlinValueClass {
   private final Class<?> innermost;
 
   private final boolean isBoxed;
+  private final boolean isPrivateProperty;
+  private final boolean holdsTypeParameter;
   private final Method check;
   private final Method box;
   private final Method unbox;
 
-  private KotlinValueClass(Class<?> type, boolean isBoxed) {
+  private KotlinValueClass(Class<?> type, boolean isBoxed, boolean isPrivateProperty) {
     this.type = type;
     this.innermost = innermostOf(type);
     this.isBoxed = isBoxed;
+    this.isPrivateProperty = isPrivateProperty;
+    this.holdsTypeParameter =
+        innermost.getTypeParameters().length > 0
+            && !(LossGuard.userFields(innermost).getFirst().getGenericType() instanceof Class);
     this.unbox = method(type, "unbox-impl");
     this.box = method(type, "box-impl", unbox.getReturnType());
     this.check = method(type, "constructor-impl", unbox.getReturnType());
@@ -76,32 +84,81 @@ final class KotlinValueClass {
       if (!KotlinClasses.includes(owner)) {
         return Optional.empty();
       }
-      return unboxedIn(owner, propertyOf(member), member.getRawType())
-          .map(each -> new KotlinValueClass(each, /* isBoxed= */ false));
+      String property = propertyOf(member);
+      return unboxedIn(owner, property, member.getRawType())
+          .map(
+              each ->
+                  new KotlinValueClass(
+                      each, /* isBoxed= */ false, !hasGetter(owner, property, each)));
     }
     return Optional.<Class<?>>of(place.getRawType())
         .filter(KotlinValueClass::isValueClass)
-        .map(each -> new KotlinValueClass(each, /* isBoxed= */ true));
+        .map(
+            each ->
+                new KotlinValueClass(each, /* isBoxed= */ true, /* isPrivateProperty= */ false));
   }
 
   Converter<Object, Object> writing(JavaType declared) {
     return new Conversion(
-        declared, shownType(declared), held -> show(isBoxed ? call(unbox, held) : held));
+        declared,
+        shownType(declared),
+        (context, held) -> {
+          requireKnownInnerType(context, declared);
+          return show(isBoxed ? call(unbox, held) : held);
+        });
   }
 
   Converter<Object, Object> reading(JavaType declared) {
+    JavaType shownType = shownType(declared);
+    boolean mayBeBits = isPrivateProperty && showsMeaning();
     return new Conversion(
-        shownType(declared),
+        mayBeBits ? JsonMapping.VALUES.constructType(Json.class) : shownType,
         declared,
-        shown -> {
-          Object inner = call(check, null, innerOf(shown));
+        (context, shown) -> {
+          requireKnownInnerType(context, declared);
+          Object unchecked =
+              mayBeBits
+                  ? innerOfBitsOrMeaning((Json) shown, shownType, (DeserializationContext) context)
+                  : innerOf(shown);
+          Object inner = call(check, null, unchecked);
           return isBoxed ? call(box, null, inner) : inner;
         });
   }
 
+  /** The type argument is erased, so a Long would be read as an Integer, and a record as a map. */
+  private void requireKnownInnerType(DatabindContext context, JavaType declared) {
+    if (holdsTypeParameter) {
+      context.reportBadDefinition(
+          declared,
+          innermost.getSimpleName()
+              + " is a generic value class, so the type inside is unknown; use a data class");
+    }
+  }
+
+  /** JSON that version 0af4bc01 saved has the raw bits of a private property. */
+  private Object innerOfBitsOrMeaning(
+      Json shown, JavaType meaning, DeserializationContext context) {
+    Optional<Object> bits =
+        SavedJson.isReadBy(context) ? read(shown, unbox.getReturnType()) : Optional.empty();
+    return bits.or(() -> read(shown, meaning.getRawClass()).map(this::innerOf))
+        .orElseThrow(Misfit::new);
+  }
+
+  private static Optional<Object> read(Json json, Class<?> type) {
+    try {
+      return Optional.ofNullable(json.as(type));
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean showsMeaning() {
+    return UNSIGNED_BITS.containsKey(innermost.getName()) || isDuration();
+  }
+
   private JavaType shownType(JavaType declared) {
     TypeFactory types = JsonMapping.VALUES.getTypeFactory();
-    if (UNSIGNED_BITS.containsKey(innermost.getName()) || isDuration()) {
+    if (showsMeaning()) {
       return types.constructType(isDuration() ? Duration.class : BigInteger.class);
     }
     Field inner = LossGuard.userFields(type).getFirst();
@@ -162,7 +219,14 @@ final class KotlinValueClass {
   private static Optional<Class<?>> unboxedIn(Class<?> owner, String property, Class<?> held) {
     return KotlinClasses.classesNamedBy(owner)
         .filter(each -> isValueClass(each) && each != held && hasGetter(owner, property, each))
-        .findFirst();
+        .findFirst()
+        .or(
+            () ->
+                KotlinClasses.classOfProperty(owner, property)
+                    .filter(
+                        each ->
+                            isValueClass(each)
+                                && method(each, "unbox-impl").getReturnType() == held));
   }
 
   private static boolean isValueClass(Class<?> type) {
@@ -178,9 +242,7 @@ final class KotlinValueClass {
     };
   }
 
-  /**
-   * Only the name of a property's getter shows its value class: it ends in a hash of that class.
-   */
+  /** A getter's name ends in a hash of its value class. A private property has no getter. */
   private static boolean hasGetter(Class<?> owner, String property, Class<?> valueClass) {
     return Stream.of(";", "?;")
         .map(
@@ -225,12 +287,13 @@ final class KotlinValueClass {
     private static final long serialVersionUID = 1;
   }
 
-  private record Conversion(JavaType from, JavaType to, UnaryOperator<Object> function)
+  private record Conversion(
+      JavaType from, JavaType to, BiFunction<DatabindContext, Object, Object> function)
       implements Converter<Object, Object> {
     @Override
     public Object convert(DeserializationContext context, Object value) {
       try {
-        return value == null ? null : function.apply(value);
+        return value == null ? null : function.apply(context, value);
       } catch (Misfit _) {
         return context.reportInputMismatch(to, "it would change");
       }
@@ -238,7 +301,7 @@ final class KotlinValueClass {
 
     @Override
     public Object convert(SerializationContext context, Object value) {
-      return function.apply(value);
+      return function.apply(context, value);
     }
 
     @Override

@@ -279,8 +279,9 @@ public final class Invocations {
     try {
       return sent.readResult(json, type);
     } catch (UnfitValue e) {
-      throw Violation.jarMismatch(
-          Limits.shorten("the result of " + call + " does not fit its type"), e);
+      String why =
+          e.needsAnotherJar() ? " is refused: " + e.getMessage() : " does not fit its type";
+      throw Violation.jarMismatch(Limits.shorten("the result of " + call + why), e);
     }
   }
 

@@ -2,6 +2,7 @@ package io.tenure.runtime.values;
 
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
+import io.tenure.api.spi.KotlinClasses;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -15,9 +16,9 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /**
- * Finds what one of the JDK's views shows, such as the list behind a {@code subList}. No method
- * tells that, and most views have no serial form for {@link SerialFields} to read. So this reads
- * their private fields through {@code Unsafe}. It never writes one.
+ * Finds what a view of the JDK's or Kotlin's shows, such as the list behind a {@code subList}. No
+ * method tells that, and most views have no serial form for {@link SerialFields} to read. So this
+ * reads their private fields through {@code Unsafe}. It never writes one.
  */
 final class Backing {
   /** These keep their elements in a map, which may be a part of another set's. */
@@ -58,13 +59,14 @@ final class Backing {
   private static boolean isView(Class<?> type) {
     return SETS_ON_MAPS.contains(type)
         || type == ConcurrentHashMap.KeySetView.class
+        || KotlinClasses.isView(type)
         || (ClassLayout.isOfJdk(type) && !Modifier.isPublic(type.getModifiers()));
   }
 
   private static boolean holdsElements(Class<?> type) {
     return Collection.class.isAssignableFrom(type)
         || Map.class.isAssignableFrom(type)
-        || type == Object[].class;
+        || type.isArray();
   }
 
   private static Object read(Object view, Field field) {

@@ -106,11 +106,12 @@ sealed interface ClassLayout
             ? Container.MAP
             : Set.class.isAssignableFrom(type) ? Container.SET : Container.LIST;
     boolean isDeque = type.getSimpleName().equals("ArrayDeque");
+    boolean isView = KotlinClasses.isView(type);
     return new Contained(
         container,
         isDeque ? Struct.constructorWithoutParameters(type) : null,
-        /* hasIdentity= */ isDeque,
-        /* mayBeView= */ false);
+        /* hasIdentity= */ isDeque || isView,
+        /* mayBeView= */ isView);
   }
 
   private static ClassLayout inspectJdkClass(Class<?> type) {

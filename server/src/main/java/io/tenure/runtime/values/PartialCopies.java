@@ -1,5 +1,7 @@
 package io.tenure.runtime.values;
 
+import io.tenure.api.spi.PartialValues;
+import io.tenure.runtime.Violation;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -19,6 +21,21 @@ final class PartialCopies {
       lackedMembers.remove(gone);
     }
     lackedMembers.put(new Key(copy, collected), lackedMember);
+    PartialValues.refuseBy(PartialCopies::refusalAsJson);
+  }
+
+  private static Violation refusalAsJson(Object part) {
+    String lacked =
+        ClassLayout.of(part.getClass()) instanceof Struct struct
+            ? struct.partialCopies.memberLackedBy(part)
+            : null;
+    return lacked == null
+        ? null
+        : Violation.jarMismatch("Json.of cannot take this value: " + describe(lacked), null);
+  }
+
+  private static String describe(String lackedMember) {
+    return "it was read without " + lackedMember + ", which another jar has stored";
   }
 
   /** Null unless the value is one of them. */
@@ -30,8 +47,7 @@ final class PartialCopies {
   void requireWhole(Object value) {
     String lacked = memberLackedBy(value);
     if (lacked != null) {
-      throw UnfitValue.forAnotherJar(
-          "it was read without " + lacked + ", which another jar has stored");
+      throw UnfitValue.forAnotherJar(describe(lacked));
     }
   }
 

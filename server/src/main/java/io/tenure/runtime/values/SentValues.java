@@ -5,6 +5,7 @@ import static io.tenure.runtime.values.UnfitValue.nameOf;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.api.spi.GetterMarks;
+import io.tenure.api.spi.KotlinClasses;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Values that travel between objects as JSON, and become Java values again. The reader refuses a
@@ -79,11 +81,18 @@ public final class SentValues {
   /**
    * Reads a call's result. If the callee had read a part of it without a stored member, nothing
    * says which, so every part counts as partial.
+   *
+   * @throws UnfitValue if such a part may have become plain JSON, which cannot be followed
    */
   public Object readResult(ByteString json, Type type) {
     Object result = read(json, type);
     if (json.endsWith(END_OF_PARTIAL_RESULT)) {
-      for (Object part : new Traits(result, types.of(type)).visited) {
+      var traits = new Traits(result, types.of(type));
+      if (traits.hasPlainJson) {
+        throw UnfitValue.forAnotherJar(
+            "it lacks a member that another jar has stored, so it cannot be a Json or an Object");
+      }
+      for (Object part : traits.visited) {
         if (ClassLayout.of(part.getClass()) instanceof Struct struct
             && (struct.singletons == null || !struct.singletons.include(part))) {
           struct.partialCopies.add(part, "a member");
@@ -143,6 +152,9 @@ public final class SentValues {
     /** Whether some part of it is more than a scalar or a container. */
     boolean mayBeChanged;
 
+    /** Whether some part is JSON that no record or class was made of. */
+    boolean hasPlainJson;
+
     private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>(4));
 
     Traits(Object value, DeclaredType declared) {
@@ -151,6 +163,14 @@ public final class SentValues {
 
     /** A place of type Object asks for JSON's own kinds of value, and gets them. */
     private void visit(Object value, DeclaredType declared) {
+      hasPlainJson |=
+          value instanceof Json
+              || value instanceof JsonNode
+              || (declared.boxed == Object.class
+                  && (value instanceof Map || value instanceof Collection));
+      if (value != null && value.getClass() == Object.class) {
+        found.add("a bare Object, which is nothing but its identity");
+      }
       // A method that is called by its name may be given a stand-in, such as a map for a record.
       if (declared.boxed == Object.class || !declared.boxed.isInstance(value)) {
         return;
@@ -163,6 +183,9 @@ public final class SentValues {
         }
         case Map<?, ?> map -> {
           noteOrder(value, declared);
+          if (KotlinClasses.isMapWithDefault(map.getClass())) {
+            found.add("a map made by withDefault");
+          }
           map.entrySet().forEach(entry -> visitEntry(entry, declared));
         }
         case Map.Entry<?, ?> entry -> visitEntry(entry, declared);
@@ -202,7 +225,7 @@ public final class SentValues {
         DeclaredType[] members =
             (isSubclass ? declared.narrowedTo(actual) : declared).members(struct);
         for (int i = 0; i < members.length; i++) {
-          if (!IgnoredMembers.has(actual, struct.members[i].name)) {
+          if (!struct.members[i].isLock && !IgnoredMembers.has(actual, struct.members[i].name)) {
             visit(struct.members[i].get(value), members[i]);
           }
         }

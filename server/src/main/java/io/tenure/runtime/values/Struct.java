@@ -2,6 +2,7 @@ package io.tenure.runtime.values;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.api.spi.ClassFiles;
 import io.tenure.api.spi.KotlinClasses;
 import io.tenure.api.spi.Singletons;
 import java.lang.reflect.Array;
@@ -41,12 +42,16 @@ final class Struct implements ClassLayout {
     /** What a record's component is if it is not stored. */
     final Object ifAbsent;
 
+    /** Whether it holds an object that its owner made for itself, so that a copy does as well. */
+    final boolean isLock;
+
     private Member(String name, Field field) {
       this.name = name;
       this.nameBytes = name.getBytes(UTF_8);
       this.field = field;
       this.zero = Array.get(Array.newInstance(field.getType(), 1), 0);
       this.ifAbsent = field.getType() == Optional.class ? Optional.empty() : zero;
+      this.isLock = !field.getDeclaringClass().isRecord() && ClassFiles.holdsOwnObject(field);
       field.setAccessible(true);
     }
 

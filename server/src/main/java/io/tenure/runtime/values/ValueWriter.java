@@ -58,6 +58,9 @@ final class ValueWriter {
   /** Null until there is one. */
   private Notes notes;
 
+  /** What the latest member that is a lock holds. Null until there is one. */
+  private Object lastLock;
+
   private int depth;
   private boolean needsReadBack;
   private boolean hasUndeclaredClass;
@@ -90,9 +93,6 @@ final class ValueWriter {
 
   /** Writes a value that is not a part of another. */
   void writeWhole(Object value, DeclaredType declared) {
-    if (value != null && value.getClass() == Object.class) {
-      throw new UnfitValue("a bare Object is nothing but its identity; use an enum as a marker");
-    }
     isStoring = true;
     int start = out.size();
     write(value, declared);
@@ -158,9 +158,18 @@ final class ValueWriter {
     if (!hasIdentity(layout)) {
       writeComposite(value, layout, declared);
     } else if (!writeReference(value)) {
+      refuseBareObject(value);
       int offset = out.size();
       writeComposite(value, layout, declared);
       offsets.put(value, offset);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void refuseBareObject(Object value) {
+    if (value.getClass() == Object.class && isStoring && value != lastLock) {
+      throw new UnfitValue(
+          "a bare Object is nothing but its identity; use an enum as a marker, and give a lock a private field and a new Object() of its own");
     }
   }
 
@@ -249,6 +258,9 @@ final class ValueWriter {
         Object part = member.get(value);
         if (isStoring && struct.isUnset(i, part)) {
           notes().addUnset(out.size());
+        }
+        if (member.isLock) {
+          lastLock = part;
         }
         write(part, memberTypes[i]);
       } catch (UnfitValue e) {
