@@ -23,6 +23,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Cold starts](cold-starts.md)
 - [The garbage collector](collector.md)
 - [The console](console.md)
+- [What the changes of 0.2.0 cost `peak`](cost-of-0.2.0.md)
 - [CPU for a request at moderate load](cpu-per-request.md)
 - [Dead letters](dead-letters.md)
 - [Deleting and listing objects, and counting a map](deleting-and-listing.md)

@@ -52,3 +52,13 @@ fault by which a reload could apply a call twice, or let a read-only token write
 
 A plain write costs what it did. `HostCosts counter 20000 60000` on five cores of a shared machine, two alternating runs each and the last two rounds of each run, gave 11.2 to 12.7 µs a call for 0af4bc01 and 11.1 to 12.3 µs after
 the change. A live counter takes 765 bytes instead of 739.
+
+## What a rolling upgrade costs
+
+Until the format rises, a new host makes plain calls, and has neither the call logs nor the write barrier that made those safe. Four test classes of 0af4bc01, run on new hosts
+at the first format, failed 131 of their 211 cases, a few only because they are obsolete. An ordinary program is among them: an alarm passes on its sum, its owner crashes,
+a client writes, and both objects keep the amount. `TallyStormTest` at the first format failed one seed of 20.
+
+Three ways out were considered, and none was built. Writing call logs only at the first format takes an estimated 70 lines, but the barrier would have to come back too.
+Holding back alarms, hooks and messages that make writing calls until the format rises is safe for those, but stops them for the whole upgrade. Atomic calls between
+new hosts alone are unsafe, since an old host may take over a prepared callee. Stopping all nodes for the upgrade shortens the window to a few seconds, so the changelog advises that.
