@@ -36,6 +36,14 @@ Kotlin's reflection and coroutines, POI, PDFBox, OkHttp, Apache HttpClient, Reac
 With those changes all 24 worked, twice. Three nodes that shared two cores were ready after 22 s with that jar, and had all reloaded it 8 s after the build (one run).
 `ReleaseArchiveTest` keeps a smaller set, with Bouncy Castle, HikariCP, Logback, Log4j, Jackson 2 and protobuf 4.
 
+A second trial ran 29 libraries on this loader and on 0af4bc01's, among them Hibernate, jOOQ, Liquibase, MyBatis, Guice and Rhino. Only ClassGraph failed, on both, for want of `Unsafe`. It found three other faults:
+
+| Failure | Change |
+|---|---|
+| A URL that was resolved against a resource's inherited our handler. A name from the jar's root was malformed, and a name in another jar was read from the wrong one | `EntryUrls` leaves parsing and other jars to the JDK |
+| Once the temporary folder was emptied, Spring could not scan a library | `OpenJar` has its file unpacked again |
+| With `--reload`, each node left its copy of the application behind | The copy lies in the folder of the libraries |
+
 ## Left as it is
 
 An application cannot bring its own Jackson 3. If it did, the host would silently ignore annotations such as `@JsonSerialize`, whose classes would no longer be the host's.

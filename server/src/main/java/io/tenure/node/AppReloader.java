@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.loading.UnpackedLibraries;
 import io.tenure.yjs.Yjs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,7 +46,7 @@ final class AppReloader {
     var fresh = new ArrayList<Path>();
     try {
       for (Path jar : options.jars) {
-        fresh.add(Files.createTempFile("tenure-", "-" + jar.getFileName()));
+        fresh.add(Files.createTempFile(UnpackedLibraries.folder(), "app-", "-" + jar.getFileName()));
         Files.write(fresh.getLast(), Files.readAllBytes(jar));
       }
       Application loaded = loadFrom(fresh);

@@ -7,6 +7,7 @@ import io.tenure.runtime.Application;
 import io.tenure.runtime.Jars;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.TestObject;
+import io.tenure.runtime.loading.UnpackedLibraries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,11 @@ class AppReloaderTest {
     pollTwice();
 
     assertThat(get()).isEqualTo("'second'");
+  }
+
+  @Test
+  void jarIsCopied_intoTheFolderThatGoesWithTheProcess() throws IOException {
+    assertThat(UnpackedLibraries.folder()).isDirectoryContaining("glob:**-app.jar");
   }
 
   @Test

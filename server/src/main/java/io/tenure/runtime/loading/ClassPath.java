@@ -57,11 +57,11 @@ final class ClassPath {
       return;
     }
     try {
-      var jar = new OpenJar(absolute);
+      var jar = new OpenJar(() -> absolute);
       jars.add(jar);
       List<String> named = jar.manifestClassPath();
       for (JarEntry library : librariesOf(jar, named)) {
-        jars.add(new OpenJar(unpack(jar, library)));
+        jars.add(unpack(jar, library));
       }
       named.stream().flatMap(name -> fileBeside(absolute, name)).forEach(this::add);
     } catch (IOException e) {
@@ -91,9 +91,9 @@ final class ClassPath {
     }
   }
 
-  private static Path unpack(OpenJar jar, JarEntry library) {
+  private static OpenJar unpack(OpenJar jar, JarEntry library) {
     try {
-      return UnpackedLibraries.fileOf(jar, library);
+      return new OpenJar(() -> UnpackedLibraries.fileOf(jar, library));
     } catch (IOException e) {
       throw new ApplicationException(
           "cannot unpack %s from %s into a temporary folder: %s".formatted(library, jar.path(), e),

@@ -3,13 +3,8 @@ package io.tenure.runtime.loading;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.JarURLConnection;
-import java.net.MalformedURLException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.URL;
-import java.net.URLConnection;
-import java.net.URLStreamHandler;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -30,31 +25,47 @@ import java.util.zip.ZipFile;
  * since a host grants nothing by them, and a build that merges jars leaves them invalid.
  */
 final class OpenJar {
+  /** Gives the jar's file. If that is a temporary one and has been deleted, it makes another. */
+  interface Origin {
+    Path file() throws IOException;
+  }
+
+  private final Origin origin;
   private final Path path;
   private final JarFile file;
   private final Manifest manifest;
   private final CodeSource source;
-  private final URLStreamHandler handler =
-      new URLStreamHandler() {
-        @Override
-        protected URLConnection openConnection(URL url) throws IOException {
-          return new Connection(url);
-        }
-      };
+  private final long lastModifiedMillis;
 
-  OpenJar(Path path) throws IOException {
-    this.path = path;
+  OpenJar(Origin origin) throws IOException {
+    this.origin = origin;
+    this.path = origin.file();
     this.file = open(path);
+    this.lastModifiedMillis = path.toFile().lastModified();
     this.manifest = Objects.requireNonNullElseGet(file.getManifest(), Manifest::new);
     this.source = new CodeSource(path.toUri().toURL(), (CodeSigner[]) null);
   }
 
-  private static JarFile open(Path path) throws IOException {
+  static JarFile open(Path path) throws IOException {
     return new JarFile(path.toFile(), /* verify= */ false, ZipFile.OPEN_READ, Runtime.version());
   }
 
   Path path() {
     return path;
+  }
+
+  /** Where a library can open this jar now. Systems delete temporary files after some days. */
+  Path presentPath() {
+    try {
+      return Files.exists(path) ? path : origin.file();
+    } catch (IOException _) {
+      // The entries can still be read from the file that is open.
+      return path;
+    }
+  }
+
+  long lastModifiedMillis() {
+    return lastModifiedMillis;
   }
 
   CodeSource source() {
@@ -73,7 +84,7 @@ final class OpenJar {
     return file.getInputStream(entry(name));
   }
 
-  private JarEntry entry(String name) throws FileNotFoundException {
+  JarEntry entry(String name) throws FileNotFoundException {
     JarEntry entry = name == null ? null : file.getJarEntry(name);
     if (entry == null) {
       throw new FileNotFoundException(name + " is not in " + path);
@@ -83,12 +94,7 @@ final class OpenJar {
 
   /** An ordinary {@code jar:} URL, except that it reads from the file that is open already. */
   URL urlOf(String name) {
-    try {
-      String entry = new URI(null, null, "/" + name, null).toASCIIString();
-      return URL.of(new URI("jar:" + source.getLocation() + "!" + entry), handler);
-    } catch (URISyntaxException | MalformedURLException e) {
-      throw new IllegalArgumentException("no URL can name " + name, e);
-    }
+    return EntryUrls.of(this, presentPath(), name);
   }
 
   List<String> manifestClassPath() {
@@ -101,41 +107,5 @@ final class OpenJar {
     Attributes own = manifest.getAttributes(packageName.replace('.', '/') + "/");
     return (own != null && own.containsKey(name) ? own : manifest.getMainAttributes())
         .getValue(name);
-  }
-
-  private final class Connection extends JarURLConnection {
-    Connection(URL url) throws MalformedURLException {
-      super(url);
-    }
-
-    @Override
-    public void connect() throws IOException {
-      entry(getEntryName());
-    }
-
-    @Override
-    public InputStream getInputStream() throws IOException {
-      return read(getEntryName());
-    }
-
-    @Override
-    public JarEntry getJarEntry() throws IOException {
-      return entry(getEntryName());
-    }
-
-    @Override
-    public long getContentLengthLong() {
-      try {
-        return entry(getEntryName()).getSize();
-      } catch (FileNotFoundException _) {
-        return -1;
-      }
-    }
-
-    /** The caller gets a file of its own, since libraries that scan a jar close it afterwards. */
-    @Override
-    public JarFile getJarFile() throws IOException {
-      return open(path);
-    }
   }
 }

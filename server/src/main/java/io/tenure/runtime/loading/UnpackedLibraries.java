@@ -21,7 +21,7 @@ import java.util.jar.JarEntry;
  * <p>The process deletes the folder when it ends. It holds a lock in the folder until then, so that
  * the next process can tell the folder of one that was killed, and delete that.
  */
-final class UnpackedLibraries {
+public final class UnpackedLibraries {
   private static final String PREFIX = "tenure-libraries-";
   private static final String LOCK = "lock";
 
@@ -46,15 +46,20 @@ final class UnpackedLibraries {
     }
   }
 
-  static synchronized Path fileOf(OpenJar jar, JarEntry library) throws IOException {
+  /** Makes the folder if it is missing. Other copies of jars may be put there too. */
+  public static synchronized Path folder() throws IOException {
     if (ofThisProcess == null || !Files.isDirectory(ofThisProcess.folder)) {
       ofThisProcess = new UnpackedLibraries(Path.of(System.getProperty("java.io.tmpdir")));
       Path folder = ofThisProcess.folder;
       Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(folder)));
     }
+    return ofThisProcess.folder;
+  }
+
+  static synchronized Path fileOf(OpenJar jar, JarEntry library) throws IOException {
     String name = library.getName().substring(library.getName().lastIndexOf('/') + 1);
     Path file =
-        ofThisProcess.folder.resolve(
+        folder().resolve(
             "%08x%x-%s".formatted(library.getCrc(), library.getSize(), name));
     if (!Files.exists(file)) {
       try (InputStream in = jar.read(library.getName())) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.FileSystem;
@@ -111,6 +112,39 @@ class LibrariesTest {
 
     assertThat(loader.loadClass("A").getClassLoader()).isSameAs(loader);
     assertThat(read(loader.getResource("text"))).isEqualTo("kept");
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // Libraries resolve URLs in this way.
+  void aResourcesUrl_resolvesComparesAndDescribesAsTheJdksDoes() throws IOException {
+    Path other = jar("A", "", "text", "other");
+    var loader = JarLoader.of(List.of(jar("App", "", "mail/a.html", "hello", "text", "own")));
+    URL page = loader.getResource("mail/a.html");
+    URL plain = URI.create(page.toString()).toURL();
+
+    assertThat(read(new URL(page, "jar:" + other.toUri() + "!/text"))).isEqualTo("other");
+    assertThat(read(new URL(page, "/text"))).isEqualTo("own");
+    assertThat(read(new URL(page, "../text"))).isEqualTo("own");
+    assertThat(page).isEqualTo(plain).hasSameHashCodeAs(plain);
+    assertThat(page.openConnection().getContentType()).isEqualTo("text/html");
+    assertThat(page.openConnection().getLastModified()).isPositive();
+  }
+
+  @Test
+  void anUnpackedLibraryIsDeleted_itCanStillBeScanned() throws Exception {
+    Path app = jar("App", "");
+    carry(app, "deleted", jar("A", "", "db/V1.sql", "create"));
+    var loader = JarLoader.of(List.of(app));
+    Path unpacked = locationOf(loader.loadClass("A"));
+
+    Files.delete(unpacked);
+    URL script = loader.getResource("db/V1.sql");
+    assertThat(read(URI.create(script.toString()).toURL())).isEqualTo("create");
+
+    Files.delete(unpacked);
+    try (var scanned = ((JarURLConnection) script.openConnection()).getJarFile()) {
+      assertThat(scanned.getEntry("db/V1.sql")).isNotNull();
+    }
   }
 
   @Test
