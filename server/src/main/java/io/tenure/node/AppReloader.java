@@ -46,7 +46,8 @@ final class AppReloader {
     var fresh = new ArrayList<Path>();
     try {
       for (Path jar : options.jars) {
-        fresh.add(Files.createTempFile(UnpackedLibraries.folder(), "app-", "-" + jar.getFileName()));
+        fresh.add(
+            Files.createTempFile(UnpackedLibraries.folder(), "app-", "-" + jar.getFileName()));
         Files.write(fresh.getLast(), Files.readAllBytes(jar));
       }
       Application loaded = loadFrom(fresh);

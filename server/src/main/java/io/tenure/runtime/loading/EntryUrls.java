@@ -17,8 +17,8 @@ import java.util.jar.JarFile;
 
 /**
  * Makes {@code jar:} URLs that read from an {@link OpenJar}. A URL that is resolved against one of
- * them inherits this handler, even if it names another jar. So parsing, comparing and all other jars
- * are left to the JDK's own handler.
+ * them inherits this handler, even if it names another jar. So parsing, comparing and all other
+ * jars are left to the JDK's own handler.
  */
 final class EntryUrls extends URLStreamHandler {
   private final OpenJar jar;

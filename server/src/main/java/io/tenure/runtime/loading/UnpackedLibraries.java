@@ -58,9 +58,7 @@ public final class UnpackedLibraries {
 
   static synchronized Path fileOf(OpenJar jar, JarEntry library) throws IOException {
     String name = library.getName().substring(library.getName().lastIndexOf('/') + 1);
-    Path file =
-        folder().resolve(
-            "%08x%x-%s".formatted(library.getCrc(), library.getSize(), name));
+    Path file = folder().resolve("%08x%x-%s".formatted(library.getCrc(), library.getSize(), name));
     if (!Files.exists(file)) {
       try (InputStream in = jar.read(library.getName())) {
         Files.copy(in, file.resolveSibling("next"), REPLACE_EXISTING);
