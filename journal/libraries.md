@@ -41,7 +41,7 @@ A second trial ran 29 libraries on this loader and on 0af4bc01's, among them Hib
 | Failure | Change |
 |---|---|
 | A URL that was resolved against a resource's inherited our handler. A name from the jar's root was malformed, and a name in another jar was read from the wrong one | `EntryUrls` leaves parsing and other jars to the JDK |
-| Once the temporary folder was emptied, Spring could not scan a library | `OpenJar` has its file unpacked again |
+| Once the temporary folder was emptied, Spring could not scan a library, and under `--reload` Flyway silently found no migration | `OpenJar` has its file unpacked again, and a node that has lost its copy reloads |
 | With `--reload`, each node left its copy of the application behind | The copy lies in the folder of the libraries |
 
 ## Left as it is

@@ -93,6 +93,12 @@ final class AppReloader {
 
   /** Reloads once the files have changed, and then stayed the same from one poll to the next. */
   void poll(Consumer<Application> deploy) {
+    if (!copies.stream().allMatch(Files::exists)) {
+      // The system has cleaned its temporary folder. Libraries that scan the jar need a new copy.
+      delete(copies);
+      copies = List.of();
+      loadedStamps = List.of();
+    }
     List<String> stamps = stamps();
     boolean isSettled = !stamps.isEmpty() && stamps.equals(polledStamps);
     polledStamps = stamps;

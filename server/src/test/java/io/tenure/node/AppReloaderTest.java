@@ -76,7 +76,13 @@ class AppReloaderTest {
   }
 
   @Test
-  void jarIsCopied_intoTheFolderThatGoesWithTheProcess() throws IOException {
+  void copyIsDeleted_anotherIsMadeInTheFolderThatGoesWithTheProcess() throws IOException {
+    try (var copies = Files.newDirectoryStream(UnpackedLibraries.folder(), "app-*")) {
+      copies.forEach(copy -> copy.toFile().delete());
+    }
+
+    pollTwice();
+
     assertThat(UnpackedLibraries.folder()).isDirectoryContaining("glob:**-app.jar");
   }
 
