@@ -44,6 +44,9 @@ A second trial ran 29 libraries on this loader and on 0af4bc01's, among them Hib
 | Once the temporary folder was emptied, Spring could not scan a library, and under `--reload` Flyway silently found no migration | `OpenJar` has its file unpacked again, and a node that has lost its copy reloads |
 | With `--reload`, each node left its copy of the application behind | The copy lies in the folder of the libraries |
 
+Old loaders also outlived their reloads. We suspected the libraries, but a heap dump showed a chain of `TurnThread`s: each held the slow turn that had caused its start, and that turn held the thread before.
+So a host kept every turn that had lost its loop, with its request, whether or not it reloaded. A thread now forgets its work when it starts.
+
 ## Left as it is
 
 An application cannot bring its own Jackson 3. If it did, the host would silently ignore annotations such as `@JsonSerialize`, whose classes would no longer be the host's.

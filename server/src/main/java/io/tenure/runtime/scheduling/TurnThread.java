@@ -19,7 +19,12 @@ public final class TurnThread extends Thread {
 
   public final LargeArrays largeArrays = new LargeArrays();
 
-  private final Runnable work;
+  /**
+   * Null once the thread runs. A loop's new thread is given the slow turn that kept its old one, so
+   * this field would otherwise hold a chain of all the slow turns that the loop has ever run.
+   */
+  private Runnable work;
+
   private volatile int systemId;
 
   /** Null until it is told to stop. */
@@ -52,7 +57,9 @@ public final class TurnThread extends Thread {
   @Override
   public void run() {
     systemId = Niceness.idOfThisThread();
-    work.run();
+    Runnable taken = work;
+    work = null;
+    taken.run();
   }
 
   public void throwIfToldToStop(boolean isAtLoop) {
