@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.loading.UnpackedLibraries;
 import io.tenure.yjs.Yjs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,7 +46,8 @@ final class AppReloader {
     var fresh = new ArrayList<Path>();
     try {
       for (Path jar : options.jars) {
-        fresh.add(Files.createTempFile("tenure-", "-" + jar.getFileName()));
+        fresh.add(
+            Files.createTempFile(UnpackedLibraries.folder(), "app-", "-" + jar.getFileName()));
         Files.write(fresh.getLast(), Files.readAllBytes(jar));
       }
       Application loaded = loadFrom(fresh);
@@ -91,6 +93,12 @@ final class AppReloader {
 
   /** Reloads once the files have changed, and then stayed the same from one poll to the next. */
   void poll(Consumer<Application> deploy) {
+    if (!copies.stream().allMatch(Files::exists)) {
+      // The system has cleaned its temporary folder. Libraries that scan the jar need a new copy.
+      delete(copies);
+      copies = List.of();
+      loadedStamps = List.of();
+    }
     List<String> stamps = stamps();
     boolean isSettled = !stamps.isEmpty() && stamps.equals(polledStamps);
     polledStamps = stamps;

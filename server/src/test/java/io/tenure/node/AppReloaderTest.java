@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Jars;
 import io.tenure.runtime.TestObject;
+import io.tenure.runtime.loading.UnpackedLibraries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,17 @@ class AppReloaderTest {
     pollTwice();
 
     assertThat(get()).isEqualTo("'second'");
+  }
+
+  @Test
+  void copyIsDeleted_anotherIsMadeInTheFolderThatGoesWithTheProcess() throws IOException {
+    try (var copies = Files.newDirectoryStream(UnpackedLibraries.folder(), "app-*")) {
+      copies.forEach(copy -> copy.toFile().delete());
+    }
+
+    pollTwice();
+
+    assertThat(UnpackedLibraries.folder()).isDirectoryContaining("glob:**-app.jar");
   }
 
   @Test
