@@ -32,7 +32,7 @@ public final class BankStorm {
     WILD_CLOCKS;
 
     LongStream seeds() {
-      return LongStream.iterate(ordinal(), seed -> seed + values().length);
+      return LongStream.iterate(List.of(values()).indexOf(this), seed -> seed + values().length);
     }
   }
 
