@@ -35,3 +35,9 @@ The storm's first alarm was false. A nested call inherits its caller's short dea
 
 The storms found none in the protocol. `checks/upgrade.js` found two in the code for turns that 0af4bc01 left half done, both for a turn that passes on `now()`.
 While builds were mixed, a hook that had thrown ran with a fresh clock and paid another object. And a message's run with a fresh clock got `key_reused`, which counted as its final outcome.
+
+## A queue is no deadlock
+
+The storm without faults first took every time-out for a deadlock, and seed 15 failed, the only one of 200. A trace showed that the call had waited for no lock. One account had more
+clients than it could serve, at one to four seconds for each turn, and finished turn after turn. A message that had queued for eight of its nine seconds then called a free object, and ran out of
+time. `TimeoutWatch` now excuses a transfer whose first call came over five seconds after it was first sent. The workload and the seeds are the same.

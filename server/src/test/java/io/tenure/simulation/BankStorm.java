@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class BankStorm {
   enum Kind {
-    /** No faults. A deadlock would end in a time-out, so here none is allowed. */
+    /** No faults. A deadlock would end in a time-out, which the {@link TimeoutWatch} finds. */
     CALM,
     FAULTS,
     /** Faults, while accounts move between the shards and hosts hand their objects over. */
@@ -44,6 +44,7 @@ public final class BankStorm {
   private final World world;
   private final SimCluster cluster;
   private final Transfers transfers;
+  private final TimeoutWatch timeouts;
   private final List<SimSocket> sockets = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();
   private boolean isOver;
@@ -53,6 +54,7 @@ public final class BankStorm {
     bench = new Workbench(seed, Duration.ofHours(1), kind != Kind.WILD_CLOCKS, Bank.class);
     world = bench.world;
     cluster = bench.cluster;
+    timeouts = new TimeoutWatch(world, cluster.network);
     transfers = new Transfers("bank", world.pick(List.of(5, 6, 10)), world.random.split());
     if (kind == Kind.WILD_CLOCKS) {
       transfers.drawNoPeeks();
@@ -140,6 +142,9 @@ public final class BankStorm {
         result -> {
           transfer.answered(answer(transfer, result));
           counts.merge("answered " + result.code().word, 1, Integer::sum);
+          if (result.code().word.equals("timeout")) {
+            timeouts.timedOut(transfer.id());
+          }
           if (result.code().isRetryable() && retries > 0) {
             world.after(world.nanosBetween(0, 1000), () -> send(transfer, retries - 1));
           }
@@ -187,9 +192,9 @@ public final class BankStorm {
     }
     counts.putAll(audit.counts());
     counts.put("restores", backup.exists() ? 1 : 0);
-    if (kind == Kind.CALM
-        && (counts.containsKey("answered timeout") || counts.containsKey("caught long timeout"))) {
-      throw new AssertionError("deadlock: calls timed out without any fault: " + counts);
+    audit.slowSteps().forEach(timeouts::timedOut);
+    if (kind == Kind.CALM && !timeouts.unexplained().isEmpty()) {
+      throw new AssertionError("deadlock: timed out without any fault: " + timeouts.unexplained());
     }
     return counts;
   }
