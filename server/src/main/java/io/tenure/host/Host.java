@@ -237,7 +237,7 @@ public final class Host implements Receiver {
 
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
   public void dropInstances() {
-    residences.values().forEach(shard -> shard.forEachActivation(Activation::dropOldClasses));
+    residences.values().forEach(shard -> shard.forEachActivation(Activation::discardInstance));
   }
 
   /** Gives up every object as soon as its running call has ended, but keeps taking new ones. */

@@ -37,7 +37,7 @@ public final class Application {
   private static final Duration SPARING_TIME = Duration.ofMinutes(31);
 
   /** It is replaced whole, and never changed once other threads can see it. */
-  private volatile Map<String, UserType> types = new HashMap<>();
+  private volatile Map<String, ReloadableType> types = new HashMap<>();
 
   private Environment environment;
 
@@ -59,7 +59,7 @@ public final class Application {
     classes.forEach(type -> byName.put(typeName(type), type));
     for (Class<?> type : classes) {
       String name = typeName(type);
-      UserType other = types.put(name, inspect(name, type, byName));
+      ReloadableType other = types.put(name, new ReloadableType(inspect(name, type, byName)));
       if (other != null) {
         throw new ApplicationException(
             "%s and %s would both be the type '%s'; rename one"
@@ -110,7 +110,7 @@ public final class Application {
     return digest;
   }
 
-  /** The type as the present jars have it. It stays as it is when they are reloaded or replaced. */
+  /** The type as the present jars have it. It keeps to those jars when they are replaced. */
   public Optional<ObjectType> type(String name) {
     return Optional.ofNullable(types.get(name));
   }
@@ -124,14 +124,14 @@ public final class Application {
    */
   public List<Class<?>> referredClasses() {
     return types.values().stream()
-        .flatMap(type -> type.invocations().referredClasses().stream())
+        .flatMap(type -> type.present().invocations().referredClasses().stream())
         .toList();
   }
 
   /** The present classes, by their type names. */
   SortedMap<String, Class<?>> classes() {
     var classes = new TreeMap<String, Class<?>>();
-    types.forEach((name, type) -> classes.put(name, type.javaClass()));
+    types.forEach((name, type) -> classes.put(name, type.present().javaClass()));
     return classes;
   }
 
@@ -171,9 +171,7 @@ public final class Application {
     loader = loader.afresh();
     Map<String, Class<?>> byName = new HashMap<>();
     types.forEach((name, type) -> byName.put(name, classNamed(type.className(), loader)));
-    Map<String, UserType> fresh = new HashMap<>();
-    byName.forEach((name, type) -> fresh.put(name, inspect(name, type, byName)));
-    types = fresh;
+    types.forEach((name, type) -> type.replaceWith(inspect(name, byName.get(name), byName)));
   }
 
   private synchronized void stopUpTo(JarLoader old) {

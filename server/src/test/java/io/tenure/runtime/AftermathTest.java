@@ -60,6 +60,7 @@ class AftermathTest {
   private static Path jar;
 
   private final Application application = Application.load(List.of(jar));
+  private final ObjectType type = application.type("job").orElseThrow();
 
   @AutoClose private final HostLoop loop = new HostLoop("host", Duration.ofMillis(500));
 
@@ -95,8 +96,8 @@ class AftermathTest {
 
   @Test
   void classThatAnOverflowBroke_isLoadedAfresh_andCallsMayBeRetriedMeanwhile() throws Exception {
-    Thread.ofPlatform().name("deep").start(() -> new TestObject(type()).run("fragile")).join();
-    assertThat(new TestObject(type()).run("fragile")).isInstanceOf(Outcome.Unavailable.class);
+    Thread.ofPlatform().name("deep").start(() -> new TestObject(type).run("fragile")).join();
+    assertThat(new TestObject(type).run("fragile")).isInstanceOf(Outcome.Unavailable.class);
     mendIfDamaged();
     assertThat(call("fragile")).isEqualTo("1");
     assertThat(application.brokenSharedClass()).isEmpty();
@@ -104,14 +105,14 @@ class AftermathTest {
 
   @Test
   void classWhoseInitialiserHasABug_justFailsItsCalls() {
-    new TestObject(type()).run("faulty");
-    assertThat(new TestObject(type()).run("faulty")).isInstanceOf(Outcome.Failed.class);
+    new TestObject(type).run("faulty");
+    assertThat(new TestObject(type).run("faulty")).isInstanceOf(Outcome.Failed.class);
     assertThat(application.isDamaged()).isFalse();
   }
 
   @Test
   void brokenClassThatIsNotTheJars_isReported() {
-    assertThat(new TestObject(type()).run("shared")).isInstanceOf(Outcome.Unavailable.class);
+    assertThat(new TestObject(type).run("shared")).isInstanceOf(Outcome.Unavailable.class);
     assertThat(application.brokenSharedClass()).contains("java.util.Formatter");
   }
 
@@ -119,7 +120,7 @@ class AftermathTest {
   void effectThatRunsDuringSuchAReload_isNotStopped() {
     var effect = new Outgoing.Effect("key", "App$Tick", TestObject.body("{}").json());
     var run = new EffectRun("job/a", effect, 1, _ -> application.reloadSparingEffects());
-    assertThat(type().runEffect(run)).isEqualTo(TestObject.returned("2"));
+    assertThat(type.runEffect(run)).isEqualTo(TestObject.returned("2"));
   }
 
   /** As a host does. On a busy machine, any turn may outlast its grace. */
@@ -130,20 +131,16 @@ class AftermathTest {
   }
 
   private String call(String method) {
-    return new TestObject(type()).call(method);
+    return new TestObject(type).call(method);
   }
 
   private void stop(String method) throws Exception {
     var ended = new CompletableFuture<Object>();
     loop.run(
         method,
-        () -> new TestObject(type()).run(method),
+        () -> new TestObject(type).run(method),
         ended::complete,
         () -> ended.complete("it was stopped, or rather abandoned"));
     assertThat(ended.get()).asString().contains("was stopped");
-  }
-
-  private ObjectType type() {
-    return application.type("job").orElseThrow();
   }
 }

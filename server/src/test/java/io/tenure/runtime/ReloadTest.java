@@ -49,24 +49,22 @@ class ReloadTest {
   @TempDir Path folder;
   private Path jar;
   private Application application;
+  private ObjectType type;
 
   @BeforeEach
   void load() throws IOException {
     jar = Jars.compile(folder, "App", SOURCE, "-parameters");
     application = Application.load(List.of(jar));
-  }
-
-  private ObjectType type() {
-    return application.type("hoarder").orElseThrow();
+    type = application.type("hoarder").orElseThrow();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"hoard", "store", "announce", "give", "take", "spinAside"})
   void whateverTheOldCodeDid_itsStaticFieldsBecomeGarbage(String method) {
     for (int times = 0; times < 3; times++) {
-      new TestObject(type()).call(method, method.equals("take") ? "{'item':{'size':1}}" : "");
+      new TestObject(type).call(method, method.equals("take") ? "{'item':{'size':1}}" : "");
     }
-    new TestObject(type()).run("hoard");
+    new TestObject(type).run("hoard");
     var hoard = (WeakReference<?>) System.getProperties().remove("hoard");
 
     application.reload();
@@ -83,7 +81,7 @@ class ReloadTest {
   }
 
   private WeakReference<?> hoardAcrossAReload() {
-    var old = new TestObject(type());
+    var old = new TestObject(type);
     old.call("hoard");
     application.reload();
     Application.forgetOldClasses();
@@ -104,12 +102,12 @@ class ReloadTest {
 
   @Test
   void jarIsGoneFromDisk_theSameCodeIsLoadedAgain() throws IOException {
-    new TestObject(type()).run("hoard");
+    new TestObject(type).run("hoard");
     Files.delete(jar);
 
     application.reload();
 
-    assertThat(new TestObject(type()).run("hoard")).isEqualTo(returned("1"));
+    assertThat(new TestObject(type).run("hoard")).isEqualTo(returned("1"));
     System.getProperties().remove("hoard");
   }
 }

@@ -355,15 +355,6 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
-  /**
-   * The same jars have been loaded afresh. One that is retiring may have another jar, and keeps
-   * that.
-   */
-  public void dropOldClasses() {
-    type = retiring ? type : null;
-    discardInstance();
-  }
-
   public void discardInstance() {
     if (isGranted()) {
       live.discardInstance();
