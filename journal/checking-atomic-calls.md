@@ -40,4 +40,5 @@ While builds were mixed, a hook that had thrown ran with a fresh clock and paid 
 
 The storm without faults first took every time-out for a deadlock, and seed 15 failed, the only one of 200. A trace showed that the call had waited for no lock. One account had more
 clients than it could serve, at one to four seconds for each turn, and finished turn after turn. A message that had queued for eight of its nine seconds then called a free object, and ran out of
-time. `TimeoutWatch` now excuses a transfer whose first call came over five seconds after it was first sent. The workload and the seeds are the same.
+time. `TimeoutWatch` now excuses a transfer whose first call came over five seconds after it was first sent, and none of whose calls had the usual time. The workload and the seeds are the same.
+A first version lacked that second condition, and missed a planted deadlock in one of the 81 seeds in which the old rule found it. Seed 1355, which CI does not run, is still flagged wrongly: a call waits its five seconds behind an older turn that is making progress.

@@ -14,15 +14,18 @@ import java.util.TreeSet;
  *
  * <p>A client's request, or one delivery of a message, has about ten seconds. If it spends over
  * half of those queued behind its account's other turns, its calls get less than their usual five,
- * and may time out though every callee is free. Any other time-out counts. A deadlock that causes
- * such a queue is still found, by the time-out of the transfer that was in it.
+ * and may time out though every callee is free. Such a transfer is excused, unless it ever had the
+ * usual time for a call, as it has in a retry. Every other time-out that a turn catches or a client
+ * hears of counts.
  */
 final class TimeoutWatch {
   private static final long LONGEST_QUEUE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int NEARLY_THE_USUAL_MILLIS = 4500;
   private static final Set<String> TAKE_A_STEP = Set.of("pay", "lock", "peek");
 
   private final Map<String, Long> sentNanos = new HashMap<>();
   private final Map<String, Long> firstCallNanos = new HashMap<>();
+  private final Set<String> hadUsualTime = new TreeSet<>();
   private final Set<String> timedOut = new TreeSet<>();
 
   TimeoutWatch(World world, SimNetwork network) {
@@ -33,6 +36,9 @@ final class TimeoutWatch {
             String step = arguments.required("step").required("id").asString();
             (call.getOrigin().hasAge() ? firstCallNanos : sentNanos)
                 .putIfAbsent(transferOf(step), world.nowNanos());
+            if (call.getOrigin().hasAge() && call.getTimeLeftMillis() >= NEARLY_THE_USUAL_MILLIS) {
+              hadUsualTime.add(transferOf(step));
+            }
           }
         };
   }
@@ -42,7 +48,7 @@ final class TimeoutWatch {
   }
 
   List<String> unexplained() {
-    return timedOut.stream().filter(transfer -> !beganLate(transfer)).toList();
+    return timedOut.stream().filter(it -> hadUsualTime.contains(it) || !beganLate(it)).toList();
   }
 
   private boolean beganLate(String transfer) {
