@@ -22,8 +22,11 @@ public final class Formats {
   /** Adds calls that are part of their turn, dead letters, and hashed marks of keys. */
   public static final int SECOND = 2;
 
+  /** Adds what docs/upgrading.md lists for release 0.3.0. */
+  public static final int THIRD = 3;
+
   /** The highest that this build supports. It is computed, so that no class inlines it. */
-  public static final int NEWEST = List.of(FIRST, SECOND).getLast();
+  public static final int NEWEST = List.of(FIRST, SECOND, THIRD).getLast();
 
   private Formats() {}
 
