@@ -23,7 +23,7 @@ class ArchitectureTest {
           Map.entry("stalls", "loop"),
           Map.entry("store.kv", ""),
           Map.entry("security", "wire api.spi"),
-          Map.entry("dev", "admin security wire"),
+          Map.entry("dev", "admin security wire code code.command code.local"),
           Map.entry("net", "wire loop flow security"),
           Map.entry("raft.api", "wire loop store.kv"),
           Map.entry("telemetry", "wire"),
@@ -40,13 +40,18 @@ class ArchitectureTest {
           Map.entry("host", "wire loop cluster flow runtime api api.spi telemetry"),
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
+          Map.entry("code", "wire loop cluster host runtime security"),
+          Map.entry("code.local", "wire code host runtime yjs"),
+          Map.entry("code.command", "wire admin code code.local runtime security yjs"),
           Map.entry("backup", "wire cluster admin security store.shard"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
-          Map.entry("edge.http", "yjs edge flow net loop admin security wire telemetry api.spi"));
+          Map.entry(
+              "edge.http", "yjs code edge flow net loop admin security wire telemetry api.spi"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",
     "io.tenure.cluster",
+    "io.tenure.code",
     "io.tenure.flow",
     "io.tenure.yjs",
     "io.tenure.store.directory",

@@ -17,11 +17,22 @@ final class DifferingJars {
 
   private DifferingJars() {}
 
+  /** A line for each version that living hosts run. */
+  static Optional<String> whoRunsWhat(List<Node> nodes) {
+    return hostsByVersion(nodes).entrySet().stream()
+        .limit(MOST_VERSIONS)
+        .map(it -> "Code on %s: %s.".formatted(Words.some(it.getValue()), it.getKey()))
+        .reduce((above, below) -> above + "\n" + below);
+  }
+
+  private static Map<String, List<String>> hostsByVersion(List<Node> nodes) {
+    return nodes.stream()
+        .filter(node -> node.alive() && node.application() != null)
+        .collect(groupingBy(Node::application, TreeMap::new, mapping(Node::id, toList())));
+  }
+
   static Optional<String> among(List<Node> nodes) {
-    Map<String, List<String>> hostsByDigest =
-        nodes.stream()
-            .filter(node -> node.alive() && node.application() != null)
-            .collect(groupingBy(Node::application, TreeMap::new, mapping(Node::id, toList())));
+    Map<String, List<String>> hostsByDigest = hostsByVersion(nodes);
     if (hostsByDigest.size() < 2) {
       return Optional.empty();
     }

@@ -35,6 +35,7 @@ record StatusText(Status status, boolean all) {
       parts.add(sums());
       parts.add(nodeTable(notableNodes()));
     }
+    DifferingJars.whoRunsWhat(status.nodes()).ifPresent(parts::add);
     boolean isEveryGroup = all || status.groups().size() <= FEW;
     List<Group> groups =
         isEveryGroup

@@ -43,16 +43,19 @@ final class DevApp {
     return root.resolve(".tenure/apps").resolve(name);
   }
 
-  List<String> hostFlags(Path root) throws CannotStart {
+  List<Path> distinctJars() {
+    return jars.stream().map(jar -> jar.toAbsolutePath().normalize()).distinct().toList();
+  }
+
+  List<String> hostFlags(Path root, DevFolder folder) throws CannotStart {
     var flags = new ArrayList<String>();
     for (Path jar : jars) {
       Preflight.checkJar(jar);
     }
-    jars.stream()
-        .map(DevApp::absolute)
-        .distinct()
-        .forEach(jar -> Collections.addAll(flags, "--app", jar));
+    DevDeploys.copiesOf(distinctJars(), folder)
+        .forEach(jar -> Collections.addAll(flags, "--app", jar.toString()));
     if (isUsersOwn()) {
+      // The copies never change, so this is for the configuration.
       flags.add("--reload");
     } else {
       Path quillroom = root.resolve("examples/quillroom/target/quillroom.jar");

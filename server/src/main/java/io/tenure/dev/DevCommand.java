@@ -153,14 +153,9 @@ public final class DevCommand implements Callable<Integer> {
       demo = DemoServer.bind(port + 2 * nodes.size(), root.resolve("examples/quillroom/web"));
       demo.ifPresent(page -> flags.add("--allow-origin=" + String.join(",", page.origins())));
     }
+    var folder = new DevFolder(data == null ? app.defaultFolder(root) : data);
     return new NodeCommands(
-        root,
-        new DevFolder(data == null ? app.defaultFolder(root) : data),
-        nodes,
-        RoundTrips.parse(rtt),
-        app.hostFlags(root),
-        jvmOptions,
-        flags);
+        root, folder, nodes, RoundTrips.parse(rtt), app.hostFlags(root, folder), jvmOptions, flags);
   }
 
   /** Ends only by failing to start, or with the whole process on a signal. */
@@ -171,8 +166,13 @@ public final class DevCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(processes, folder), "stop"));
     out.printf("Starting %d nodes in regions a, b and c...%n", commands.nodes().size());
+    var deploys = new DevDeploys(app.distinctJars(), commands, out);
     processes.start(commands);
     processes.awaitReady(new DevFounding(commands));
+    if (app.isUsersOwn()
+        && !commands.flags(commands.nodes().getFirst()).contains("--await-restore")) {
+      deploys.catchUp();
+    }
     var announcement = new Announcement(folder, processes.all(), commands.roundTrips());
     served = true;
     if (app.isUsersOwn()) {
@@ -188,7 +188,7 @@ public final class DevCommand implements Callable<Integer> {
     }
     out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
     processes.reportDeaths();
-    Thread.currentThread().join();
+    deploys.watch();
   }
 
   /** Runs as the process exits, whether on a signal or because the start failed. */

@@ -3,6 +3,7 @@ package io.tenure.dev;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.security.certificates.CertificateAuthority;
+import io.tenure.security.certificates.DeployKeys;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.security.certificates.TrustedAuthorities;
 import io.tenure.security.tokens.SecretFiles;
@@ -40,6 +41,9 @@ record DevCredentials(Path folder) {
       authority.issue(server, List.of(DevNode.LOOPBACK, "localhost"), LIFETIME, httpsFolder());
       writeSecretIfMissing(secretFile());
       writeSecretIfMissing(adminTokenFile());
+      if (Files.notExists(deployKeyFile())) {
+        DeployKeys.create(deployKeyFile());
+      }
       HttpsURLConnection.setDefaultSSLSocketFactory(
           TrustedAuthorities.clientContext(authorityFile()).getSocketFactory());
     } catch (GeneralSecurityException e) {
@@ -53,6 +57,10 @@ record DevCredentials(Path folder) {
         "--https-dir", httpsFolder().toString(),
         "--admin-token-file", adminTokenFile().toString(),
         "--jwt-secret-file", secretFile().toString());
+  }
+
+  Path deployKeyFile() {
+    return folder.resolve("deploy.key");
   }
 
   Path authorityFile() {

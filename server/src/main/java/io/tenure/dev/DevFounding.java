@@ -33,7 +33,7 @@ final class DevFounding {
             .toList();
     var credentials = new LinkedHashMap<URI, AdminCredentials>();
     for (DevNode node : nodes) {
-      credentials.put(URI.create(node.url()), credentialsFor(node));
+      credentials.put(URI.create(node.url()), credentialsFor(node, commands));
     }
     boolean isForRestore = commands.flags(nodes.getFirst()).contains("--await-restore");
     return Founder.at(List.copyOf(credentials.keySet()), credentials::get, isForRestore);
@@ -43,7 +43,7 @@ final class DevFounding {
    * The token's file is named among the node's flags, by --secure or by the user. If it is not, the
    * node may have made one.
    */
-  private AdminCredentials credentialsFor(DevNode node) throws CannotStart {
+  static AdminCredentials credentialsFor(DevNode node, NodeCommands commands) throws CannotStart {
     var arguments = new ArrayList<>(commands.flags(node));
     Path initToken = commands.folder().dataOf(node).resolve(SecretFiles.INIT_TOKEN);
     if (Files.exists(initToken)) {

@@ -3,6 +3,7 @@ package io.tenure.dev;
 import static java.util.stream.Collectors.joining;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tenure.security.certificates.DeployKeys;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,6 +73,14 @@ record NodeCommands(
     }
     if (node.has("host")) {
       flags.addAll(hostFlags);
+      if (node.isSecure()) {
+        Collections.addAll(
+            flags,
+            "--accept-deploys",
+            DeployKeys.publicFileOf(folder.credentials().deployKeyFile()).toString());
+      } else if (nodeOptions.stream().noneMatch(option -> option.startsWith("--tls-dir"))) {
+        flags.add("--accept-unsigned-deploys");
+      }
     }
     if (node.has("coordinator")) {
       long stores = nodes.stream().filter(other -> other.has("store")).count();

@@ -7,6 +7,7 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Methods;
+import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.TreeSet;
@@ -49,6 +50,10 @@ final class CallCheck {
     }
     if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
       return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");
+    }
+    if (Methods.isOperators(method) && call.getObject().equals(RegistryCalls.OBJECT)) {
+      return Replies.error(
+          Status.FORBIDDEN, "this object holds the cluster's code, and only a deploy changes it");
     }
     if (Methods.isOperators(method) || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
       // The edge has decided who may do these. A token that only reads may still open a socket.

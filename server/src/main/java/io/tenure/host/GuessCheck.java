@@ -31,6 +31,7 @@ final class GuessCheck {
   }
 
   private final Context context;
+  private final HostContext shared;
   private final Homes homes;
   private final Trials trials;
   private final IntFunction<ShardClient> residences;
@@ -40,9 +41,10 @@ final class GuessCheck {
 
   GuessCheck(HostContext shared, IntFunction<ShardClient> residences) {
     this.context = shared.context();
+    this.shared = shared;
     this.homes = new Homes(context, shared.asker(), "host");
     this.trials =
-        new Trials(context, homes, shared.turns(), shared.messaging()::typeNamed, this::found);
+        new Trials(context, homes, shared.turns(), shared.messaging()::typeOf, this::found);
     this.residences = residences;
     this.known = context.meters().counter("tenure.host.guesses.known");
     this.givenUp = context.meters().counter("tenure.host.guesses.given.up");
@@ -60,7 +62,14 @@ final class GuessCheck {
   }
 
   void takeAsNew(Request request) {
-    if (request.mistake() != null && request.isForMethod()) {
+    shared.fence().confirm(request, this::tryOnEmptyState);
+  }
+
+  private void tryOnEmptyState(Request request) {
+    request.bind(shared.messaging().typeOf(request.call.getObject()));
+    if (request.mistake() != null && request.isJoin()) {
+      request.reply(request.mistake());
+    } else if (request.mistake() != null && request.isForMethod()) {
       // Only a name that was never used can have no result under the call's key.
       ask(homes::confirm, request, () -> request.reply(request.mistake()));
     } else {

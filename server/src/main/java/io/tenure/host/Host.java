@@ -3,10 +3,13 @@ package io.tenure.host;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
 import io.tenure.flow.Deadline;
 import io.tenure.host.alarms.WakeUps;
 import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.code.CodeSource;
+import io.tenure.host.code.DeploymentFence;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
@@ -114,7 +117,20 @@ public final class Host implements Receiver {
       MemoryBudget memory,
       CallRouter router,
       EffectThreads effectThreads) {
+    this(context, CodeSource.fixed(types), turns, idleRelease, memory, router, effectThreads);
+  }
+
+  public Host(
+      Context context,
+      CodeSource code,
+      Turns turns,
+      IdleRelease idleRelease,
+      MemoryBudget memory,
+      CallRouter router,
+      EffectThreads effectThreads) {
     this.context = context;
+    var asker = new GroupClient(context);
+    var fence = new DeploymentFence(context, asker, code, residences::get);
 
     this.shared =
         new HostContext(
@@ -122,7 +138,9 @@ public final class Host implements Receiver {
             turns,
             idleRelease,
             memory,
-            new Messaging(context, types, router, effectThreads, memory));
+            asker,
+            new Messaging(context, code, fence.stamping(router), effectThreads, memory),
+            fence);
     this.admission = new HostAdmission(shared, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.hotObjects = new HotObjects(context.nanoTime());
@@ -181,6 +199,11 @@ public final class Host implements Receiver {
     if (begins) {
       releaseObjects();
     }
+  }
+
+  /** Whether it has lacked the cluster's code for a while. Call it on the host's loop. */
+  public boolean lacksCode() {
+    return shared.fence().isStuck();
   }
 
   private void finish(Address edge, Call call, Reply.Builder reply) {
@@ -256,7 +279,10 @@ public final class Host implements Receiver {
   public void receive(Address from, Message message) {
     switch (message) {
       case Call call -> take(from, call);
-      case BatchResult result -> residenceOf(result.getShard()).receive(result);
+      case BatchResult result -> {
+        shared.fence().heard(result);
+        residenceOf(result.getShard()).receive(result);
+      }
       case ClaimAhead claim when CallCheck.isSound(claim, context.layout()) ->
           residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
@@ -304,16 +330,17 @@ public final class Host implements Receiver {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(wallMillis));
       return;
     }
-    if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
+    if ((call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder()))
+        || shared.fence().comesTooEarly(call)) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;
     }
     String typeName = Request.typeNameOf(call.getObject());
-    ObjectType type = shared.messaging().typeNamed(typeName);
+    ObjectType type = shared.fence().present().typeOf(typeName, call.getObject());
     Reply.Builder mistake = CallCheck.mistakeIn(call, typeName, type);
     Work work = call.hasOrigin() ? workOfObject(call) : workOfEdge(call);
     Optional<Status> declined = refusalToClaimFor(call);
-    if (mistake != null && !needsTurnDespite(mistake, call, work)) {
+    if (mistake != null && !needsTurnDespite(mistake, call, work) && shared.fence().isCurrent()) {
       admission.send(edge, call, mistake);
     } else if (declined.isPresent()) {
       admission.send(edge, call, withLag(call, Reply.newBuilder().setStatus(declined.get())));
@@ -453,6 +480,7 @@ public final class Host implements Receiver {
           .forEach(shard -> residenceOf(shard.getId()));
     }
     shared.asker().tick();
+    shared.fence().tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
     residences.values().forEach(ShardClient::tick);
@@ -462,12 +490,13 @@ public final class Host implements Receiver {
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {
-      obstacle =
+      Optional<String> lack =
           residences.entrySet().stream()
               .filter(entry -> entry.getValue().isAtFront() && !entry.getValue().isReady())
               .map(entry -> "this host has no tenancy on shard " + entry.getKey())
               .findFirst();
-      isStarting &= obstacle.isPresent();
+      isStarting &= lack.isPresent();
+      obstacle = lack.or(shared.fence()::obstacle);
     }
   }
 }

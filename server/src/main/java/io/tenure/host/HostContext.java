@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.flow.OverloadDetector;
+import io.tenure.host.code.DeploymentFence;
 import io.tenure.host.commit.OutputSizes;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.rooms.Subscriptions;
@@ -24,6 +25,7 @@ public record HostContext(
     OutputSizes outputSizes,
     OverloadDetector overload,
     Messaging messaging,
+    DeploymentFence fence,
     ClaimPolicy claimPolicy,
     Counter strikes,
     Counter claims,
@@ -41,18 +43,21 @@ public record HostContext(
       Turns turns,
       IdleRelease idleRelease,
       MemoryBudget budget,
-      Messaging messaging) {
+      GroupClient asker,
+      Messaging messaging,
+      DeploymentFence fence) {
     this(
         context,
         turns,
         idleRelease,
-        new GroupClient(context),
+        asker,
         new Subscriptions(context, budget.buffers().subscriptions()),
         new Memory(context, budget),
         budget.buffers(),
         new OutputSizes(),
         new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
         messaging,
+        fence,
         new ClaimPolicy(),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.flow.Limiter;
+import io.tenure.host.code.CodeSource;
 import io.tenure.host.outbox.PayloadBudget;
 import io.tenure.host.outbox.ShardClocks;
 import io.tenure.host.state.MemoryBudget;
@@ -13,8 +14,6 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.CallRouter;
 import io.tenure.wire.Formats;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** What all objects on one of a host's loops share for their messages, calls and effects. */
@@ -61,16 +60,16 @@ public final class Messaging {
   private boolean hasSeenAtomicCalls;
   private final Context context;
   private final LongSupplier objectBytes;
-  private final Function<String, Optional<ObjectType>> types;
+  private final CodeSource code;
 
   Messaging(
       Context context,
-      Function<String, Optional<ObjectType>> types,
+      CodeSource code,
       CallRouter router,
       EffectThreads effectThreads,
       MemoryBudget memory) {
     this.effectResults = memory.buffers().effectResults().newLimiter();
-    this.types = types;
+    this.code = code;
     this.objectBytes = memory.limitBytes();
     this.messagePayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
     this.effectPayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
@@ -115,7 +114,8 @@ public final class Messaging {
     hasSeenAtomicCalls = true;
   }
 
-  public ObjectType typeNamed(String name) {
-    return types.apply(name).orElseGet(UnknownType::new);
+  /** The type that the host's present code has for this "type/name". */
+  public ObjectType typeOf(String object) {
+    return code.present().typeOf(Request.typeNameOf(object), object);
   }
 }

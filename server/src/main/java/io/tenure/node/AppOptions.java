@@ -36,6 +36,29 @@ final class AppOptions {
           "Host: load the jars and configuration again when they change. For development.")
   boolean reloads;
 
+  // Lets ./tenure deploy replace the code without a restart. Off because whoever has such a key can
+  // run
+  // any code on this host. Set it on every host of a cluster that you deploy to. See
+  // journal/deploys.md.
+  @Option(
+      names = "--accept-deploys",
+      paramLabel = "FILE",
+      description =
+          "Host: run the code that ./tenure deploy has signed for one of the public keys in this file.")
+  Path deployKeysFile;
+
+  // Saves making a key. Off because whoever reaches an edge's admin paths can then run any code on
+  // this
+  // host. Set it only in development, as dev does. See journal/deploys.md.
+  @Option(
+      names = "--accept-unsigned-deploys",
+      description = "Host: run any code that ./tenure deploy sends. For development.")
+  boolean acceptsUnsignedDeploys;
+
+  boolean acceptsDeploys() {
+    return deployKeysFile != null || acceptsUnsignedDeploys;
+  }
+
   Environment readEnvironment() {
     var values = new HashMap<String, String>();
     configFiles.forEach(path -> values.putAll(ConfigFiles.read(path)));

@@ -65,7 +65,7 @@ final class AppReloader {
     }
   }
 
-  private Application loadFrom(List<Path> jars) {
+  Application loadFrom(List<Path> jars) {
     Application loaded = Application.load(jars, options.readEnvironment());
     if (loaded.type(Yjs.TYPE).isPresent()) {
       throw new ApplicationException("the type 'yjs' is built in, so rename your class");
@@ -106,13 +106,13 @@ final class AppReloader {
       Application next;
       try {
         next = load();
+        deploy.accept(next);
       } catch (RuntimeException e) {
         log.warn(
             "The earlier version keeps running, because the new one fails: {}", e.getMessage());
         return;
       }
-      deploy.accept(next);
-      log.info("Reloaded the application, with the types {}", next.typeNames());
+      log.info("Reloaded the application and its configuration");
     }
   }
 

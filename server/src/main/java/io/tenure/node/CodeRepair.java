@@ -2,9 +2,11 @@ package io.tenure.node;
 
 import io.tenure.runtime.Application;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,18 +25,22 @@ final class CodeRepair {
   private static final String STUCK =
       "too many turns would not stop. Restart this node, unless they end by themselves";
 
-  private final Application types;
+  private final Supplier<List<Application>> running;
   private final Runnable afterReload;
   private final BooleanSupplier hasTooManyStuckTurns;
   private long nextReloadNanos;
+
+  /** It is kept here, because it outlasts the version that met it. */
+  private Optional<String> brokenSharedClass = Optional.empty();
+
   private volatile Optional<String> impairment = Optional.empty();
 
   CodeRepair(
-      Application types,
+      Supplier<List<Application>> running,
       Runnable afterReload,
       BooleanSupplier hasTooManyStuckTurns,
       long nowNanos) {
-    this.types = types;
+    this.running = running;
     this.afterReload = afterReload;
     this.hasTooManyStuckTurns = hasTooManyStuckTurns;
     this.nextReloadNanos = nowNanos;
@@ -59,19 +65,23 @@ final class CodeRepair {
   }
 
   void look(long nowNanos) {
+    brokenSharedClass =
+        brokenSharedClass.or(
+            () ->
+                running.get().stream().flatMap(it -> it.brokenSharedClass().stream()).findFirst());
     Optional<String> found =
-        types
-            .brokenSharedClass()
+        brokenSharedClass
             .map(name -> "a turn has left " + name + " unusable. Restart this node")
             .or(() -> Optional.of(STUCK).filter(_ -> hasTooManyStuckTurns.getAsBoolean()));
     if (found.isPresent() && !found.equals(impairment)) {
       log.error("This host stands aside for others, because {}", found.get());
     }
     impairment = found;
-    if (types.isDamaged() && nowNanos - nextReloadNanos >= 0) {
+    List<Application> damaged = running.get().stream().filter(Application::isDamaged).toList();
+    if (!damaged.isEmpty() && nowNanos - nextReloadNanos >= 0) {
       log.warn("A turn may have left static state broken. Reloading the object code");
       nextReloadNanos = nowNanos + RELOAD_INTERVAL.toNanos();
-      types.reloadSparingEffects();
+      damaged.forEach(Application::reloadSparingEffects);
       afterReload.run();
     }
   }

@@ -119,6 +119,10 @@ final class DataFolder {
     return path.resolve("groups");
   }
 
+  Path code() {
+    return path.resolve("code");
+  }
+
   Path stallLog() {
     return path.resolve("stalls.log");
   }

@@ -5,6 +5,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.config.MeterFilter;
+import io.tenure.code.CodeFollower;
+import io.tenure.code.DeployTrust;
+import io.tenure.code.local.LoadedCode;
 import io.tenure.edge.HostLane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
@@ -14,8 +17,6 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
-import io.tenure.runtime.ApplicationDescription;
-import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.EffectCarriers;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -24,8 +25,6 @@ import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
 import io.tenure.wire.Role;
-import io.tenure.yjs.Yjs;
-import io.tenure.yjs.YjsType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,25 +45,22 @@ final class HostRole {
 
   private record Running(Host host, HostLoop loop, Mailbox mailbox) {}
 
-  private final Application types;
-  private final Map<String, ObjectType> builtInTypes;
+  private final LoadedCode code;
   private final HostLoops loops;
   private final CodeRepair repair;
   private final List<Running> running = new ArrayList<>();
 
+  /** It runs on the first loop, and serves all of them. */
+  private CodeFollower follower;
+
   HostRole(
       NodeOptions options,
       Wiring wiring,
-      Application types,
+      LoadedCode code,
+      DeployTrust trust,
       HeapMonitor heap,
       BooleanSupplier isCatchingUp) {
-    this.types = types;
-    this.builtInTypes =
-        Map.of(
-            ApplicationDescription.TYPE,
-            new ApplicationDescription(types),
-            Yjs.TYPE,
-            new YjsType());
+    this.code = code;
     HostOptions own = options.host;
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
@@ -88,6 +84,13 @@ final class HostRole {
               new CompositeMeterRegistry(),
               context -> new HostLane(context, hints, laneBudgets));
       wiring.transport.register(laneAddress, wiring.newMailbox(loop, lane));
+      if (follower == null) {
+        follower =
+            wiring.start(
+                Address.code(options.id),
+                loop,
+                context -> new CodeFollower(context, lane, trust, code));
+      }
       Host host =
           wiring.build(
               address,
@@ -96,7 +99,7 @@ final class HostRole {
               context ->
                   new Host(
                       context,
-                      this::typeNamed,
+                      follower,
                       loop,
                       own.idleRelease,
                       memory,
@@ -112,10 +115,14 @@ final class HostRole {
       running.add(new Running(host, loop, mailbox));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));
     }
+    if (own.app.acceptsDeploys()) {
+      // A standby would otherwise fetch the code only when it is needed.
+      follower.catchUp(() -> {});
+    }
     heap.asLastResort(this::reloadCode);
     repair =
         new CodeRepair(
-            types,
+            code::running,
             this::dropOldInstances,
             () -> running.stream().anyMatch(it -> it.loop().isExhausted()),
             System.nanoTime());
@@ -123,19 +130,17 @@ final class HostRole {
     for (Running it : running) {
       it.loop()
           .every(
-              Duration.ofMillis(250), () -> it.host().standAside(repair.impairment().isPresent()));
+              Duration.ofMillis(250),
+              () -> it.host().standAside(repair.impairment().isPresent() || it.host().lacksCode()));
     }
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
   }
 
-  private Optional<ObjectType> typeNamed(String name) {
-    Optional<ObjectType> own = types.type(name);
-    return own.isPresent() ? own : Optional.ofNullable(builtInTypes.get(name));
-  }
-
   Optional<String> obstacle() {
-    return running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst();
+    return follower
+        .trouble()
+        .or(() -> running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst());
   }
 
   /** This is no obstacle: the node goes on serving, and all nodes may be impaired at once. */
@@ -161,19 +166,9 @@ final class HostRole {
     return total;
   }
 
-  /**
-   * Changes to another version of the application. Every object is released, and starts again from
-   * storage at its next call, as it does when it moves to another host. The loops stand still for
-   * the moment of the change, so that no call meant for the new version meets an old instance.
-   */
-  void deploy(Application next) {
-    loops.whilePaused(() -> types.replaceWith(next), i -> running.get(i).host().releaseObjects());
-    Application.forgetOldClasses();
-  }
-
   private void reloadCode() {
     log.error("The heap stays nearly full. Reloading the object code, in case it leaks");
-    types.reload();
+    code.running().forEach(Application::reload);
     dropOldInstances();
   }
 

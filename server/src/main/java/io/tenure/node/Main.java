@@ -9,6 +9,7 @@ import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
 import io.tenure.backup.BackupCommand;
 import io.tenure.backup.RestoreCommand;
+import io.tenure.code.command.DeployCommand;
 import io.tenure.dev.DevCommand;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.security.certificates.CertCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       ClusterIdCommand.class,
       StatusCommand.class,
+      DeployCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
       VouchCommand.class,

@@ -6,6 +6,7 @@ import io.tenure.admin.Envoy;
 import io.tenure.admin.FoundingControls;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
+import io.tenure.code.DeployRelay;
 import io.tenure.coordinator.Planner;
 import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
@@ -118,6 +119,10 @@ final class Membership implements Member.Owner {
   ClusterControls startEnvoy() {
     return wiring.start(
         Address.admin(wiring.self.getId()), loop, context -> new Envoy(context, this::lackOfMap));
+  }
+
+  DeployRelay startDeployRelay() {
+    return wiring.start(Address.deployRelay(wiring.self.getId()), loop, DeployRelay::new);
   }
 
   BackupRelay startBackupRelay() {

@@ -10,6 +10,9 @@ import io.tenure.admin.ClusterControls;
 import io.tenure.admin.FoundingControls;
 import io.tenure.admin.Reachability;
 import io.tenure.admin.VouchRefusal;
+import io.tenure.code.DeployRelay;
+import io.tenure.code.Registry;
+import io.tenure.code.local.LoadedCode;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.HttpSecurity;
 import io.tenure.edge.http.HttpServer;
@@ -52,7 +55,7 @@ final class Node implements NodeControls {
   private final HeapMonitor heap = HeapMonitor.watch();
   private final CatchUpWatch catchUp = new CatchUpWatch(System.nanoTime());
   private final AppReloader reloader;
-  private final Optional<Application> application;
+  private final Optional<LoadedCode> code;
   private final NodeSecurity security;
   private final DataFolder folder;
   private final SocketLoops sockets;
@@ -64,6 +67,7 @@ final class Node implements NodeControls {
   private volatile Optional<ReplicaRoles> replicas = Optional.empty();
   private volatile Optional<ClusterControls> cluster = Optional.empty();
   private volatile Optional<BackupRelay> backupRelay = Optional.empty();
+  private volatile Optional<DeployRelay> deployRelay = Optional.empty();
   private volatile Optional<FoundingControls> founding = Optional.empty();
   private volatile boolean isStopping;
 
@@ -77,7 +81,8 @@ final class Node implements NodeControls {
     meters.config().meterFilter(new MetricCatalog());
     security = new NodeSecurity(options, self, meters);
     reloader = new AppReloader(options.host.app);
-    application = options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
+    Optional<Application> application =
+        options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
     security.offerInitTokenIn(options.data);
     sockets = new SocketLoops(options);
@@ -97,6 +102,8 @@ final class Node implements NodeControls {
             .map(export -> export.tracing(telemetry.traceRatio, telemetry.tracesPerSecond))
             .orElse(Tracing.OFF);
     wiring = new Wiring(self, transport, meters, tracing, stalls);
+    var registry = new Registry(security.deployTrust, () -> wiring.layout().map().getCluster());
+    code = application.map(own -> new LoadedCode(own, folder.code(), reloader::loadFrom, registry));
     membership =
         new Membership(
             wiring,
@@ -108,7 +115,7 @@ final class Node implements NodeControls {
                 new TrafficMeter(
                     meters, () -> host.map(HostRole::hottestObjects).orElse(List.of())),
                 () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
-                () -> application.map(Application::digest).orElse("")));
+                () -> code.map(LoadedCode::description).orElse("")));
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -121,8 +128,11 @@ final class Node implements NodeControls {
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
     host =
-        application.map(types -> new HostRole(options, wiring, types, heap, catchUp::isCatchingUp));
-    host.ifPresent(role -> reloader.watch(role::deploy));
+        code.map(
+            it ->
+                new HostRole(
+                    options, wiring, it, security.deployTrust, heap, catchUp::isCatchingUp));
+    code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
     }
@@ -134,6 +144,7 @@ final class Node implements NodeControls {
     if (isTrusted) {
       backupRelay = Optional.of(membership.startBackupRelay());
     }
+    deployRelay = edge.map(_ -> membership.startDeployRelay());
     cluster = Optional.of(membership.startEnvoy());
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     new NettyLoop(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
@@ -259,6 +270,11 @@ final class Node implements NodeControls {
   @Override
   public Optional<BackupRelay> backupRelay() {
     return backupRelay;
+  }
+
+  @Override
+  public Optional<DeployRelay> deployRelay() {
+    return deployRelay;
   }
 
   @Override

@@ -181,7 +181,11 @@ final class NodeOptions {
         !has(Role.COORDINATOR) || seeds.size() >= 3,
         "a cluster needs three regions: --seeds must name a coordinator in each");
     require(
-        !has(Role.HOST) || !host.app.jars.isEmpty(), "a host needs object types: give --app JAR");
+        !has(Role.HOST) || !host.app.jars.isEmpty() || host.app.acceptsDeploys(),
+        "a host needs object types: give --app JAR, or --accept-deploys FILE");
+    require(
+        !host.app.acceptsUnsignedDeploys || security.tlsFolder == null,
+        "with --accept-unsigned-deploys, any node's certificate could run code here; give --accept-deploys FILE instead");
     require(cores > 0, "--cores must be positive");
     originPolicy();
     telemetry.check();

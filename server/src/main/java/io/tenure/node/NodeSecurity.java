@@ -2,6 +2,7 @@ package io.tenure.node;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.code.DeployTrust;
 import io.tenure.edge.http.AccessControl;
 import io.tenure.edge.http.ClientLimits;
 import io.tenure.edge.http.HttpSecurity;
@@ -9,6 +10,7 @@ import io.tenure.edge.http.ServerCertificate;
 import io.tenure.net.NodeCredentials;
 import io.tenure.net.Transport;
 import io.tenure.security.Reloading;
+import io.tenure.security.certificates.DeployKeys;
 import io.tenure.security.tokens.AdminTokens;
 import io.tenure.security.tokens.KeySource;
 import io.tenure.security.tokens.RemoteKeySet;
@@ -32,6 +34,7 @@ final class NodeSecurity {
   private static final Logger log = LoggerFactory.getLogger(NodeSecurity.class);
 
   final HttpSecurity http;
+  final DeployTrust deployTrust;
 
   private final MeterRegistry meters;
   private final Optional<Reloading<NodeCredentials>> links;
@@ -54,6 +57,7 @@ final class NodeSecurity {
                     watch("the admin tokens", file, () -> AdminTokens.in(file), AdminTokens.NONE));
     tokens = signingKeys(options).map(keys -> new TokenVerifier(keys, options.claimRules()));
     areAdminPathsClosed = tokens.isPresent() && admin.isEmpty();
+    deployTrust = deployTrustOf(node.host.app);
     ClientLimits limits = node.limits.limits();
     http = new HttpSecurity(https, new AccessControl(tokens, admin, limits), limits);
     links.ifPresent(credentials -> measureExpiry("links", () -> credentials.get().expiry()));
@@ -108,6 +112,15 @@ final class NodeSecurity {
                         () -> SigningKeys.inSecretFile(file),
                         SigningKeys.NONE)
                     ::get);
+  }
+
+  private static DeployTrust deployTrustOf(AppOptions options) {
+    Path file = options.deployKeysFile;
+    if (file != null) {
+      return DeployTrust.ofKeys(
+          watch("the deploy keys", file, () -> DeployKeys.readPublic(file), List.of()));
+    }
+    return options.acceptsUnsignedDeploys ? DeployTrust.ANYBODY : DeployTrust.NOBODY;
   }
 
   private static <T> Reloading<T> watch(

@@ -1,6 +1,7 @@
 package io.tenure.runtime;
 
 import io.tenure.api.DurableObject;
+import io.tenure.api.TypeName;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.loading.BrokenClasses;
@@ -33,13 +34,14 @@ public final class Application {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
 
+  private static final Pattern TYPE_NAME = Pattern.compile("[\\p{L}\\p{N}_$-]{1,128}");
+
   /** A little longer than an effect may run. */
   private static final Duration SPARING_TIME = Duration.ofMinutes(31);
 
-  /** It is replaced whole, and never changed once other threads can see it. */
-  private volatile Map<String, ReloadableType> types = new HashMap<>();
+  private final Map<String, ReloadableType> types = new HashMap<>();
 
-  private Environment environment;
+  private final Environment environment;
 
   /** Null if the classes did not come from jars. */
   private JarLoader loader;
@@ -184,17 +186,10 @@ public final class Application {
     }
   }
 
-  /**
-   * Serves another version's types from now on, which may be more or fewer. As with {@link
-   * #reload}, the old classes' threads are stopped, and the caller has to drop their instances.
-   */
-  public synchronized void replaceWith(Application next) {
-    types = next.types;
-    environment = next.environment;
-    digest = next.digest;
+  /** Stops the threads that its classes have started. Call it once it has been replaced. */
+  public synchronized void retire() {
     spared.add(loader);
     stopOldest(spared.size());
-    loader = next.loader;
   }
 
   /** To be called after a reload, and again after each later use of the old classes. */
@@ -214,8 +209,18 @@ public final class Application {
     }
   }
 
-  /** ChatRoom is chat-room, and HTTPCache is http-cache. */
+  /**
+   * ChatRoom is chat-room, and HTTPCache is http-cache, unless a {@link TypeName} says otherwise.
+   */
   public static String typeName(Class<?> type) {
+    TypeName given = type.getAnnotation(TypeName.class);
+    if (given != null && !TYPE_NAME.matcher(given.value()).matches()) {
+      throw new ApplicationException(
+          "the @TypeName of %s must be 1 to 128 letters, digits, '-', '_' and '$'"
+              .formatted(type.getName()));
+    } else if (given != null) {
+      return given.value();
+    }
     return WORD_BOUNDARY.matcher(type.getSimpleName()).replaceAll("-").toLowerCase(Locale.ROOT);
   }
 

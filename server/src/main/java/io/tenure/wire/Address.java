@@ -7,6 +7,8 @@ public record Address(String node, int mailbox) {
   private static final int RAFT = 3;
   private static final int MAP_CONFIRMATION = 6;
   private static final int ADMIN = 8;
+  private static final int CODE = 10;
+  private static final int DEPLOY_RELAY = 11;
   private static final int BACKUP_RELAY = 12;
   private static final int FIRST_EDGE_LANE = 16;
   private static final int FIRST_HOST_LANE = 512;
@@ -39,6 +41,16 @@ public record Address(String node, int mailbox) {
   /** The part of a node that takes the backup and restore commands' questions to the groups. */
   public static Address backupRelay(String node) {
     return new Address(node, BACKUP_RELAY);
+  }
+
+  /** The part of a host that fetches and loads deployed code. */
+  public static Address code(String node) {
+    return new Address(node, CODE);
+  }
+
+  /** The part of an edge that takes the deploy command's requests to hosts and shards. */
+  public static Address deployRelay(String node) {
+    return new Address(node, DEPLOY_RELAY);
   }
 
   public static Address edgeLane(String node, int lane) {

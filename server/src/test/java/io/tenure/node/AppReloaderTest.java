@@ -113,8 +113,8 @@ class AppReloaderTest {
   }
 
   private void pollTwice() {
-    reloader.poll(running::replaceWith);
-    reloader.poll(running::replaceWith);
+    reloader.poll(next -> running = next);
+    reloader.poll(next -> running = next);
   }
 
   private String get() {

@@ -32,7 +32,7 @@ class CodeRepairTest {
   @BeforeEach
   void load() throws IOException {
     types = Application.load(List.of(Jars.compile(folder, "App", SOURCE, "-g")));
-    repair = new CodeRepair(types, () -> reloads++, () -> hasTooManyStuckTurns, 0);
+    repair = new CodeRepair(() -> List.of(types), () -> reloads++, () -> hasTooManyStuckTurns, 0);
   }
 
   @Test

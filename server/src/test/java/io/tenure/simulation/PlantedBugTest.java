@@ -109,6 +109,13 @@ class PlantedBugTest {
     assertBreaks(Simulation.class, bug, promise, Simulation.FIRST_SEED_WITH_MOVES, scratch);
   }
 
+  @ParameterizedTest
+  @CsvSource({"CODE_IGNORES_MARK, older", "MOVE_WITHOUT_MARK, older", "DEPLOY_ENDS_EARLY, stale"})
+  void withABugInDeploys_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(DeployStorm.class, bug, rule, 1, scratch);
+  }
+
   private static void assertBreaks(
       Class<?> simulation, PlantedBug bug, String promise, long firstSeed, Path scratch)
       throws Exception {

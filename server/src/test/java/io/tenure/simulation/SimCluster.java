@@ -11,6 +11,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.code.CodeSource;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
@@ -26,6 +27,7 @@ import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
@@ -35,6 +37,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
+import io.tenure.wire.RegistryCalls;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -72,6 +76,9 @@ final class SimCluster {
 
   /** The types that hosts serve besides the tape and the lobby. */
   Function<String, Optional<ObjectType>> otherTypes = _ -> Optional.empty();
+
+  /** Unless it is null, it gives each host that starts its code, in place of those types. */
+  BiFunction<SimNode, CallRouter, CodeSource> deployedCode;
 
   /** Null unless a test runs the effects itself. */
   EffectThreads effectThreads;
@@ -294,18 +301,22 @@ final class SimCluster {
           context.loop().after(world.nanosBetween(0, world.chance(0.2) ? 5000 : 50), task);
           return () -> {};
         };
+    HostLane lane = newHostLane(node, number, context);
     return new Host(
         context,
-        type ->
-            switch (type) {
-              case "lobby" -> Optional.of(LOBBY);
-              case "tape" -> Optional.of(watched);
-              default -> otherTypes.apply(type).map(it -> watch(it, node));
-            },
+        deployedCode != null
+            ? deployedCode.apply(node, lane)
+            : CodeSource.fixed(
+                type ->
+                    switch (type) {
+                      case "lobby" -> Optional.of(LOBBY);
+                      case "tape" -> Optional.of(watched);
+                      default -> otherTypes.apply(type).map(it -> watch(it, node));
+                    }),
         turns,
         IdleRelease.after(weather.idleRelease()),
         new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
-        newHostLane(node, number, context),
+        lane,
         threads);
   }
 
@@ -318,7 +329,9 @@ final class SimCluster {
     Address address = Address.hostLane(node.id(), number);
     Outbox watched =
         (to, message) -> {
-          if (message instanceof Call call && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+          if (message instanceof Call call
+              && !call.getMethod().equals(Methods.RELEASE_ANSWERS)
+              && !call.getObject().equals(RegistryCalls.OBJECT)) {
 
             turnStarts(node, call.getOrigin().getObject());
           }

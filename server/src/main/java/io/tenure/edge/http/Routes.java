@@ -137,6 +137,11 @@ final class Routes {
       new DeadLetterRoutes(edge(), access, client).serve(request, path, Inputs.parameters(query));
       return;
     }
+    if (DeployRoutes.has(path)) {
+      allow(request, POST);
+      new DeployRoutes(edge(), node, client, loop).serve(path, bodyOf(request));
+      return;
+    }
     if (BackupRoutes.has(path)) {
       BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);
       return;
@@ -247,8 +252,8 @@ final class Routes {
     }
     HttpHeaders headers = request.headers();
     String object = Inputs.object(segments[0], segments[1]);
-    if (object.startsWith(".application/")) {
-      // It describes the application to operators, and a client's scope for any type must not do.
+    if (object.startsWith(".")) {
+      // Such built-in types are for operators, and a client's scope for any type must not do.
       throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
     }
     String home = Inputs.home(headers.get(HOME, ""));

@@ -185,10 +185,7 @@ public final class CallingTurn {
     boolean isOfFirstFormat =
         !wanted.isIndependent()
             && wantsPlainWrite()
-            && !messaging
-                .typeNamed(Request.typeNameOf(wanted.callee()))
-                .readOnlyMethods()
-                .contains(wanted.method());
+            && !messaging.typeOf(wanted.callee()).readOnlyMethods().contains(wanted.method());
     return isOfFirstFormat ? earlier.refusalOfPlainCall(EarlierAttempts.idOfWanted(journal)) : null;
   }
 

@@ -9,6 +9,8 @@ import io.tenure.host.Request;
 import io.tenure.host.alarms.InterruptedAlarm;
 import io.tenure.host.calls.Decisions;
 import io.tenure.host.calls.Participant;
+import io.tenure.host.code.CodeVersion;
+import io.tenure.host.code.DeploymentFence;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.OutboxDispatcher;
@@ -19,6 +21,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.MessageId;
+import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
@@ -61,6 +64,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   /** The type as one jar has it, from its first use here to the release. Null until then. */
   private ObjectType type;
+
+  /** The latest version of the host's code that is known to have that very type for this object. */
+  private CodeVersion version;
 
   /** Each is null until the object has been a transaction's callee, or its root. */
   private Participant participant;
@@ -166,17 +172,45 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   /** Every call here is checked against this type, and runs on it. */
   public ObjectType type() {
-    type = type != null ? type : presentType();
+    if (type == null) {
+      version = tenancy.shared.fence().present();
+      type = typeIn(version);
+    }
     return type;
+  }
+
+  /**
+   * Whether a turn or an effect may start on this activation's type. If not, the activation is
+   * either released, or advanced once it may. See {@link DeploymentFence}.
+   */
+  public boolean mayRunCode() {
+    ObjectType pinned = type();
+    DeploymentFence fence = tenancy.shared.fence();
+    if (fence.isSettledOn(version) || object.equals(RegistryCalls.OBJECT)) {
+      return true;
+    }
+    CodeVersion present = fence.present();
+    if (!fence.allows(tenancy.shard(), present)) {
+      fence.hold(this);
+      // Until the shard's mark has risen, the earlier deployment is still the right one.
+      return fence.allows(tenancy.shard(), version);
+    } else if (pinned.equals(typeIn(present))) {
+      version = present;
+      return true;
+    } else if (!retiring) {
+      retiring = true;
+      tenancy.shared.context().loop().execute(this::advance);
+    }
+    return false;
   }
 
   /** Whether the host's jars have been replaced since this activation first used them. */
   public boolean hasOutdatedType() {
-    return type != null && !type.equals(presentType());
+    return type != null && !type.equals(typeIn(tenancy.shared.fence().present()));
   }
 
-  private ObjectType presentType() {
-    return tenancy.shared.messaging().typeNamed(Request.typeNameOf(object));
+  private ObjectType typeIn(CodeVersion code) {
+    return code.typeOf(Request.typeNameOf(object), object);
   }
 
   public Participant participant() {

@@ -111,7 +111,7 @@ final class Trial {
   }
 
   private void start(Request request) {
-    request.bind(trials.types.apply(request.typeName));
+    request.bind(trials.types.apply(object));
     Optional<Outcome> refusal = trials.quarantineRefusal(object);
     if (request.isExpired(trials.context.nanoTime())) {
       request.reply(Replies.expired());

@@ -126,6 +126,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       if (!live.isRecovered) {
         recover();
       } else if ((activation.isLocked() && !woundWait().isOfLockHolder(request))
+          || !(request.isInMidTurn() || activation.mayRunCode())
           || !tenancy.mayRun(activation, expectedBytes())
           || !keepsTempo()) {
         return;

@@ -102,7 +102,8 @@ final class EffectRunner {
   private void startWaiting() {
     while (running.size() < MOST_PER_OBJECT
         && outbox.messaging.runningEffects < MOST_PER_LOOP
-        && outbox.isOwner()) {
+        && outbox.isOwner()
+        && outbox.mayRunCode()) {
       Optional<Pending> oldest =
           waiting.values().stream()
               .map(PriorityQueue::peek)

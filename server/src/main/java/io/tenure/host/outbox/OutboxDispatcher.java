@@ -162,6 +162,10 @@ public final class OutboxDispatcher {
     return activation.type();
   }
 
+  boolean mayRunCode() {
+    return activation.mayRunCode();
+  }
+
   boolean isClosed() {
     return activation.isClosed();
   }

@@ -22,7 +22,7 @@ import org.slf4j.simple.SimpleServiceProvider;
  * manifests, and loses all but one of the files that share a name, such as lists of services. They
  * are unpacked into a temporary folder, since some libraries reopen their own jar by its path.
  */
-final class ClassPath {
+public final class ClassPath {
   private static final String LIBRARIES = "META-INF/lib/";
 
   private final List<OpenJar> jars = new ArrayList<>();
@@ -36,6 +36,13 @@ final class ClassPath {
     }
     classPath.addLoggerIfNoneIsChosen();
     return classPath;
+  }
+
+  /** The files outside a jar that its manifest adds to the class path. */
+  public static List<Path> filesNamedBy(Path jar) throws IOException {
+    Path absolute = jar.toAbsolutePath().normalize();
+    return new OpenJar(() -> absolute)
+        .manifestClassPath().stream().flatMap(name -> fileBeside(absolute, name)).toList();
   }
 
   /** Whether an entry of this name is a library that its jar carries. */

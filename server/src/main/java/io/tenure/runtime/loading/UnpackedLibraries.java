@@ -12,6 +12,10 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.jar.JarEntry;
 
 /**
@@ -27,6 +31,11 @@ public final class UnpackedLibraries {
 
   /** Null until the first library is unpacked. */
   private static UnpackedLibraries ofThisProcess;
+
+  /** The libraries that have been unpacked, and those of each jar that is still reachable. */
+  private static final Set<Path> unpacked = new HashSet<>();
+
+  private static final Map<OpenJar, Set<Path>> used = new WeakHashMap<>();
 
   private final Path folder;
   private final FileChannel lock;
@@ -65,7 +74,17 @@ public final class UnpackedLibraries {
       }
       Files.move(file.resolveSibling("next"), file);
     }
+    unpacked.add(file);
+    used.computeIfAbsent(jar, _ -> new HashSet<>()).add(file);
     return file;
+  }
+
+  /** Deletes the libraries of the jars that the garbage collector has taken. */
+  public static synchronized void deleteUnused() {
+    var unused = new HashSet<>(unpacked);
+    used.values().forEach(unused::removeAll);
+    unused.forEach(file -> file.toFile().delete());
+    unpacked.removeAll(unused);
   }
 
   private boolean isAbandoned(Path other) {

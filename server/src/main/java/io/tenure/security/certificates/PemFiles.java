@@ -12,13 +12,16 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CRLException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
@@ -77,6 +80,18 @@ final class PemFiles {
       }
     }
     throw new GeneralSecurityException(file + " holds no private key, or an encrypted one");
+  }
+
+  static List<PublicKey> publicKeys(Path file) throws IOException {
+    List<PublicKey> keys = new ArrayList<>();
+    try (var parser = new PEMParser(new InputStreamReader(TextFiles.openPem(file), ISO_8859_1))) {
+      for (Object next = parser.readObject(); next != null; next = parser.readObject()) {
+        if (next instanceof SubjectPublicKeyInfo key) {
+          keys.add(new JcaPEMKeyConverter().getPublicKey(key));
+        }
+      }
+    }
+    return keys;
   }
 
   /** Replaces the file in one step. Only its owner can read a private key, at any moment. */

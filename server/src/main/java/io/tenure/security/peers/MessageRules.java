@@ -7,6 +7,8 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.CodeReply;
+import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Echo;
@@ -127,6 +129,12 @@ public final class MessageRules {
     allow(Question.KindCase.MOVE_VERDICT, REPLICA);
     allow(Question.KindCase.NEW_HOME, REPLICA);
 
+    // Deploys. These only prompt a host to look. It runs no code without the deployer's signature.
+    allow(CodeRequest.class, EDGE);
+    allow(CodeReply.class, HOST);
+    allow(Question.KindCase.READ_MARK, EDGE);
+    allow(Question.KindCase.RAISE_MARK, HOST);
+
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));
     allow(Question.KindCase.CONFIRM_HOME, EDGE.or(HOST));
@@ -179,7 +187,10 @@ public final class MessageRules {
 
   private static boolean mayAsk(NodeIdentity sender, Question question) {
     Predicate<NodeIdentity> rule = QUESTIONS.get(question.getKindCase());
-    return rule != null && rule.test(sender) && (!question.hasTrialLease() || HOST.test(sender));
+    return rule != null
+        && rule.test(sender)
+        && (!question.hasTrialLease() || HOST.test(sender))
+        && (question.getDeploymentMark() == 0 || REPLICA.test(sender));
   }
 
   /**

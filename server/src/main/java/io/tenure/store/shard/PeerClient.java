@@ -90,6 +90,7 @@ final class PeerClient {
   long ask(int group, Question.Builder question, Predicate<Answer> accept) {
     var asked = new Open();
     asked.group = group;
+    question.setDeploymentMark(DeploymentMark.storedIn(parts.table()));
     asked.question = question.setId(++nextId).build();
     asked.accept = accept;
     asked.firstSentNanos = parts.loop().nanoTime();

@@ -24,6 +24,10 @@ final class Rows {
     return new byte[] {'t'};
   }
 
+  static byte[] deploymentMark() {
+    return new byte[] {'c', 'd'};
+  }
+
   static byte[] keyClock() {
     return new byte[] {'c'};
   }

@@ -59,6 +59,7 @@ public final class Shard implements Machine {
   private final HomeProofs homes;
   private final UnusedNames unused;
   private final TenancyAdmission admission;
+  private final DeploymentMark mark;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms, and moves none. */
@@ -97,6 +98,7 @@ public final class Shard implements Machine {
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
+    this.mark = new DeploymentMark(parts.table(), leadership, batcher, ledger.tenancies);
     this.queries =
         new Queries(
             parts.table(),
@@ -129,6 +131,7 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question when !Lengths.fits(question.getObject()) -> {}
+      case Question question when mark.takes(question) -> mark.consider(from, question);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
       case Question question when question.hasTrialLease() ->
@@ -197,7 +200,7 @@ public final class Shard implements Machine {
   }
 
   private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
-    return BatchResult.newBuilder()
+    return mark.newResult()
         .setShard(parts.group())
         .setTenancy(batch.getTenancy())
         .setNumber(batch.getNumber())
@@ -311,6 +314,7 @@ public final class Shard implements Machine {
           mayHaveEnded = true;
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
+        case RAISE_MARK -> mark.raise(command.getRaiseMark());
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
         case MOVE -> ledger.moves.apply(command.getMove());
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());

@@ -27,6 +27,19 @@ public enum PlantedBug {
       "if (batch.getNumber() == expected) {",
       "if (batch.getNumber() == expected || lastApplied == 0) {"),
 
+  /** A host runs the code that it has, although its shard has told it of a later deployment. */
+  CODE_IGNORES_MARK(
+      "host/object/Activation.java",
+      "return fence.allows(tenancy.shard(), version);",
+      "return true;"),
+
+  /** An object moves to a shard that has not heard of the deployment that it has run. */
+  MOVE_WITHOUT_MARK("store/shard/PeerClient.java", "DeploymentMark.storedIn(parts.table())", "0"),
+
+  /** The deploy command ends while a host that is cut off still has its tenancy. */
+  DEPLOY_ENDS_EARLY(
+      "code/DeployRelay.java", "Duration.ofMillis(longestTenancyMillis).toNanos()", "0"),
+
   REPLY_BEFORE_COMMIT("host/commit/OutputGate.java", "if (isClear && ", "if ("),
 
   READ_AFTER_LEASE(

@@ -11,11 +11,13 @@ import io.tenure.testkit.Json;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Ports;
+import io.tenure.testkit.Unchecked;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.OffsetDateTime;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Order;
@@ -97,21 +99,14 @@ class TutorialTest {
     }
   }
 
-  /**
-   * A second is enough for a reader, but not for a busy machine. A host has seen the jar once it
-   * has reported a reload after the jar was written.
-   */
+  /** A reader's pause is not enough on a busy machine. dev notes each build once it is in force. */
   private void awaitLatestJar() throws IOException {
-    var built = Files.getLastModifiedTime(project.resolve("target/auction.jar")).toInstant();
-    for (String node : NODES) {
-      Patience.await("a reload on " + node)
-          .until(
-              () ->
-                  Files.readAllLines(data.resolve(node + ".log")).stream()
-                      .filter(line -> line.contains("Reloaded"))
-                      .map(line -> OffsetDateTime.parse(line.split(" ", 2)[0]))
-                      .anyMatch(time -> time.toInstant().isAfter(built)));
-    }
+    byte[] jar = Files.readAllBytes(project.resolve("target/auction.jar"));
+    String built =
+        HexFormat.of()
+            .formatHex(Unchecked.get(() -> MessageDigest.getInstance("SHA-256")).digest(jar));
+    Patience.await("the reload")
+        .until(() -> Files.readString(data.resolve("dev.build")), built::equals);
   }
 
   /** It needs a project and a cluster, and these are at hand. The first node is dead by now. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tenure.testkit.Folders;
 import io.tenure.testkit.Ports;
+import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import io.tenure.testkit.Signals;
 import io.tenure.torture.load.Edge;
@@ -61,6 +62,22 @@ public final class Cluster implements AutoCloseable {
       }
     }
     addFlags(sharedFlags(tuning));
+    acceptDeploys();
+  }
+
+  private void acceptDeploys() throws IOException {
+    var command = new ArrayList<>(server.command("-XX:TieredStopAtLevel=1"));
+    command.addAll(List.of("deploy", "--new-key=" + deployKey()));
+    try (Program program = Program.start(logs.resolve("commands.log"), command)) {
+      if (program.awaitExit() != 0) {
+        throw new IOException(program.output());
+      }
+    }
+    addFlags(List.of("--accept-deploys=" + deployKey() + ".pub"));
+  }
+
+  public Path deployKey() {
+    return homes.resolve("deploy.key");
   }
 
   /** Lays out a further node, which is yet to be started. */

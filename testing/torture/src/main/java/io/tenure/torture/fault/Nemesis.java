@@ -3,6 +3,7 @@ package io.tenure.torture.fault;
 import io.tenure.testkit.Patience;
 import io.tenure.torture.cluster.Cluster;
 import io.tenure.torture.cluster.Node;
+import io.tenure.torture.cluster.Role;
 import io.tenure.torture.cluster.Shim;
 import io.tenure.torture.history.Entry;
 import io.tenure.torture.history.Promise;
@@ -35,6 +36,9 @@ public final class Nemesis {
   private static final List<Fault> HARD_ON_A_DISK =
       List.of(Fault.EMPTY_DISK, Fault.TORN_TAIL, Fault.FULL_DISK, Fault.CRASH_LOOP);
 
+  private static final List<Fault> BESIDE_A_DEPLOY =
+      List.of(Fault.KILL, Fault.FREEZE, Fault.ISOLATE, Fault.EMPTY_DISK, Fault.NO_DETOUR_TO_STORES);
+
   private final Stage stage;
   private final Cluster cluster;
   private final ProcessFaults processes;
@@ -43,6 +47,7 @@ public final class Nemesis {
   private final LossFaults losses;
   private final CrowdFaults crowds;
   private final PlannedChanges changes;
+  private final Deploys deploys;
 
   public Nemesis(Stage stage) {
     this.stage = stage;
@@ -52,6 +57,7 @@ public final class Nemesis {
     this.disks = new DiskFaults(stage, cluster);
     this.losses = new LossFaults(stage, cluster);
     this.changes = new PlannedChanges(stage, cluster, processes);
+    this.deploys = new Deploys(stage, cluster);
     this.crowds = new CrowdFaults(stage, cluster, stage.recorder());
   }
 
@@ -60,6 +66,7 @@ public final class Nemesis {
     List<Fault> injected = new ArrayList<>();
     try (var crew = new Crew()) {
       crew.start(() -> watchPlacement(crew));
+      crew.start(() -> deploys.watchVersions(crew));
       recover("start", false, stage.recorder().nowMicros());
       for (Fault fault : faults) {
         injected.add(fault);
@@ -106,6 +113,7 @@ public final class Nemesis {
       case JOIN -> changes.join();
       case DRAIN -> changes.drain();
       case MOVE_AND_FORGET -> new FaultsDuringMoves(stage, cluster, changes).moveAndForget();
+      case DEPLOY -> deployAmidTrouble();
       case TWO_AT_ONCE -> overlapTwo();
       default -> endure(fault, begin(fault));
     }
@@ -162,6 +170,27 @@ public final class Nemesis {
     stage.recorder().note("undo");
     first.undo().run();
     second.undo().run();
+  }
+
+  /** One deploy in calm, and one that begins together with another fault. */
+  private void deployAmidTrouble() throws IOException {
+    try (var watch = stage.watch(Fault.DEPLOY.toString(), true, List.of())) {
+      deploys.deployNext(List.of());
+      watch.awaitService();
+    }
+    Trouble trouble =
+        begin(
+            stage.anyOf(
+                BESIDE_A_DEPLOY.stream()
+                    .filter(
+                        it ->
+                            it != Fault.NO_DETOUR_TO_STORES
+                                || cluster.with(Role.HOST).stream()
+                                    .noneMatch(host -> host.is(Role.STORE)))
+                    .toList()));
+    deploys.deployNext(trouble.victims());
+    stage.recorder().note("undo");
+    trouble.undo().run();
   }
 
   private List<Node> nodeOrRegion() {

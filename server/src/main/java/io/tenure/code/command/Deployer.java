@@ -1,0 +1,166 @@
+package io.tenure.code.command;
+
+import com.google.protobuf.ByteString;
+import io.tenure.code.Bundles;
+import io.tenure.code.CodeRefused;
+import io.tenure.code.Deployments;
+import io.tenure.code.Signer;
+import io.tenure.code.local.JarBundles;
+import io.tenure.wire.BundlePiece;
+import io.tenure.wire.CodeRequest;
+import io.tenure.wire.DeployReport;
+import io.tenure.wire.Deployment;
+import io.tenure.wire.MissingPieces;
+import io.tenure.wire.RegistryCalls;
+import io.tenure.wire.SignedBundle;
+import io.tenure.wire.SignedDeployment;
+import io.tenure.yjs.Yjs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+
+/**
+ * Takes a deploy through its steps: upload the bundle, have the hosts load it, make it the
+ * registry's deployment, and wait until no host runs an earlier one. No object is affected before
+ * the third.
+ */
+public final class Deployer {
+  private static final int PIECES_AT_ONCE = 8;
+
+  /**
+   * The deployment that is in force, the types of its newest bundle, and the hosts that loaded it.
+   */
+  public record Done(Deployment deployment, List<String> types, List<String> hosts) {}
+
+  private final EdgeClient edge;
+  private final Signer signer;
+  private final Predicate<String> mayLack;
+  private final Consumer<String> progress;
+
+  /** {@code mayLack} says of a type with stored objects whether the new code may do without it. */
+  public Deployer(
+      EdgeClient edge, Signer signer, Predicate<String> mayLack, Consumer<String> progress) {
+    this.edge = edge;
+    this.signer = signer;
+    this.mayLack = mayLack;
+    this.progress = progress;
+  }
+
+  public Deployment present() {
+    return Deployments.open(
+        Bundles.parse(
+            SignedDeployment.parser(), edge.send(RegistryCalls.CURRENT, ByteString.EMPTY)));
+  }
+
+  public Done deploy(JarBundles.Packed packed, int percent) {
+    SignedBundle bundle = signer.sign(packed.bundle());
+    Deployment.Builder next = Deployments.rollOut(present(), bundle, percent);
+    upload(bundle, packed);
+    return activate(next);
+  }
+
+  public Done rollBack() {
+    return activate(Deployments.rollBack(present()));
+  }
+
+  private void upload(SignedBundle signed, JarBundles.Packed packed) {
+    ByteString missing = edge.send(RegistryCalls.STAGE, signed.toByteString());
+    Bundles.parse(MissingPieces.parser(), missing).getIndexesList().stream()
+        .map(
+            index ->
+                BundlePiece.newBuilder()
+                    .setSha256(packed.bundle().getSha256())
+                    .setIndex(index)
+                    .setContent(Bundles.pieceOf(packed.content(), index))
+                    .build())
+        .gather(
+            Gatherers.mapConcurrent(
+                PIECES_AT_ONCE, piece -> edge.send(RegistryCalls.PUT, piece.toByteString())))
+        .forEach(_ -> {});
+    progress.accept(
+        "Stored %s, of %d bytes.".formatted(Bundles.nameOf(signed), packed.content().size()));
+  }
+
+  private Done activate(Deployment.Builder next) {
+    DeployReport report = check(Deployments.running(next.build()));
+    List<String> types =
+        report.getHostsMap().values().iterator().next().getTypesList().getLast().getNamesList();
+    requireStoredTypes(report, types);
+    next.setCluster(report.getCluster())
+        .setNumber(Math.max(next.getReplaces(), report.getHighestMark()) + 1);
+    Deployment deployment = next.build();
+    try {
+      var _ = edge.send(RegistryCalls.ACTIVATE, signer.sign(deployment).toByteString());
+      settle(deployment);
+    } catch (EdgeClient.NoAnswer e) {
+      throw new EdgeClient.NoAnswer(
+          "%s. Deployment %d may have begun, and would then spread by itself. ./tenure deploy --wait names the present one, and waits for it"
+              .formatted(e.getMessage(), deployment.getNumber()));
+    }
+    return new Done(deployment, types, report.getHostsMap().keySet().stream().sorted().toList());
+  }
+
+  /** Returns once every host that answers, and at least one, has loaded the bundles. */
+  private DeployReport check(List<SignedBundle> bundles) {
+    while (true) {
+      DeployReport report = ask("check", CodeRequest.newBuilder().addAllBundles(bundles));
+      List<String> loading = new ArrayList<>();
+      new TreeMap<>(report.getHostsMap())
+          .forEach(
+              (host, reply) -> {
+                if (!reply.getRefusal().isEmpty()) {
+                  throw new CodeRefused(host + ": " + reply.getRefusal());
+                } else if (reply.getTypesCount() == 0) {
+                  loading.add(host);
+                }
+              });
+      if (!report.getObstacle().isEmpty()) {
+        edge.pauseFor(report.getObstacle());
+      } else if (!loading.isEmpty()) {
+        edge.pauseFor("these hosts are still loading the code: " + loading);
+      } else if (report.getHostsCount() == 0) {
+        edge.pauseFor("no host answers");
+      } else {
+        progress.accept("Loaded on %d hosts.".formatted(report.getHostsCount()));
+        if (report.getSilentHostsCount() > 0) {
+          progress.accept(
+              "These hosts do not answer, and will fetch the code before they serve again: "
+                  + String.join(", ", report.getSilentHostsList()));
+        }
+        return report;
+      }
+    }
+  }
+
+  private void requireStoredTypes(DeployReport report, List<String> types) {
+    List<String> lacking =
+        report.getStoredTypesList().stream()
+            .filter(type -> !type.startsWith(".") && !type.equals(Yjs.TYPE))
+            .filter(type -> !types.contains(type) && !mayLack.test(type))
+            .toList();
+    if (!lacking.isEmpty()) {
+      throw new CodeRefused(
+          "the code lacks the types %s, which have stored objects. If you renamed a class, give it @TypeName(\"%s\"). To leave those objects unreachable, give --without %s"
+              .formatted(lacking, lacking.getFirst(), String.join(",", lacking)));
+    }
+  }
+
+  /** Returns once no later call can run an earlier deployment. */
+  public void settle(Deployment deployment) {
+    while (true) {
+      DeployReport report =
+          ask("settle", CodeRequest.newBuilder().setDeployment(deployment.getNumber()));
+      if (report.getObstacle().isEmpty()) {
+        return;
+      }
+      edge.pauseFor(report.getObstacle());
+    }
+  }
+
+  private DeployReport ask(String step, CodeRequest.Builder request) {
+    return Bundles.parse(DeployReport.parser(), edge.send(step, request.build().toByteString()));
+  }
+}

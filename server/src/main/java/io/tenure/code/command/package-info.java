@@ -1,0 +1,2 @@
+/** {@code ./tenure deploy}, which {@code dev} uses too. */
+package io.tenure.code.command;

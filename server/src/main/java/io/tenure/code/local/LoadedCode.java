@@ -1,0 +1,231 @@
+package io.tenure.code.local;
+
+import io.tenure.code.Bundles;
+import io.tenure.code.CodeLoader;
+import io.tenure.code.CodeRefused;
+import io.tenure.code.Deployments;
+import io.tenure.host.code.CodeVersion;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.ApplicationDescription;
+import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.loading.UnpackedLibraries;
+import io.tenure.wire.Bundle;
+import io.tenure.wire.Deployment;
+import io.tenure.wire.RegistryCalls;
+import io.tenure.wire.SignedBundle;
+import io.tenure.yjs.Yjs;
+import io.tenure.yjs.YjsType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The versions of the application that one host has loaded: its own jars, the one or two bundles
+ * that the deployment runs, and those of a deploy that is being checked. It lets go of all others,
+ * in memory and on disk. One thread does all the loading, and any thread may call.
+ */
+public final class LoadedCode implements CodeLoader {
+  private static final Logger log = LoggerFactory.getLogger(LoadedCode.class);
+
+  /** By then the turns of a replaced version have ended, and its objects have been released. */
+  private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(30);
+
+  private record State(Deployment deployment, List<Application> running, CodeVersion version) {}
+
+  private final ScheduledExecutorService worker =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("code").daemon().factory());
+  private final BundleFiles files;
+  private final Function<List<Path>, Application> jarLoader;
+  private final ObjectType registry;
+  private final ObjectType yjs = new YjsType();
+
+  /** Only the worker uses these three. */
+  private final Map<Bundle, Application> loaded = new HashMap<>();
+
+  private List<SignedBundle> prepared = List.of();
+  private Application own;
+
+  private volatile State state;
+
+  /** {@code own} is what the host was started with, and runs until the cluster has a deployment. */
+  public LoadedCode(
+      Application own,
+      Path folder,
+      Function<List<Path>, Application> jarLoader,
+      ObjectType registry) {
+    this.own = own;
+    this.files = new BundleFiles(folder);
+    this.jarLoader = jarLoader;
+    this.registry = registry;
+    this.state = stateOf(Deployment.getDefaultInstance(), List.of(own));
+  }
+
+  @Override
+  public CodeVersion present() {
+    return state.version();
+  }
+
+  public List<Application> running() {
+    return state.running();
+  }
+
+  /** What the host runs, in words that are the same on all hosts that run the same. */
+  public String description() {
+    State now = state;
+    String digest = now.running().getFirst().digest();
+    if (now.deployment().getNumber() == 0) {
+      return digest;
+    }
+    String text = Deployments.describe(now.deployment());
+    return Bundles.isOwnJars(now.deployment().getBase())
+        ? "%s (--app has %s)".formatted(text, digest)
+        : text;
+  }
+
+  @Override
+  public CompletableFuture<List<Set<String>>> prepare(List<SignedBundle> bundles, Pieces pieces) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          prepared = bundles;
+          dropUnused();
+          return bundles.stream().map(bundle -> load(bundle, pieces).typeNames()).toList();
+        },
+        worker);
+  }
+
+  @Override
+  public CompletableFuture<?> install(Deployment deployment, Pieces pieces) {
+    return CompletableFuture.runAsync(
+        () -> {
+          run(deployment, pieces);
+          log.info("Running {}", Deployments.describe(deployment));
+          dropUnused();
+        },
+        worker);
+  }
+
+  /**
+   * Takes up new jars of the host's own, and loads the bundles afresh with the new configuration.
+   */
+  public void reload(Application next) {
+    Runnable change =
+        () -> {
+          List<Application> replaced = new ArrayList<>(loaded.values());
+          replaced.add(own);
+          own = next;
+          loaded.clear();
+          run(
+              state.deployment(),
+              (_, _) ->
+                  CompletableFuture.failedFuture(new CodeRefused("a bundle's copy is damaged")));
+          replaced.forEach(this::retireLater);
+        };
+    CompletableFuture.runAsync(change, worker).join();
+  }
+
+  private void run(Deployment deployment, Pieces pieces) {
+    state =
+        stateOf(
+            deployment,
+            Deployments.running(deployment).stream().map(it -> load(it, pieces)).toList());
+  }
+
+  private State stateOf(Deployment deployment, List<Application> running) {
+    Application base = running.getFirst();
+    Application candidate = running.getLast();
+    int percent = deployment.getPercent();
+    Map<String, ObjectType> builtIn =
+        Map.of(ApplicationDescription.TYPE, new ApplicationDescription(base), Yjs.TYPE, yjs);
+    var version =
+        new CodeVersion(
+            deployment.getNumber(),
+            (typeName, object) -> {
+              Optional<ObjectType> type =
+                  (Deployments.isAmong(percent, object) ? candidate : base).type(typeName);
+              if (type.isPresent()) {
+                return type;
+              } else if (object.equals(RegistryCalls.OBJECT)) {
+                return Optional.of(registry);
+              }
+              // The candidate's objects may use any name of a type that only it has.
+              return candidate.type(typeName).or(() -> Optional.ofNullable(builtIn.get(typeName)));
+            });
+    return new State(deployment, running, version);
+  }
+
+  private Application load(SignedBundle signed, Pieces pieces) {
+    return Bundles.isOwnJars(signed)
+        ? own
+        : loaded.computeIfAbsent(Bundles.open(signed), bundle -> fetchAndLoad(bundle, pieces));
+  }
+
+  private Application fetchAndLoad(Bundle bundle, Pieces pieces) {
+    try {
+      Path file = files.fetch(bundle, pieces);
+      return switch (bundle.getKind()) {
+        case JAR -> jarLoader.apply(List.of(file));
+        case JARS -> jarLoader.apply(JarBundles.unpack(file));
+        default -> throw new CodeRefused("this kind of bundle needs a later release");
+      };
+    } catch (ApplicationException e) {
+      throw new CodeRefused(e.getMessage(), e);
+    } catch (IOException e) {
+      throw new CodeRefused("cannot save the bundle: " + e, e);
+    }
+  }
+
+  private void dropUnused() {
+    List<Bundle> used =
+        Stream.concat(prepared.stream(), Deployments.running(state.deployment()).stream())
+            .filter(it -> !Bundles.isOwnJars(it))
+            .map(Bundles::open)
+            .toList();
+    for (Bundle bundle : List.copyOf(loaded.keySet())) {
+      if (!used.contains(bundle)) {
+        retireLater(loaded.remove(bundle));
+      }
+    }
+    try {
+      files.keepOnly(used);
+    } catch (IOException e) {
+      log.warn("Cannot delete the copies of earlier bundles: {}", e.toString());
+    }
+  }
+
+  private void retireLater(Application replaced) {
+    var _ =
+        worker.schedule(
+            () -> {
+              replaced.retire();
+              worker.execute(LoadedCode::collectOldClasses);
+            },
+            RETIREMENT_DELAY.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Only a full collection unloads classes, and a roomy heap may see none for hours. Until then,
+   * every loop in object code takes the slow way through its stop check. ZGC pauses nobody for it.
+   */
+  private static void collectOldClasses() {
+    Application.forgetOldClasses();
+    System.gc();
+    UnpackedLibraries.deleteUnused();
+  }
+}

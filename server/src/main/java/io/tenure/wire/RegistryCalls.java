@@ -1,0 +1,27 @@
+package io.tenure.wire;
+
+/**
+ * The name and the methods of the registry, the built-in object that stores deployed code.
+ * Arguments and results are the messages of code.proto, and not JSON. Every call may be repeated.
+ */
+public final class RegistryCalls {
+  /** No class can have this type name, because of its dot. */
+  public static final String OBJECT = ".code/registry";
+
+  /** Gives the present {@link SignedDeployment}, which is empty before the first deploy. */
+  public static final String CURRENT = "current";
+
+  /** Begins the upload of a {@link SignedBundle}, and gives its {@link MissingPieces}. */
+  public static final String STAGE = "stage";
+
+  /** Stores a {@link BundlePiece} of the bundle that is being uploaded. */
+  public static final String PUT = "put";
+
+  /** Gives the content of a {@link BundlePiece}. */
+  public static final String PIECE = "piece";
+
+  /** Makes a {@link SignedDeployment} the present one. */
+  public static final String ACTIVATE = "activate";
+
+  private RegistryCalls() {}
+}

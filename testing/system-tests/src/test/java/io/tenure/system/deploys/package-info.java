@@ -1,0 +1,2 @@
+/** {@code ./tenure deploy}, under load and faults. */
+package io.tenure.system.deploys;
