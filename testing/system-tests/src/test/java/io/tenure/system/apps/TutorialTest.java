@@ -11,7 +11,6 @@ import io.tenure.testkit.Json;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Patience;
 import io.tenure.testkit.Ports;
-import io.tenure.testkit.Unchecked;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -101,12 +100,8 @@ class TutorialTest {
 
   /** A reader's pause is not enough on a busy machine. dev notes each build once it is in force. */
   private void awaitLatestJar() throws IOException {
-    byte[] jar = Files.readAllBytes(project.resolve("target/auction.jar"));
-    String built =
-        HexFormat.of()
-            .formatHex(Unchecked.get(() -> MessageDigest.getInstance("SHA-256")).digest(jar));
-    Patience.await("the reload")
-        .until(() -> Files.readString(data.resolve("dev.build")), built::equals);
+    var built = Files.getLastModifiedTime(project.resolve("target/auction.jar"));
+    Patience.await("the reload").until(() -> Files.getLastModifiedTime(data.resolve("dev.build")).compareTo(built) > 0);
   }
 
   /** It needs a project and a cluster, and these are at hand. The first node is dead by now. */
