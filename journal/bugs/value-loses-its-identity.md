@@ -7,7 +7,8 @@ classes with a lock, which arrive whole. So one is accepted only in a field that
 have kept it readable, but the mark would have had to follow `as`, `toString` and every encoder. Both routes now fail instead. The
 price is that they also fail for code that only wanted to look. Version 0af4bc01 could not read such a value at all.
 
-**A constant of an unrelated class** still comes back as a copy. Nothing in an instance says that a static field holds it. To find
-that field, a host would have to scan every class of the application and run initialisers that the program never ran. To refuse every
-class without `equals` would refuse ordinary plain classes, and to refuse those without fields would refuse named comparators.
-Neither was built.
+**A constant of an unrelated class** came back as a copy. Nothing in an instance says that a static field holds it. To refuse every
+class without `equals` would refuse ordinary plain classes, and to refuse those without fields would refuse named comparators. So
+`ConstantOwners` reads the application's class files once, the first time that it meets an immutable class without `equals`. The price is
+that storing such a value initialises the classes that declare constants of its type. One whose initialiser throws is passed over, unless
+the stored value names it. A constant that is declared as `Object`, or sits in a collection, is not found, and counts as an ordinary instance.

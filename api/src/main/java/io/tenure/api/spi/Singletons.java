@@ -33,7 +33,8 @@ import tools.jackson.databind.util.ClassUtil;
  * to it, so whoever reads such a value has to return the instance itself.
  *
  * <p>They are found in the static fields of the class, of its supertypes and of the classes nested
- * together with it. Only an instance that cannot change counts, since readers will share it.
+ * together with it. For a class without {@code equals}, those of all the application's classes
+ * count. Only an instance that cannot change counts, since readers will share it.
  */
 public final class Singletons {
   private static final int MAX_DEPTH = 16;
@@ -72,6 +73,8 @@ public final class Singletons {
 
   private final Class<?> type;
 
+  private final Set<Class<?>> relatives;
+
   /** Their values are not kept, since a field may be set only after this is made. */
   private final List<Field> holders;
 
@@ -89,7 +92,8 @@ public final class Singletons {
     this.type = type;
     boolean isPlain =
         !ClassUtil.isJDKClass(type) && !type.isRecord() && !ClassUtil.isEnumType(type);
-    this.holders = isPlain ? holdersOf(type) : List.of();
+    this.relatives = isPlain ? relativesOf(type) : Set.of();
+    this.holders = isPlain ? holdersOf(type, relatives) : List.of();
     this.readResolve = isPlain ? readResolveOf(type) : null;
     this.hasOnlyPrivateConstructors =
         Arrays.stream(type.getDeclaredConstructors())
@@ -119,11 +123,17 @@ public final class Singletons {
   @SuppressWarnings("ReferenceEquality")
   public String nameOf(Object value) {
     for (Field holder : holders) {
-      if (valueOf(holder, null) == value) {
-        return canBeShared(value) ? holder.getName() : null;
+      if (heldBy(holder) == value) {
+        return canBeShared(value) ? labelOf(holder) : null;
       }
     }
     return null;
+  }
+
+  /** Unrelated classes may each have a constant of one name, so theirs are qualified. */
+  private String labelOf(Field holder) {
+    Class<?> owner = holder.getDeclaringClass();
+    return relatives.contains(owner) ? holder.getName() : owner.getName() + "." + holder.getName();
   }
 
   /**
@@ -165,8 +175,7 @@ public final class Singletons {
   public boolean isMutableSingleton(Object value) {
     boolean isSingleton =
         value == soleInstance()
-            || (hasOnlyConstants
-                && holders.stream().anyMatch(each -> valueOf(each, null) == value));
+            || (hasOnlyConstants && holders.stream().anyMatch(each -> heldBy(each) == value));
     return isSingleton && !canBeShared(value);
   }
 
@@ -197,7 +206,7 @@ public final class Singletons {
     }
     Stream<Object> named =
         holders.stream()
-            .filter(each -> each.getName().equals(name))
+            .filter(each -> labelOf(each).equals(name))
             .map(each -> valueOf(each, null));
     return Stream.concat(named, Stream.of(sole, resolved(copy)))
         .filter(each -> canStandFor(each, copy))
@@ -215,7 +224,7 @@ public final class Singletons {
     if (hasOnlyPrivateConstructors) {
       Set<Object> alike = Collections.newSetFromMap(new IdentityHashMap<>());
       holders.stream()
-          .map(each -> valueOf(each, null))
+          .map(Singletons::heldBy)
           .filter(each -> canStandFor(each, copy))
           .forEach(alike::add);
       if (alike.size() == 1) {
@@ -241,7 +250,7 @@ public final class Singletons {
   /** By Kotlin's rule and Java's custom, a class's only instance is in a field of this name. */
   private Object soleInstance() {
     return holders.stream()
-        .filter(each -> hasOnlyPrivateConstructors && each.getName().equalsIgnoreCase("instance"))
+        .filter(each -> hasOnlyPrivateConstructors && labelOf(each).equalsIgnoreCase("instance"))
         .map(each -> valueOf(each, null))
         .filter(type::isInstance)
         .findFirst()
@@ -313,10 +322,25 @@ public final class Singletons {
         && !(value instanceof Enum || value instanceof Collection || value instanceof Map);
   }
 
-  private static List<Field> holdersOf(Class<?> type) {
-    Set<Class<?>> owners = new LinkedHashSet<>(List.of(type));
-    addSupertypes(type, owners);
-    owners.addAll(List.of(type.getNestMembers()));
+  private static Set<Class<?>> relativesOf(Class<?> type) {
+    Set<Class<?>> relatives = lineageOf(type);
+    relatives.addAll(List.of(type.getNestMembers()));
+    return relatives;
+  }
+
+  /** The class, and those of its supertypes that are not the JDK's. */
+  private static Set<Class<?>> lineageOf(Class<?> type) {
+    Set<Class<?>> lineage = new LinkedHashSet<>(List.of(type));
+    addSupertypes(type, lineage);
+    lineage.removeIf(ClassUtil::isJDKClass);
+    return lineage;
+  }
+
+  private static List<Field> holdersOf(Class<?> type, Set<Class<?>> relatives) {
+    Set<Class<?>> owners = new LinkedHashSet<>(relatives);
+    if (hasOnlyFinalMembers(type) && !hasEquals(type)) {
+      ConstantOwners.of(type, lineageOf(type)).forEach(owners::add);
+    }
     return owners.stream()
         .filter(owner -> !ClassUtil.isJDKClass(owner))
         .flatMap(Singletons::fieldsOf)
@@ -356,6 +380,15 @@ public final class Singletons {
       Method hook = type.getDeclaredMethod("readResolve");
       return hasOnlyFinalMembers(type) && hook.trySetAccessible() ? hook : null;
     } catch (NoSuchMethodException | NoClassDefFoundError _) {
+      return null;
+    }
+  }
+
+  /** Null if the field's class cannot be initialised, and so has given its constants to nobody. */
+  private static Object heldBy(Field holder) {
+    try {
+      return valueOf(holder, null);
+    } catch (ExceptionInInitializerError | NoClassDefFoundError _) {
       return null;
     }
   }

@@ -48,6 +48,12 @@ final class ClassPath {
     return jars.stream().filter(jar -> jar.has(entry));
   }
 
+  /** The open jar of a file that was given. */
+  OpenJar given(Path path) {
+    Path absolute = path.toAbsolutePath().normalize();
+    return jars.stream().filter(jar -> jar.path().equals(absolute)).findFirst().orElseThrow();
+  }
+
   private void add(Path path) {
     if (!Files.isRegularFile(path)) {
       throw new ApplicationException("there is no jar at " + path);

@@ -1,5 +1,6 @@
 package io.tenure.runtime.loading;
 
+import io.tenure.api.spi.ConstantOwners;
 import io.tenure.runtime.sandbox.BareInstances;
 import io.tenure.runtime.sandbox.ContextLoaders;
 import io.tenure.runtime.sandbox.ProcessWideCalls;
@@ -17,14 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
 
 /**
  * Loads the user's classes through the {@link Weaver}. They see the JDK, the API and Jackson, but
  * nothing else of the server, so they may bring any version of any other library. They do not see
  * the JDK's ways to raw memory and signals, where one mistake would end host after host.
  */
-public final class JarLoader extends SecureClassLoader {
+public final class JarLoader extends SecureClassLoader implements ConstantOwners.Source {
   public static final String NAME = "objects";
 
   private static final List<String> SHARED_PACKAGES =
@@ -85,6 +88,19 @@ public final class JarLoader extends SecureClassLoader {
       }
     }
     return found;
+  }
+
+  /** Leaves out the libraries, which may be large. */
+  @Override
+  public void forEachClassFile(Consumer<byte[]> reader) throws IOException {
+    for (Path path : paths) {
+      OpenJar jar = jars.given(path);
+      for (JarEntry entry : jar.entries().filter(it -> it.getName().endsWith(".class")).toList()) {
+        try (InputStream in = jar.read(entry.getName())) {
+          reader.accept(in.readAllBytes());
+        }
+      }
+    }
   }
 
   public void retire() {
