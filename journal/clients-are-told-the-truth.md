@@ -10,7 +10,14 @@ The clients looked for traces of a proxy, and believed `applied: "no"` if there 
 The cost is that overload, a refused token and a wrong clock now end as unknown outcomes. A client with a wrong clock used to repeat its call under a new key, which could have applied it twice.
 We considered opaque keys for the shell, whose every call is a client's first, but each would leave a mark for good.
 
-The list still assumes that two copies meet nodes with the same allowed origins and the same rules for tokens. Without that, a missing scope would have to be reported as "may have been applied".
+At first the list also had `bad_request`, `forbidden`, `unknown_type` and `unknown_method`, as if those followed from the request alone. They follow from the request and the node: its jar, its allowed origins,
+its rules for tokens, and the regions in its map. So a copy that met another node in a rolling change was reported as refused after the first copy had been applied. They have left the list.
+
+- A host looks the key up before it reports such a mistake. That finds an earlier copy, but does not stop a delayed one.
+- Recording the mistake under the key would stop it. But a misspelt type would then create an object, a token that may not write would write, and the corrected call could not use the key.
+- An edge could mark the few bad requests that no node would ever accept, such as a name that is too long. One code would then end in two kinds of error, for mistakes that no program handles.
+
+The price is that a typing mistake in a write is an unknown outcome. Its message therefore begins with the code and the cause, and says that only a repeated request can have been applied.
 
 ## A restored cluster
 

@@ -7,23 +7,17 @@ import type { CallOptions, ReadOptions, Settings } from "./options.js";
 import { headersGuarding } from "./paths.js";
 import { Reloads } from "./reloads.js";
 
-type Ending = { value: unknown } | { problem: Problem; mayHaveApplied: boolean };
+type Ending =
+  | { value: unknown }
+  | { problem: Problem; mayHaveApplied: boolean; wasEachAttemptRefused: boolean };
 
 /**
  * A proxy or a browser may send a request twice without a trace, and show only the second answer.
  * An edge's `applied: "no"` is about the copy that it got. These refusals speak for every copy,
- * because they are stored under the call's key, or follow from the request alone.
+ * because the first three are stored under the call's key, and the limit on size is the same
+ * everywhere. Any other depends on the code, the options or the map of the node that gave it.
  */
-const REFUSALS_OF_EVERY_COPY = new Set([
-  "rejected",
-  "object_failed",
-  "key_reused",
-  "bad_request",
-  "forbidden",
-  "too_large",
-  "unknown_method",
-  "unknown_type",
-]);
+const REFUSALS_OF_EVERY_COPY = new Set(["rejected", "object_failed", "key_reused", "too_large"]);
 
 const ABORTED: Problem = {
   code: "aborted",
@@ -60,7 +54,9 @@ export class Caller {
       this.#makeKey = randomKey;
       problem = { ...problem, detail: `${problem.detail}; is this machine's clock behind?` };
     }
-    throw ending.mayHaveApplied ? new OutcomeUnknownError(problem, key) : new RefusedError(problem);
+    throw ending.mayHaveApplied
+      ? new OutcomeUnknownError(problem, key, ending.wasEachAttemptRefused)
+      : new RefusedError(problem);
   }
 
   /** For a POST that stores nothing, and so needs no key. */
@@ -101,6 +97,7 @@ export class Caller {
     const lastRetryMs = deadlineMs - Math.min(timeoutMs / 4, 1_000);
     const backoff = new Backoff();
     let mayHaveApplied = false;
+    let wasEachAttemptRefused = true;
     let hadTokenRefused = false;
     while (!signal?.aborted) {
       const edge = this.edges.current();
@@ -113,6 +110,7 @@ export class Caller {
       // An edge's "no" covers its own attempt only. A rejection is the result that is stored
       // under the key, so it speaks for every attempt, and for the calls that they made.
       mayHaveApplied = mayAnyCopyApply(problem) || (mayHaveApplied && problem.code !== "rejected");
+      wasEachAttemptRefused &&= problem.applied === "no";
       if (signal?.aborted) {
         break;
       }
@@ -124,11 +122,11 @@ export class Caller {
       const mayRetry = problem.retryable || (problem.status === 401 && !hadTokenRefused);
       hadTokenRefused = problem.status === 401;
       if (!mayRetry || performance.now() + pauseMs >= lastRetryMs) {
-        return { problem, mayHaveApplied };
+        return { problem, mayHaveApplied, wasEachAttemptRefused };
       }
       await sleep(pauseMs, signal);
     }
-    return { problem: ABORTED, mayHaveApplied };
+    return { problem: ABORTED, mayHaveApplied, wasEachAttemptRefused };
   }
 }
 

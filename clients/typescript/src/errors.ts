@@ -42,7 +42,14 @@ export class OutcomeUnknownError extends TenureError {
   constructor(
     problem: Problem,
     readonly key: string,
+    wasEachAttemptRefused = false,
   ) {
-    super(problem, `the call may have been applied (${problem.code}: ${problem.detail})`);
+    const cause = `${problem.code}: ${problem.detail}`;
+    super(
+      problem,
+      wasEachAttemptRefused
+        ? `${cause} (the call may have been applied only if a proxy or the browser sent it twice)`
+        : `the call may have been applied (${cause})`,
+    );
   }
 }

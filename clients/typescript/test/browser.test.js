@@ -13,7 +13,7 @@ for (const [status, code, name] of [
   [503, "unavailable", "OutcomeUnknownError"],
   [401, "unauthenticated", "OutcomeUnknownError"],
   [409, "rejected", "RefusedError"],
-  [400, "bad_request", "RefusedError"],
+  [413, "too_large", "RefusedError"],
 ]) {
   test(`in a browser, ${code} ends in ${name}`, async (t) => {
     const headers = status === 401 ? {} : { "Retry-After": 60 };

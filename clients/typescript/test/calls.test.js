@@ -67,7 +67,7 @@ test("the client returns to the nearest edge once that is ready again", async (t
 });
 
 for (const [story, answers, expected] of [
-  ["a refusal", [problem(400, "bad_request", "no")], RefusedError],
+  ["a refusal", [problem(413, "too_large", "no")], RefusedError],
   ["overload until the deadline", [problem(429, "overloaded", "no")], OutcomeUnknownError],
   ["a failure that is stored under the key", [problem(500, "object_failed", "no")], RefusedError],
   ["an answer from a node that is no edge", [problem(404, "not_found", "no")], OutcomeUnknownError],
@@ -101,6 +101,28 @@ for (const [story, answers, expected] of [
     assert.ok(error instanceof expected, String(error));
     assert.equal(error.key, expected === RefusedError ? undefined : edge.requests[0].key);
     assert.equal(new Set(edge.requests.map((request) => request.key)).size, 1);
+  });
+}
+
+for (const [status, code] of [
+  [400, "bad_request"],
+  [403, "forbidden"],
+  [404, "unknown_type"],
+  [404, "unknown_method"],
+]) {
+  test(`a proxy repeats an applied call, the copy gets ${code}, and the outcome is unknown`, async (t) => {
+    const edge = await scriptedEdge(t, ok(1));
+    const proxy = await scriptedEdge(t, async (response) => {
+      await counterAt(edge.url).call("add");
+      problem(status, code, "no")(response);
+    });
+
+    await assert.rejects(counterAt(proxy.url).call("add"), {
+      name: "OutcomeUnknownError",
+      code,
+      message: new RegExp(`^${code}: .*sent it twice`),
+    });
+    assert.deepEqual([edge.requests.length, proxy.requests.length], [1, 1]);
   });
 }
 

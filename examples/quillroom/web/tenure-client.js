@@ -130,8 +130,12 @@ var RefusedError = class extends TenureError {
   }
 };
 var OutcomeUnknownError = class extends TenureError {
-  constructor(problem, key) {
-    super(problem, `the call may have been applied (${problem.code}: ${problem.detail})`);
+  constructor(problem, key, wasEachAttemptRefused = false) {
+    const cause = `${problem.code}: ${problem.detail}`;
+    super(
+      problem,
+      wasEachAttemptRefused ? `${cause} (the call may have been applied only if a proxy or the browser sent it twice)` : `the call may have been applied (${cause})`
+    );
     this.key = key;
   }
   key;
@@ -200,16 +204,7 @@ var Reloads = class {
 };
 
 // src/caller.ts
-var REFUSALS_OF_EVERY_COPY = /* @__PURE__ */ new Set([
-  "rejected",
-  "object_failed",
-  "key_reused",
-  "bad_request",
-  "forbidden",
-  "too_large",
-  "unknown_method",
-  "unknown_type"
-]);
+var REFUSALS_OF_EVERY_COPY = /* @__PURE__ */ new Set(["rejected", "object_failed", "key_reused", "too_large"]);
 var ABORTED = {
   code: "aborted",
   detail: "the caller stopped waiting",
@@ -243,7 +238,7 @@ var Caller = class {
       this.#makeKey = randomKey;
       problem = { ...problem, detail: `${problem.detail}; is this machine's clock behind?` };
     }
-    throw ending.mayHaveApplied ? new OutcomeUnknownError(problem, key) : new RefusedError(problem);
+    throw ending.mayHaveApplied ? new OutcomeUnknownError(problem, key, ending.wasEachAttemptRefused) : new RefusedError(problem);
   }
   /** For a POST that stores nothing, and so needs no key. */
   async postWithoutEffect(path, options) {
@@ -274,6 +269,7 @@ var Caller = class {
     const lastRetryMs = deadlineMs - Math.min(timeoutMs / 4, 1e3);
     const backoff = new Backoff();
     let mayHaveApplied = false;
+    let wasEachAttemptRefused = true;
     let hadTokenRefused = false;
     while (!signal?.aborted) {
       const edge = this.edges.current();
@@ -284,6 +280,7 @@ var Caller = class {
       }
       const { problem, retryAfterMs } = result;
       mayHaveApplied = mayAnyCopyApply(problem) || mayHaveApplied && problem.code !== "rejected";
+      wasEachAttemptRefused &&= problem.applied === "no";
       if (signal?.aborted) {
         break;
       }
@@ -294,11 +291,11 @@ var Caller = class {
       const mayRetry = problem.retryable || problem.status === 401 && !hadTokenRefused;
       hadTokenRefused = problem.status === 401;
       if (!mayRetry || performance.now() + pauseMs >= lastRetryMs) {
-        return { problem, mayHaveApplied };
+        return { problem, mayHaveApplied, wasEachAttemptRefused };
       }
       await sleep(pauseMs, signal);
     }
-    return { problem: ABORTED, mayHaveApplied };
+    return { problem: ABORTED, mayHaveApplied, wasEachAttemptRefused };
   }
 };
 function homeHeader({ home }) {

@@ -121,7 +121,10 @@ describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
 
     for (const name of lookAlikesOf("bob")) {
       const chat = tenure.object("chat", name);
-      await assert.rejects(chat.call("post", { text: name }), refusal);
+      await assert.rejects(chat.call("post", { text: name }), {
+        ...refusal,
+        name: "OutcomeUnknownError",
+      });
       await assert.rejects(chat.read("history"), refusal);
       await assert.rejects(firstEventOf(chat), refusal);
     }
@@ -131,7 +134,7 @@ describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
     ]) {
       const { status, said } = await shell(...words, `--edge=${proxy}`);
       assert.match(said, refusal.message);
-      assert.equal(status, 1);
+      assert.equal(status, words[0] === "call" ? 3 : 1);
     }
 
     assert.equal((await tenure.object("chat", "bob").read("history")).length, 1);

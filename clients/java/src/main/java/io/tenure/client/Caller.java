@@ -11,7 +11,8 @@ import java.util.Set;
 /** Turns one call into as many attempts as it takes, and says truthfully how it ended. */
 final class Caller {
   /** The body is null unless the call succeeded, and the problem is null if it did. */
-  private record Ending(String body, Problem problem, boolean mayHaveApplied) {}
+  private record Ending(
+      String body, Problem problem, boolean mayHaveApplied, boolean wasEachAttemptRefused) {}
 
   final Transport transport;
   final EdgeSelector edges;
@@ -48,7 +49,7 @@ final class Caller {
       problem = problem.withAdvice("is this machine's clock behind?");
     }
     throw ending.mayHaveApplied
-        ? new OutcomeUnknownException(problem, key)
+        ? new OutcomeUnknownException(problem, key, ending.wasEachAttemptRefused)
         : new RefusedException(problem);
   }
 
@@ -98,13 +99,14 @@ final class Caller {
     PathGuard.protect(target, request::header);
     var backoff = new Backoff();
     boolean mayHaveApplied = false;
+    boolean wasEachAttemptRefused = true;
     boolean hadTokenRefused = false;
     while (!transport.isAborted()) {
       URI edge = edges.current();
       request.uri(URI.create(edge + target));
       switch (transport.send(request, deadlineNanos - System.nanoTime())) {
         case Transport.Answered(String body) -> {
-          return new Ending(body, null, true);
+          return new Ending(body, null, true, false);
         }
         case Transport.Failed(Problem problem, Duration retryAfter) -> {
           // An edge's "no" covers its own attempt only. A rejection is the result that is stored
@@ -112,6 +114,7 @@ final class Caller {
           mayHaveApplied =
               problem.forEveryCopy().mayHaveApplied()
                   || (mayHaveApplied && !problem.code().equals("rejected"));
+          wasEachAttemptRefused &= !problem.mayHaveApplied();
           if (transport.isAborted()) {
             continue;
           }
@@ -123,12 +126,12 @@ final class Caller {
           boolean mayRetry = problem.retryable() || (problem.status() == 401 && !hadTokenRefused);
           hadTokenRefused = problem.status() == 401;
           if (!mayRetry || pause.toNanos() >= lastRetryNanos - System.nanoTime()) {
-            return new Ending(null, problem, mayHaveApplied);
+            return new Ending(null, problem, mayHaveApplied, wasEachAttemptRefused);
           }
           transport.pause(pause);
         }
       }
     }
-    return new Ending(null, Problem.ABORTED, mayHaveApplied);
+    return new Ending(null, Problem.ABORTED, mayHaveApplied, wasEachAttemptRefused);
   }
 }

@@ -6,9 +6,12 @@ public final class OutcomeUnknownException extends TenureException {
 
   private final String key;
 
-  OutcomeUnknownException(Problem problem, String key) {
+  OutcomeUnknownException(Problem problem, String key, boolean wasEachAttemptRefused) {
     super(
-        "the call may have been applied (%s: %s)".formatted(problem.code(), problem.detail()),
+        (wasEachAttemptRefused
+                ? "%s: %s (the call may have been applied only if a proxy sent it twice)"
+                : "the call may have been applied (%s: %s)")
+            .formatted(problem.code(), problem.detail()),
         problem);
     this.key = key;
   }

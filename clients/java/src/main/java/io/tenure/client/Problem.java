@@ -25,17 +25,13 @@ public record Problem(
   static final Problem ABORTED =
       new Problem("aborted", "the caller stopped waiting", 0, true, false, null);
 
-  /** Those that are stored under the call's key, and those that follow from the request alone. */
+  /**
+   * The first three are stored under the call's key, and the limit on size is the same everywhere.
+   * Any other refusal depends on the code, the options or the map of the node that gave it, so
+   * another node, or the same one at another time, may accept another copy of the request.
+   */
   private static final Set<String> REFUSALS_OF_EVERY_COPY =
-      Set.of(
-          "rejected",
-          "object_failed",
-          "bad_request",
-          "forbidden",
-          "key_reused",
-          "too_large",
-          "unknown_method",
-          "unknown_type");
+      Set.of("rejected", "object_failed", "key_reused", "too_large");
 
   /**
    * What an object said of its refusal, for the caller's program.

@@ -194,8 +194,16 @@ class CallsTest {
     assertThat(proxy.requests).hasSize(1);
   }
 
-  @Test
-  void hiddenProxyRepeatsAnAppliedCallAndTheCopyIsShed_theOutcomeIsUnknown() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "429, overloaded",
+    "400, bad_request",
+    "403, forbidden",
+    "404, unknown_type",
+    "404, unknown_method"
+  })
+  void hiddenProxyRepeatsAnAppliedCallAndTheCopyIsRefused_theOutcomeIsUnknown(
+      int status, String code) throws IOException {
     ScriptedEdge edge = edge(ok("1"));
     Ledger behindProxy = objectAt(edge.url()).as(Ledger.class);
     ScriptedEdge proxy =
@@ -203,13 +211,15 @@ class CallsTest {
             exchange -> {
               // It loses the first copy's answer, and passes on the second's.
               long _ = behindProxy.add(1);
-              problem(429, "overloaded", "no", MUCH_LATER).handle(exchange);
+              problem(status, code, "no", MUCH_LATER).handle(exchange);
             });
 
     Throwable failure = catchThrowable(() -> objectAt(proxy.url()).as(Ledger.class).add(1));
 
     assertThat(edge.requests).hasSize(1);
-    assertThat(failure).isInstanceOf(OutcomeUnknownException.class);
+    assertThat(failure)
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageStartingWith(code + ": ");
   }
 
   @Test
@@ -292,7 +302,7 @@ class CallsTest {
   static Stream<Arguments> endings() {
     HttpHandler overloaded = problem(429, "overloaded", "no", MUCH_LATER);
     return Stream.of(
-        argumentSet("a refusal", false, List.of(problem(400, "bad_request", "no", 0))),
+        argumentSet("a refusal", false, List.of(problem(413, "too_large", "no", 0))),
         argumentSet("overload", true, List.of(problem(503, "unavailable", "no", 0), overloaded)),
         argumentSet("a lost answer, then overload", true, List.of(HANG_UP, overloaded)),
         argumentSet(
