@@ -49,7 +49,10 @@ sealed interface RowKey {
     }
     RowKey found =
         switch (key.length == 0 ? 0 : key[0]) {
-          case 'c' -> Arrays.equals(key, Rows.keyPeriods()) ? new ShardRow() : null;
+          case 'c' ->
+              Arrays.equals(key, Rows.keyPeriods()) || Arrays.equals(key, Rows.deploymentMark())
+                  ? new ShardRow()
+                  : null;
           case 'l' -> lease(key);
           case 'o' -> series(key);
           case 'k' -> keyMark(key);

@@ -15,8 +15,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Order;
@@ -101,7 +99,8 @@ class TutorialTest {
   /** A reader's pause is not enough on a busy machine. dev notes each build once it is in force. */
   private void awaitLatestJar() throws IOException {
     var built = Files.getLastModifiedTime(project.resolve("target/auction.jar"));
-    Patience.await("the reload").until(() -> Files.getLastModifiedTime(data.resolve("dev.build")).compareTo(built) > 0);
+    Patience.await("the reload")
+        .until(() -> Files.getLastModifiedTime(data.resolve("dev.build")).compareTo(built) > 0);
   }
 
   /** It needs a project and a cluster, and these are at hand. The first node is dead by now. */
