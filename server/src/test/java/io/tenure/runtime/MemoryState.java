@@ -10,7 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** An object's whole state in a map. */
-class MemoryState implements TurnState {
+public class MemoryState implements TurnState {
   final NavigableMap<ByteString, ByteString> entries =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   final List<String> events = new ArrayList<>();

@@ -72,7 +72,7 @@ final class BundleFiles {
     }
   }
 
-  private Path folderOf(Bundle bundle) {
+  Path folderOf(Bundle bundle) {
     return top.resolve(HexFormat.of().formatHex(bundle.getSha256().toByteArray()));
   }
 

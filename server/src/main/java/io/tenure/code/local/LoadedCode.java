@@ -16,6 +16,7 @@ import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.SignedBundle;
 import io.tenure.yjs.Yjs;
 import io.tenure.yjs.YjsType;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -184,7 +185,8 @@ public final class LoadedCode implements CodeLoader {
         default -> throw new CodeRefused("this kind of bundle needs a later release");
       };
     } catch (ApplicationException e) {
-      throw new CodeRefused(e.getMessage(), e);
+      // The operator has never seen the copy's path.
+      throw new CodeRefused(e.getMessage().replace(files.folderOf(bundle) + File.separator, ""), e);
     } catch (IOException e) {
       throw new CodeRefused("cannot save the bundle: " + e, e);
     }
