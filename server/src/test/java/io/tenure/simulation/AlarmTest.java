@@ -180,13 +180,16 @@ class AlarmTest {
   }
 
   @Test
-  void manyObjectsAreDueAtOnce_onlyAWindowOfThemIsWokenAtATime() {
+  void manyObjectsAreDueAtOnce_theyRingTenThousandASecond_andALaterAlarmDoesNotWaitForThem() {
+    bench.cluster.network.hasHiccups = false;
+    int count = 40_000;
     long at = bench.nowMillis() + 30_000;
-    for (int i = 0; i < 2000; i++) {
+    for (int i = 0; i < count; i++) {
       bench.send(
           "reminders/" + i, "set", Map.of("name", "n", "at", at, "failures", 0), "", _ -> {});
-      world.runFor(10);
+      world.runFor(i % 20 == 0 ? 10 : 0);
     }
+    long later = set(X, "later", at + 300 - bench.nowMillis(), 0);
     Set<String> open = new HashSet<>();
     List<Integer> openCounts = new ArrayList<>();
     bench.cluster.network.tap =
@@ -197,10 +200,12 @@ class AlarmTest {
             open.remove(result.getObject());
           }
         };
-    world.runFor(20_000);
+    world.runFor(at + 4000 - bench.nowMillis());
 
-    assertThat(bench.cluster.meters.counter("tenure.host.alarms").count()).isEqualTo(2000);
-    assertThat(openCounts).contains(256).doesNotContain(257);
+    assertThat(bench.cluster.meters.counter("tenure.host.alarms").count()).isEqualTo(count + 1);
+    assertThat(openCounts.subList(0, 257)).as("before any round has ended").doesNotContain(257);
+    assertThat(openCounts).allMatch(it -> it < count / 2);
+    assertThat(fatesOf(bench, X).get("later").rungMillis()).isBetween(later, later + 400);
   }
 
   @Test

@@ -123,7 +123,7 @@ final class SimGroup {
     long askedAtIndex = table.appliedIndex();
     node.loop()
         .after(
-            world.nanosBetween(0, world.chance(0.1) ? 300 : 2),
+            world.nanosBetween(0, world.chance(0.1) && network.hasHiccups ? 300 : 2),
             () -> {
               overtakenReads += table.appliedIndex() > askedAtIndex ? 1 : 0;
               reads.run();

@@ -45,6 +45,9 @@ final class SimNetwork {
   /** By node: how much longer everything takes that it sends to others, or they to it. */
   final Map<String, Long> extraDelayNanos = new TreeMap<>();
 
+  /** Some messages and reads are far slower than the rest. A test of a rate turns that off. */
+  boolean hasHiccups = true;
+
   Forger forger = (_, _, message) -> message;
 
   private final World world;
@@ -65,7 +68,7 @@ final class SimNetwork {
 
   long oneWayNanos(SimNode from, SimNode to) {
     long nanos = roundTripMillis(from.info.getRegion(), to.info.getRegion()) * 500_000L;
-    return nanos + world.nanosBetween(0, world.chance(0.01) ? 200 : 2);
+    return nanos + world.nanosBetween(0, world.chance(0.01) && hasHiccups ? 200 : 2);
   }
 
   Outbox outbox(Address from) {

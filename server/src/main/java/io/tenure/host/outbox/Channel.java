@@ -104,6 +104,7 @@ final class Channel {
       before = after(before, message);
     }
     var replies = new Reply[calls.size()];
+    long sentNanos = outbox.context.nanoTime();
     int[] missing = {replies.length};
     for (int i = 0; i < replies.length; i++) {
       int index = i;
@@ -115,7 +116,7 @@ final class Channel {
             if (--missing[0] == 0 && !outbox.isClosed()) {
               round.forEach(outbox.payloads::idle);
               endRound(List.of(replies));
-              outbox.roundEnded();
+              outbox.roundEnded(outbox.context.nanoTime() - sentNanos);
             }
           });
     }

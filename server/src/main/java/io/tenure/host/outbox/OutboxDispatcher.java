@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
+import io.tenure.flow.BackgroundWindow;
 import io.tenure.host.Messaging;
 import io.tenure.host.Request;
 import io.tenure.host.TurnPlan;
@@ -54,7 +55,6 @@ public final class OutboxDispatcher {
   /** What a turn has loaded cannot be evicted until it has run. */
   private static final int BYTES_PER_TURN = 1 << 20;
 
-  private static final int MOST_ROUNDS = 256;
   private static final int ITEM_OVERHEAD_BYTES = 400;
 
   final Context context;
@@ -69,6 +69,9 @@ public final class OutboxDispatcher {
   private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
   private final List<Runnable> awaitingBookkeeping = new ArrayList<>(0);
   private List<Runnable> awaitingSave = new ArrayList<>(0);
+
+  /** The rounds that may be open, each to another receiver. */
+  private final BackgroundWindow window = new BackgroundWindow();
 
   private int rounds;
   private boolean isBookkeepingRequested;
@@ -233,13 +236,14 @@ public final class OutboxDispatcher {
     startRounds();
   }
 
-  void roundEnded() {
+  void roundEnded(long tookNanos) {
+    window.ended(tookNanos);
     rounds--;
     startRounds();
   }
 
   private void startRounds() {
-    for (; rounds < MOST_ROUNDS && !awaitingRound.isEmpty() && !isClosed(); rounds++) {
+    for (; !awaitingRound.isEmpty() && window.hasRoomBeside(rounds) && !isClosed(); rounds++) {
       awaitingRound.remove().startRound();
     }
   }

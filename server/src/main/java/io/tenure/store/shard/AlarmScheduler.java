@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import io.tenure.flow.BackgroundWindow;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.shard.WakeUpTargets.Target;
@@ -11,6 +12,7 @@ import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.WakeUp;
 import io.tenure.wire.WakeUpResult;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +27,10 @@ import java.util.function.Predicate;
  * until a turn has dealt with its alarm, so a wake-up that is lost is simply made again, by this
  * leader or the next. One that is repeated finds nothing due.
  *
- * <p>Only a window of wake-ups is open at a time. However many alarms fall due together, they take
- * no more of the hosts' queues and of the log than that.
+ * <p>Only a {@link BackgroundWindow} of wake-ups is open at a time. However many alarms fall due
+ * together, they use what the hosts and the log have to spare, and build no long queue there.
  */
 final class AlarmScheduler {
-  private static final int WINDOW = 256;
-
   /** Enough for a claim, a load and a commit between distant regions. */
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -52,6 +52,9 @@ final class AlarmScheduler {
   private final WakeUpTargets targets;
   private final OutboxSweep sweep;
   private final Map<String, Open> open = new LinkedHashMap<>();
+  private final BackgroundWindow window = new BackgroundWindow();
+  private final DueObjects due = new DueObjects();
+  private long tickedNanos;
 
   /**
    * Objects whose owner's clock is far behind this one's. They wait outside the window, or they
@@ -66,25 +69,33 @@ final class AlarmScheduler {
     this.loop = parts.loop();
     this.tenancies = ledger.tenancies;
     this.sweep = new OutboxSweep(loop, parts.table(), ledger.alarms, ledger.leases);
-    this.searches = new AlarmSearches(loop, parts.table(), ledger.alarms, new Window());
+    this.searches = new AlarmSearches(loop, parts.table(), ledger.alarms, new Line(due.oldest), new Line(due.newest));
     this.targets = new WakeUpTargets(hosts);
   }
 
   /** Only the leader calls this. */
   void tick() {
     long nowNanos = loop.nanoTime();
+    if (nowNanos - tickedNanos > TIMEOUT_NANOS) {
+      // Another replica has led meanwhile.
+      due.clear();
+    }
+    tickedNanos = nowNanos;
     targets.forgetOld(nowNanos);
     for (var wakeUps = open.values().iterator(); wakeUps.hasNext(); ) {
       Open wakeUp = wakeUps.next();
       if (nowNanos - wakeUp.untilNanos >= 0) {
         targets.suspect(wakeUp.host, nowNanos);
         wakeUps.remove();
+        window.ended(wakeUp.host.isEmpty() ? PAUSE_NANOS : TIMEOUT_NANOS);
       }
     }
-    if (!searches.isUnderWay() && open.size() <= WINDOW / 2) {
-      sweep.tick(this::wakeUnlessOpen);
+    fillWindow();
+    if (!searches.isUnderWay() && open.size() <= window.size() / 2) {
+      sweep.tick(objects -> found(objects, due.oldest));
     }
     searches.advance();
+    searches.lookAtThePresent();
   }
 
   /** Only the leader calls this. */
@@ -102,8 +113,10 @@ final class AlarmScheduler {
     }
     if (result.getRang() || isDeferred) {
       open.remove(object);
-      // Each search passes over the open ones, so it should find at least as many new ones.
-      if (open.size() == WINDOW / 2) {
+      window.ended(loop.nanoTime() - (wakeUp.untilNanos - TIMEOUT_NANOS));
+      fillWindow();
+      // Each search passes over the open ones, so it should find many new ones.
+      if (searches.isBehind() && due.oldest.size() <= window.size() / 2) {
         searches.advance();
       }
     } else if (tenancies.alive().stream().anyMatch(it -> it.getHost().equals(result.getHolder()))) {
@@ -111,22 +124,27 @@ final class AlarmScheduler {
     } else if (result.getDeclined() && wakeUp.mayDecline) {
       targets.declined(host, loop.nanoTime());
       open.remove(object);
-      wake(List.of(object), wakeUp.declines + 1);
+      wake(object, wakeUp.declines + 1);
     } else {
       targets.suspect(host, loop.nanoTime());
       open.put(object, new Open("", loop.nanoTime() + PAUSE_NANOS, false, 0));
     }
   }
 
-  private void wakeUnlessOpen(List<String> objects) {
-    wake(objects.stream().filter(it -> !open.containsKey(it)).toList(), 0);
+  private void found(List<String> objects, Set<String> line) {
+    objects.stream().filter(it -> !open.containsKey(it)).forEach(line::add);
+    fillWindow();
   }
 
-  private void wake(List<String> objects, int declines) {
-    Set<String> tenants = tenancies.alive().stream().map(TenancyRecord::getHost).collect(toSet());
-    for (String object : objects) {
-      targets.choose(object, tenants).ifPresent(target -> send(object, target, declines));
+  private void fillWindow() {
+    while (!due.isEmpty() && window.hasRoomBeside(open.size())) {
+      wake(due.take(), 0);
     }
+  }
+
+  private void wake(String object, int declines) {
+    Set<String> tenants = tenancies.alive().stream().map(TenancyRecord::getHost).collect(toSet());
+    targets.choose(object, tenants).ifPresent(target -> send(object, target, declines));
   }
 
   private void send(String object, Target target, int declines) {
@@ -143,21 +161,28 @@ final class AlarmScheduler {
     parts.outbox().send(Address.host(target.host()), wakeUp);
   }
 
-  private final class Window implements AlarmSearches.Window {
+  private final class Line implements AlarmSearches.Line {
+    private final Set<String> objects;
+
+    Line(Set<String> objects) {
+      this.objects = objects;
+    }
+
     @Override
     public int room() {
-      return WINDOW - open.size();
+      return window.size() - objects.size();
     }
 
     @Override
-    public Predicate<String> alreadyWoken() {
-      Set<String> woken = Set.copyOf(open.keySet());
-      return object -> woken.contains(object) || deferred.contains(object);
+    public Predicate<String> alreadyFound() {
+      Set<String> found = new HashSet<>(open.keySet());
+      due.addAllTo(found);
+      return object -> found.contains(object) || deferred.contains(object);
     }
 
     @Override
-    public void wake(List<String> objects) {
-      wakeUnlessOpen(objects);
+    public void add(List<String> found) {
+      found(found, objects);
     }
   }
 }

@@ -15,33 +15,57 @@ import java.util.function.Predicate;
  * has just started must pass over all of them to be sure that no old alarm lies between. Alarms
  * that fall due meanwhile should not wait for that. So a search that is cut short far in the past
  * leaves that stretch to a second search, and jumps to the recent rows.
+ *
+ * <p>While more is due than a search has room for, a third one reads what has fallen due since the
+ * last tick. It only finds objects sooner, and the other two do not rely on it.
  */
 final class AlarmSearches {
   /** Longer than a failover, so the alarms that fell due during one are among the recent. */
   private static final long RECENT_MILLIS = 10_000;
 
-  /** The wake-ups that may be open at one time. */
-  interface Window {
+  /** Where the objects that a search has found wait for their wake-ups. */
+  interface Line {
     int room();
 
     /** Says which objects need no wake-up, as of now. Any thread may use the result. */
-    Predicate<String> alreadyWoken();
+    Predicate<String> alreadyFound();
 
-    void wake(List<String> objects);
+    void add(List<String> objects);
   }
 
   private final Loop loop;
   private final Table table;
   private final AlarmIndex index;
-  private final Window window;
-  private final Search main = new Search();
-  private final Search ofThePast = new Search();
+  private final Search main;
+  private final Search ofThePast;
+  private final Search ofThePresent;
+  private long lastTickMillis;
 
-  AlarmSearches(Loop loop, Table table, AlarmIndex index, Window window) {
+  AlarmSearches(Loop loop, Table table, AlarmIndex index, Line oldest, Line newest) {
     this.loop = loop;
     this.table = table;
     this.index = index;
-    this.window = window;
+    this.main = new Search(oldest);
+    this.ofThePast = new Search(oldest);
+    this.ofThePresent = new Search(newest);
+  }
+
+  /** Whether the last search stopped for lack of room, so that more is probably due. */
+  boolean isBehind() {
+    return main.hasFilledItsLine;
+  }
+
+  /** To be called at every tick. */
+  void lookAtThePresent() {
+    long nowMillis = loop.wallMillis();
+    if (ofThePresent.slice != null) {
+      ofThePresent.slice.request();
+      return;
+    } else if (isBehind() && lastTickMillis < nowMillis) {
+      ofThePresent.read(
+          AlarmIndex.firstPositionAfter(lastTickMillis), AlarmIndex.firstPositionAfter(nowMillis));
+    }
+    lastTickMillis = nowMillis;
   }
 
   /** Meanwhile the index's lower bound leaves out the rows that are being searched. */
@@ -56,7 +80,7 @@ final class AlarmSearches {
     }
     if (main.slice != null) {
       main.slice.request();
-    } else if (window.room() > 0 && index.mayHaveDue(loop.wallMillis())) {
+    } else if (main.line.room() > 0 && index.mayHaveDue(loop.wallMillis())) {
       main.read(index.takeLowerBound(), AlarmIndex.AFTER_ALL);
     }
   }
@@ -74,15 +98,22 @@ final class AlarmSearches {
     /** Null while it is idle. */
     SingleRead slice;
 
+    boolean hasFilledItsLine;
+    final Line line;
+
+    Search(Line line) {
+      this.line = line;
+    }
+
     /** If it cannot read these rows now, or need not, a later search starts with them. */
     void read(byte[] from, byte[] to) {
       long nowMillis = loop.wallMillis();
-      int room = window.room();
+      int room = line.room();
       if (slice != null || room <= 0 || AlarmIndex.millisOf(from) > nowMillis) {
         index.lowerBoundTo(from);
         return;
       }
-      Predicate<String> isWoken = window.alreadyWoken();
+      Predicate<String> isWoken = line.alreadyFound();
       slice = new SingleRead(table, () -> readSlice(from, to, nowMillis, room, isWoken));
       slice.request();
     }
@@ -108,9 +139,10 @@ final class AlarmSearches {
       loop.execute(
           () -> {
             slice = null;
+            hasFilledItsLine = due.size() == room;
             firstRow.forEach(index::lowerBoundTo);
             // The other search may have taken some of the room meanwhile.
-            window.wake(due.subList(0, Math.clamp(window.room(), 0, due.size())));
+            line.add(due.subList(0, Math.clamp(line.room(), 0, due.size())));
             if (cut != null && equals(main)) {
               resumeMain(cut);
             } else if (cut != null) {

@@ -146,7 +146,7 @@ class LongPastTest {
     // The shard's own scheduler is not to search as well.
     var loop = new ManualLoop();
     loop.jumpWallClock(nowMillis - loop.wallMillis());
-    var searches = new AlarmSearches(loop, table, new AlarmIndex(table), new WideWindow());
+    var searches = new AlarmSearches(loop, table, new AlarmIndex(table), new LongLine(), new LongLine());
 
     for (int slice = 0; slice < 101; slice++) {
       searches.advance();
@@ -255,19 +255,19 @@ class LongPastTest {
     return ByteString.unsignedLexicographicalComparator().compare(key, other) < 0;
   }
 
-  private final class WideWindow implements AlarmSearches.Window {
+  private final class LongLine implements AlarmSearches.Line {
     @Override
     public int room() {
       return ROWS;
     }
 
     @Override
-    public Predicate<String> alreadyWoken() {
+    public Predicate<String> alreadyFound() {
       return woken::contains;
     }
 
     @Override
-    public void wake(List<String> objects) {
+    public void add(List<String> objects) {
       woken.addAll(objects);
     }
   }
