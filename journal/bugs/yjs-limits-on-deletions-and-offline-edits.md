@@ -1,8 +1,8 @@
-# A Yjs document took no offline edit of over 4 MiB, and takes no edit past 750 KiB of deletions
+# A Yjs document took no offline edit of over 4 MiB, and no edit past 750 KiB of deletions
 
 The authors had admitted it themselves, before the review of d105f5d5 that made the list of known bugs.
 
-The first limit is now 32 MiB. The second is still open. A refused edit stays in its client.
+Both limits are now 32 MiB. A refused edit stays in its client.
 
 ## How it showed
 
@@ -17,12 +17,13 @@ A document's deletions are one stored value, which every compaction and every ha
 
 A socket that may edit takes messages of up to 32 MiB, which count toward the edge's memory as they arrive. The chunks of an update of over 8 MiB stay where they were staged, and the document refers to them until a compaction reaches them.
 
+Storing the deletions in several values was not enough, since each compaction and each page would still have parsed all of them. Past 4,096 they are filed in blocks of
+up to 512 ranges, sorted by client and clock, and a turn reads only the blocks near its own clocks. Blocks with fixed borders would need no index, but one long range could then
+make any number of them. The first plan sent the blocks after the last chunk, which could give a reader an update's deletions without its insertions. So blocks take their numbers from the same series as chunks, and a changed block gets a new one.
+
 ## What is open
 
 A message must still be held whole, three times over while it is staged. So an edge with less than about 1 GiB of heap takes less than 32 MiB, and none takes more.
-
-The deletions were left as they are. Storing them in several values is easy, but each compaction and each page would still parse all of them, so a document would end at the limits of a turn instead, and hold up its host on the way.
-A fix needs them in chunks by client and clock, and a compaction and a handshake that read only the chunks that they touch.
 
 ## Cost
 
@@ -30,6 +31,6 @@ A document may now hold references to staged chunks. A host of d105f5d5 refuses 
 
 ## Tests
 
-`YjsSocketTest.offlineEditsPassFourMebibytes_theyAreSavedAndOutlastCompaction`, whose smaller case was expected to fail before the fix, and did. `deletionsPassTheLimit_…` is still expected to fail.
+`YjsSocketTest.offlineEditsPassFourMebibytes_theyAreSavedAndOutlastCompaction`, whose smaller case was expected to fail before the fix, and did. `OldDocumentTest` compares random deletions with their plain union, with edits between the pages.
 An independent review read staged chunks against compaction, expiry and reused ids, and found no damage. Single values of 32 MiB were split within a heap of 512 MiB, but took up to 1.7 s of a thread in one piece.
 A message must arrive within about nine minutes, since only its first 4 MiB earn it time.

@@ -7,10 +7,10 @@ import java.time.Duration;
  *
  * <p>A fixed window leaves cores idle when round trips are long, or else builds queues in which
  * clients' calls wait too. This one grows for as long as that does not slow its answers, as in TCP
- * Vegas. It compares the mean waits of whole <em>rounds</em>, each of one window of answers, because
- * single requests may go to regions at different distances. The fastest round stands for a path
- * without queues. That is learnt anew whenever the window is back at its least, since the work may
- * simply have become slower.
+ * Vegas. It compares the mean waits of whole <em>rounds</em>, each of one window of answers,
+ * because single requests may go to regions at different distances. The fastest round stands for a
+ * path without queues. That is learnt anew whenever the window is back at its least, since the work
+ * may simply have become slower.
  *
  * <p>It reads no clock, and belongs to one loop.
  */

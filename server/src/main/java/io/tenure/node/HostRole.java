@@ -23,6 +23,7 @@ import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Role;
 import io.tenure.yjs.Yjs;
 import io.tenure.yjs.YjsType;
@@ -64,7 +65,7 @@ final class HostRole {
             ApplicationDescription.TYPE,
             new ApplicationDescription(types),
             Yjs.TYPE,
-            new YjsType());
+            new YjsType(() -> wiring.layout().hasFormat(Formats.THIRD)));
     HostOptions own = options.host;
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;

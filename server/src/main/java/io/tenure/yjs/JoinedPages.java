@@ -32,31 +32,27 @@ public final class JoinedPages {
   /** The structs of the page that is being read which will make the next run. */
   private final List<Struct> openRun = new ArrayList<>();
 
+  private final JoinedDeletions deletions = new JoinedDeletions();
   private long heldBytes;
 
-  /** Takes any page but the last. Its deletions are passed over, since the last has them all. */
+  /** Takes any page but the last. */
   public void add(ByteString page) {
-    var _ = addStructsOf(page);
+    UpdateReader.read(page, this::addWhatIsNew, deletions::add);
+    closeRun();
   }
 
   /** Takes the last page, and returns the whole update. */
   public ByteString finish(ByteString lastPage) {
-    ByteString deletions = addStructsOf(lastPage);
+    add(lastPage);
     var pieces = new ArrayList<ByteString>();
     pieces.add(new Encoder().number(sections.size()).finish());
     sections.forEach((client, section) -> write(client, section, pieces));
-    pieces.add(deletions);
+    pieces.add(deletions.finish());
     return ByteString.copyFrom(pieces);
   }
 
   public long heldBytes() {
-    return heldBytes;
-  }
-
-  private ByteString addStructsOf(ByteString page) {
-    ByteString deletions = UpdateReader.readStructs(page, this::addWhatIsNew);
-    closeRun();
-    return deletions;
+    return heldBytes + deletions.heldBytes();
   }
 
   private void addWhatIsNew(Struct struct) {

@@ -1,10 +1,13 @@
 package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** The union of some updates. */
 final class MergedUpdates {
@@ -12,7 +15,8 @@ final class MergedUpdates {
   private static final int MOST_STRUCTS = 100_000;
 
   /** Yjs has least to put aside for later when the higher ids come first. */
-  private final Map<Long, ClientStructs> clients = new TreeMap<>(Comparator.reverseOrder());
+  private final NavigableMap<Long, ClientStructs> clients =
+      new TreeMap<>(Comparator.reverseOrder());
 
   private long additions;
 
@@ -62,6 +66,44 @@ final class MergedUpdates {
 
   private void add(UpdateReader.Deletion deletion) {
     additions += of(deletion.client()).deleted.add(deletion.start(), deletion.end()) ? 1 : 0;
+  }
+
+  /** Returns whether any was new. */
+  boolean addAll(List<UpdateReader.Deletion> deletions) {
+    long before = additions;
+    deletions.forEach(this::add);
+    return additions > before;
+  }
+
+  /** In the order of their ids. */
+  List<UpdateReader.Deletion> deletions() {
+    return rangesIn(structs -> structs.deleted);
+  }
+
+  /** The ids of all structs, in the same form. */
+  List<UpdateReader.Deletion> idsOfStructs() {
+    return rangesIn(structs -> structs.known);
+  }
+
+  private List<UpdateReader.Deletion> rangesIn(Function<ClientStructs, ClockRanges> part) {
+    List<UpdateReader.Deletion> ranges = new ArrayList<>();
+    for (Map.Entry<Long, ClientStructs> client : clients.descendingMap().entrySet()) {
+      part.apply(client.getValue())
+          .endByStart()
+          .forEach((from, to) -> ranges.add(new UpdateReader.Deletion(client.getKey(), from, to)));
+    }
+    return ranges;
+  }
+
+  /** Returns the deletions, and keeps only the structs. */
+  List<UpdateReader.Deletion> takeDeletions() {
+    List<UpdateReader.Deletion> taken = deletions();
+    clients.values().forEach(structs -> structs.deleted.endByStart().clear());
+    return taken;
+  }
+
+  int deletionCount() {
+    return clients.values().stream().mapToInt(it -> it.deleted.endByStart().size()).sum();
   }
 
   boolean knows(long client) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Rejected;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -25,8 +26,13 @@ final class StagedUpdates {
   @SuppressWarnings("ArrayRecordComponent") // It is stored, and never compared.
   record Progress(long serial, int parts, int chunks, int chunkBytes, byte[] outline) {}
 
-  /** Its chunks are stored here under these keys, until they are {@link #remove removed}. */
-  record Complete(List<String> chunkKeys, int chunkBytes, ByteString outline) {}
+  /**
+   * Its chunks are stored here under these keys, until they are {@link #remove removed}.
+   *
+   * @param hasDeletionsInChunks whether it has deletions that its outline leaves out
+   */
+  record Complete(
+      List<String> chunkKeys, int chunkBytes, ByteString outline, boolean hasDeletionsInChunks) {}
 
   private static final Pattern ID = Pattern.compile("[\\w-]{1,64}");
 
@@ -40,34 +46,43 @@ final class StagedUpdates {
   private final DurableMap<Progress> progress;
   private final DurableMap<byte[]> chunks;
   private final DurableMap<String> idsBySerial;
+  private final DurableMap<Boolean> withDeletionsInChunks;
   private final Cell<Long> lastSerial;
 
   StagedUpdates(
       DurableMap<Progress> progress,
       DurableMap<byte[]> chunks,
       DurableMap<String> idsBySerial,
+      DurableMap<Boolean> withDeletionsInChunks,
       Cell<Long> lastSerial) {
+    this.withDeletionsInChunks = withDeletionsInChunks;
     this.progress = progress;
     this.chunks = chunks;
     this.idsBySerial = idsBySerial;
     this.lastSerial = lastSerial;
   }
 
-  void add(String id, int index, MergedUpdates part) {
+  /** Deletions beyond so many go from the outline into a chunk. */
+  void add(String id, int index, MergedUpdates part, int mostDeletionsInOutline) {
     Progress before = requireParts(id, index);
     if (index == 0 && !chunks.withPrefix(id + "/").first(1).isEmpty()) {
       throw new Rejected("the document still holds chunks of an update with this id");
     }
     int count = before.chunks;
     int bytes = before.chunkBytes;
-    for (ByteString chunk : part.compactedStructs(Yjs.CHUNK_BYTES)) {
+    List<ByteString> added = new ArrayList<>(part.compactedStructs(Yjs.CHUNK_BYTES));
+    part.add(ByteString.copyFrom(before.outline));
+    if (part.deletionCount() > mostDeletionsInOutline) {
+      added.add(UpdateWriter.of(part.takeDeletions()));
+      withDeletionsInChunks.put(id, true);
+    }
+    for (ByteString chunk : added) {
       chunks.put(keyOf(id, count++), chunk.toByteArray());
       bytes += chunk.size();
     }
     if (bytes > MOST_BYTES || index >= MOST_PARTS) {
       throw new Rejected("an update has too many parts, or too large ones");
     }
-    part.add(ByteString.copyFrom(before.outline));
     long serial = lastSerial.update(last -> last + 1);
     progress.put(id, new Progress(serial, index + 1, count, bytes, Yjs.outlineOf(part)));
     idsBySerial.remove(Yjs.keyOf(before.serial));
@@ -84,7 +99,12 @@ final class StagedUpdates {
     List<String> keys = IntStream.range(0, found.chunks).mapToObj(i -> keyOf(id, i)).toList();
     progress.remove(id);
     idsBySerial.remove(Yjs.keyOf(found.serial));
-    return new Complete(keys, found.chunkBytes, ByteString.copyFrom(found.outline));
+    boolean hasDeletionsInChunks = withDeletionsInChunks.get(id) != null;
+    if (hasDeletionsInChunks) {
+      withDeletionsInChunks.remove(id);
+    }
+    return new Complete(
+        keys, found.chunkBytes, ByteString.copyFrom(found.outline), hasDeletionsInChunks);
   }
 
   byte[] chunk(String key) {

@@ -20,6 +20,13 @@ final class UpdateWriter {
     this.mostBytes = mostBytes;
   }
 
+  /** An update that only deletes. */
+  static ByteString of(List<UpdateReader.Deletion> deletions) {
+    var out = new UpdateWriter(Long.MAX_VALUE);
+    deletions.forEach(out::add);
+    return out.finish().getFirst();
+  }
+
   void add(Struct struct) {
     StopCheck.checkLoop();
     if (struct.mostBytes() > mostBytes && struct.middle() < struct.end()) {

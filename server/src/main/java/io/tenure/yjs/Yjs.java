@@ -11,8 +11,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -24,6 +26,9 @@ import java.util.function.Supplier;
  * updates with the oldest few chunks, drops what was deleted, and puts the result at the end of the
  * queue. So every chunk is cleaned in its turn, and no turn handles the whole document. Only what
  * is stored here is merged: a client's own snapshot is never trusted, as it may lack others' edits.
+ *
+ * <p>Deletions gather in the outline. Once there are many, they are {@linkplain FiledDeletions
+ * filed}. Those of a large update first wait in chunks, until a compaction reaches them.
  *
  * <p>An update that is too large for one turn is staged in parts, which nobody can read, and then
  * joins the document in one turn. So between turns the document holds only whole updates.
@@ -69,6 +74,8 @@ public final class Yjs extends DurableObject {
   static final int CHUNK_BYTES = 256 << 10;
 
   private static final int CHUNKS_PER_TURN = 6;
+  private static final int BLOCKS_PER_PAGE = 128;
+  private static final int MOST_UNFILED_DELETIONS = 4_096;
   private static final int MOST_UPDATES = 1_000;
 
   /** Well below what a compaction reads of the chunks, so that cleaning outpaces writing. */
@@ -82,16 +89,21 @@ public final class Yjs extends DurableObject {
   /** The room's last event before this document's first. Events are numbered across deletions. */
   private final Cell<Long> beganAfter = cell("began-after", 0L);
 
-  /**
-   * The {@link MergedUpdates#outline outline} of all chunks. Their deletions are kept only here.
-   */
+  /** The {@link MergedUpdates#outline outline} of all chunks, with the latest deletions. */
   private final Cell<byte[]> outline = cell("outline", NOTHING.clone());
+
+  private final FiledDeletions filed =
+      new FiledDeletions(map("deletions", byte[].class), map("deletions-index", String.class));
+
+  /** Most documents have none, and this spares them the reads. */
+  private final Cell<Boolean> hasFiled = cell("has-filed-deletions", false);
 
   private final StagedUpdates staged =
       new StagedUpdates(
           map("staged", StagedUpdates.Progress.class),
           map("staged-chunks", byte[].class),
           map("staged-order", String.class),
+          map("staged-deletions", Boolean.class),
           cell("staged-parts", 0L));
 
   /** Null until a room that was once deleted needs them. They change only with its life. */
@@ -148,7 +160,8 @@ public final class Yjs extends DurableObject {
     requireNothingDeletedIn(part);
     var merged = new MergedUpdates();
     var _ = unlessMalformed(() -> merged.addUntrusted(ByteString.copyFrom(part)));
-    staged.add(id, index, merged);
+    dropKnownDeletions(merged);
+    staged.add(id, index, merged, mostDeletionsInOutline());
     // This may start a compaction, after which the document no longer counts as empty.
     keepLife();
     countWritten(0, part.length);
@@ -158,14 +171,13 @@ public final class Yjs extends DurableObject {
   public void commit(String id, int parts) {
     StagedUpdates.Complete update = staged.take(id, parts);
     MergedUpdates known = outlineWith(updates.all().values());
-    if (!known.add(update.outline())) {
+    if (!known.add(update.outline()) && !update.hasDeletionsInChunks()) {
       update.chunkKeys().forEach(staged::remove);
       return;
     }
     keepLife();
-    outline.set(outlineOf(known));
     Tally before = tally.get();
-    long next = before.nextChunk;
+    long next = saveOutline(known, before.nextChunk);
     if (update.chunkBytes() <= MOST_COPIED_BYTES) {
       for (byte[] chunk : staged.chunksOf(id)) {
         chunks.put(keyOf(next++), chunk);
@@ -184,15 +196,33 @@ public final class Yjs extends DurableObject {
   /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
   public void restore(byte[] update) {
     requireNothingDeletedIn(update);
-    MergedUpdates known = outlineWith(updates.all().values());
-    if (unlessMalformed(() -> known.addUntrusted(ByteString.copyFrom(update)))) {
+    var sent = new MergedUpdates();
+    var _ = unlessMalformed(() -> sent.addUntrusted(ByteString.copyFrom(update)));
+    dropKnownDeletions(sent);
+    if (outlineWith(updates.all().values()).add(sent.outline())) {
       store(update);
+    }
+  }
+
+  /** Those that still wait in a chunk are not known to this, and so are stored once more. */
+  private void dropKnownDeletions(MergedUpdates update) {
+    List<UpdateReader.Deletion> deletions = update.takeDeletions();
+    if (!deletions.isEmpty()) {
+      MergedUpdates known = outlineWith(updates.all().values());
+      addFiledNear(deletions, known);
+      update.addAll(deletions.stream().filter(each -> known.addAll(List.of(each))).toList());
+    }
+  }
+
+  private void addFiledNear(List<UpdateReader.Deletion> ranges, MergedUpdates merged) {
+    if (hasFiled.get()) {
+      filed.near(ranges).forEach(block -> merged.add(ByteString.copyFrom(block)));
     }
   }
 
   /**
    * What a client with this state vector lacks, from a chunk on. A compaction between two pages
-   * hides nothing, because it moves structs only to later chunks.
+   * hides nothing, because it moves structs and deletions only to later numbers.
    */
   @ReadOnly
   public Page since(byte[] state, long chunk) {
@@ -202,17 +232,26 @@ public final class Yjs extends DurableObject {
       throw new Rejected(DELETED, "the document was deleted while it was being read");
     }
     SequencedMap<String, byte[]> some = chunks.from(keyOf(chunk)).first(CHUNKS_PER_TURN);
-    long next =
-        some.isEmpty() ? chunk : HexFormat.fromHexDigitsToLong(some.lastEntry().getKey()) + 1;
+    SequencedMap<String, byte[]> blocks =
+        hasFiled.get() ? filed.from(chunk, BLOCKS_PER_PAGE) : new TreeMap<>();
+    long next = Math.min(endOf(some, CHUNKS_PER_TURN), endOf(blocks, BLOCKS_PER_PAGE));
+    var rows = new TreeMap<>(some);
+    rows.putAll(blocks);
+    MergedUpdates page = merge(rows.headMap(keyOf(next)));
     if (next < tally.get().nextChunk) {
-      return new Page(missing(merge(some, List.of()), state), next, null, life());
+      return new Page(missing(page, state), next, null, life());
     }
     Collection<byte[]> recent = updates.all().values();
+    addLatest(recent, page);
     return new Page(
-        missing(merge(some, recent), state),
-        null,
-        outlineWith(recent).state().encode().toByteArray(),
-        life());
+        missing(page, state), null, outlineWith(recent).state().encode().toByteArray(), life());
+  }
+
+  /** The number up to which these are all the rows, if so many were asked for. */
+  private long endOf(SequencedMap<String, byte[]> rows, int wanted) {
+    return rows.size() < wanted
+        ? tally.get().nextChunk
+        : HexFormat.fromHexDigitsToLong(rows.lastEntry().getKey()) + 1;
   }
 
   private static byte[] missing(MergedUpdates merged, byte[] state) {
@@ -300,16 +339,34 @@ public final class Yjs extends DurableObject {
   private Tally compact(long firstNewChunk) {
     SequencedMap<String, byte[]> oldest = chunks.first(CHUNKS_PER_TURN);
     SequencedMap<String, byte[]> recent = updates.all();
-    byte[] newOutline = outlineOf(outlineWith(recent.values()));
-    List<ByteString> merged = merge(oldest, recent.values()).compactedStructs(CHUNK_BYTES);
+    MergedUpdates merged = merge(oldest);
+    MergedUpdates known = outlineWith(recent.values());
+    known.addAll(merged.deletions());
+    addLatest(recent.values(), merged);
+    addFiledNear(merged.idsOfStructs(), merged);
     oldest.forEach(this::removeChunk);
     recent.keySet().forEach(updates::remove);
-    long next = firstNewChunk;
-    for (ByteString chunk : merged) {
+    long next = saveOutline(known, firstNewChunk);
+    for (ByteString chunk : merged.compactedStructs(CHUNK_BYTES)) {
       chunks.put(keyOf(next++), chunk.toByteArray());
     }
-    outline.set(newOutline);
     return new Tally(0, 0, next);
+  }
+
+  /** Takes the next unused number of a chunk, and returns it again. Filing uses some. */
+  private long saveOutline(MergedUpdates known, long firstNumber) {
+    long next = firstNumber;
+    if (known.deletionCount() > mostDeletionsInOutline()) {
+      next = filed.add(known.takeDeletions(), firstNumber);
+      hasFiled.set(true);
+    }
+    outline.set(outlineOf(known));
+    return next;
+  }
+
+  private int mostDeletionsInOutline() {
+    boolean mayFile = hasFiled.get() || YjsType.MAY_FILE_DELETIONS.get().getAsBoolean();
+    return mayFile ? MOST_UNFILED_DELETIONS : Integer.MAX_VALUE;
   }
 
   private void removeChunk(String key, byte[] stored) {
@@ -324,13 +381,16 @@ public final class Yjs extends DurableObject {
     return stored.length == 0 ? staged.chunk(stagedKeys.get(key)) : stored;
   }
 
-  /** With all of the document's deletions. */
-  private MergedUpdates merge(SequencedMap<String, byte[]> someChunks, Collection<byte[]> recent) {
+  private MergedUpdates merge(Map<String, byte[]> someChunks) {
     var merged = new MergedUpdates();
-    merged.addDeletionsOf(ByteString.copyFrom(outline.get()));
     someChunks.forEach((key, stored) -> merged.add(ByteString.copyFrom(contentOf(key, stored))));
-    recent.forEach(update -> merged.add(ByteString.copyFrom(update)));
     return merged;
+  }
+
+  /** Adds all that is in no chunk and no block. */
+  private void addLatest(Collection<byte[]> recent, MergedUpdates merged) {
+    merged.addDeletionsOf(ByteString.copyFrom(outline.get()));
+    recent.forEach(update -> merged.add(ByteString.copyFrom(update)));
   }
 
   private MergedUpdates outlineWith(Collection<byte[]> recent) {
@@ -343,7 +403,7 @@ public final class Yjs extends DurableObject {
   static byte[] outlineOf(MergedUpdates merged) {
     ByteString encoded = merged.outline();
     if (encoded.size() > MAX_PART_BYTES) {
-      throw new Rejected("the document has too many separate deletions");
+      throw new Rejected("the document has too many authors, or separate deletions");
     }
     return encoded.toByteArray();
   }

@@ -44,6 +44,10 @@ public final class TestObject {
     return run(method, body(json));
   }
 
+  public long lastEvent() {
+    return state.lastEvent();
+  }
+
   public Outcome run(String method) {
     return run(method, "");
   }

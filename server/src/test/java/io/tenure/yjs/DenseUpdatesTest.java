@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
-import io.tenure.runtime.Application;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import java.lang.management.ManagementFactory;
@@ -17,8 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DenseUpdatesTest {
   private static final int PIECES = 380_000;
 
-  private final TestObject room =
-      new TestObject(Application.of(Yjs.class).type(Yjs.TYPE).orElseThrow());
+  private final TestObject room = new TestObject(new YjsType(() -> true));
 
   @Test
   void roomLacksItsFirstStruct_theRestIsNotRead() {

@@ -69,7 +69,9 @@ final class AlarmScheduler {
     this.loop = parts.loop();
     this.tenancies = ledger.tenancies;
     this.sweep = new OutboxSweep(loop, parts.table(), ledger.alarms, ledger.leases);
-    this.searches = new AlarmSearches(loop, parts.table(), ledger.alarms, new Line(due.oldest), new Line(due.newest));
+    this.searches =
+        new AlarmSearches(
+            loop, parts.table(), ledger.alarms, new Line(due.oldest), new Line(due.newest));
     this.targets = new WakeUpTargets(hosts);
   }
 

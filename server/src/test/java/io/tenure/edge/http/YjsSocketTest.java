@@ -9,7 +9,6 @@ import static io.tenure.yjs.Updates.typing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelHandlerContext;
@@ -781,16 +780,20 @@ class YjsSocketTest {
     assertThat(visitor.heard()).containsExactly("synced 2:0-100000 1:0-" + length);
   }
 
-  /** Expected to fail: see journal/bugs/yjs-limits-on-deletions-and-offline-edits.md. */
   @Test
-  void deletionsPassTheLimit_editsAreStillSaved_expectedToFail() {
+  void deletionsDoNotFitIntoOneCall_theyAreSaved_andSoAreLaterEdits() {
     YjsClient author = synced();
 
     author.send(UPDATE, everyOtherDeleted(1, 200_000));
     pass(500);
+    YjsClient reader = synced();
+    pass(500);
+    assertThat(String.join(" ", reader.heard())).contains("-1:0-1 -1:2-3 ", " -1:399998-399999");
+    author.send(UPDATE, typing(2, 0, 5, 0));
+    pass(500);
 
-    assertThatThrownBy(() -> assertThat(author.heard()).doesNotContain("close 4409"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(author.heard()).doesNotContain("close 4409");
+    assertThat(String.join(" ", reader.heard())).contains("2:0-5");
   }
 
   /** Two clients' edits take turns, so compaction leaves their chunks in no useful order. */

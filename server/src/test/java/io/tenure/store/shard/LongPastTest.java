@@ -146,7 +146,8 @@ class LongPastTest {
     // The shard's own scheduler is not to search as well.
     var loop = new ManualLoop();
     loop.jumpWallClock(nowMillis - loop.wallMillis());
-    var searches = new AlarmSearches(loop, table, new AlarmIndex(table), new LongLine(), new LongLine());
+    var searches =
+        new AlarmSearches(loop, table, new AlarmIndex(table), new LongLine(), new LongLine());
 
     for (int slice = 0; slice < 101; slice++) {
       searches.advance();
