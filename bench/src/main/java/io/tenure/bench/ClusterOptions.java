@@ -45,6 +45,14 @@ final class ClusterOptions {
       description = "Pins that cluster to cores, like 0-23.")
   String devCores;
 
+  // Lets one generator drive two versions, so that their figures differ by the servers alone. Off
+  // because it needs a second checkout. Give it to compare versions. See journal/whose-time.md.
+  @Option(
+      names = "--dev-checkout",
+      paramLabel = "DIR",
+      description = "Starts that cluster from another checkout, such as an older release's.")
+  Path devCheckout;
+
   // Takes the distance out of each wait, leaving the cluster's own share. Off because a
   // cluster.json already has it. Give it with --edge, if the regions are apart. Not measured, and
   // no journal entry treats it.
@@ -64,6 +72,11 @@ final class ClusterOptions {
       paramLabel = "REGION",
       description = "Plays only the clients of this region.")
   String region;
+
+  /** The checkout whose {@code ./tenure dev} is to run. */
+  Path devRoot(Path own) {
+    return devCheckout == null ? own : devCheckout.toAbsolutePath().normalize();
+  }
 
   void requireOneSource() {
     if ((file == null ? 0 : 1) + (edges.isEmpty() ? 0 : 1) + (devOptions == null ? 0 : 1) != 1) {

@@ -28,7 +28,7 @@ final class Scenarios {
     }
     String options = target.devOptions + " " + scenario.devOptions();
     means.log().accept("starting ./tenure dev " + options);
-    try (DevCluster dev = new DevCluster(means.root(), options, target.devCores)) {
+    try (DevCluster dev = new DevCluster(target.devRoot(means.root()), options, target.devCores)) {
       Findings findings = scenario.play(target.resolve(dev.awaitReady()).site());
       if (findings.isScored()) {
         dev.discardFolderOnClose();
