@@ -94,6 +94,7 @@ export class ResumingSubscription<Event> implements Subscription {
   #wasReset = false;
   #presenceFrame?: string;
   #willResendPresence = false;
+  #peers = new Map<string, unknown>();
   /** The present socket, once its edge has said hello. */
   #live?: { socket: WebSocket; id: string; generation: number };
 
@@ -259,6 +260,9 @@ export class ResumingSubscription<Event> implements Subscription {
         if (this.#lastGeneration !== this.#live.generation) {
           socket.send(PING);
         }
+        if (frame.changes) {
+          socket.send('{"t":"changes"}');
+        }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
         break;
@@ -294,10 +298,22 @@ export class ResumingSubscription<Event> implements Subscription {
         }
         break;
       case "presence":
-        this.#options.onPresence?.({ id: this.#live!.id, count: frame.count, peers: frame.peers });
+        this.#peers.clear();
+        this.#show(frame.count, frame.peers);
+        break;
+      case "changes":
+        frame.gone.forEach((id: string) => this.#peers.delete(id));
+        this.#show(frame.count, frame.changed);
         break;
     }
     return true;
+  }
+
+  /** The handler gets a record of its own, since it may well delete itself from that. */
+  #show(count: number, changed: Record<string, unknown>): void {
+    Object.entries(changed).forEach(([id, data]) => this.#peers.set(id, data));
+    const peers = Object.fromEntries(this.#peers);
+    this.#options.onPresence?.({ id: this.#live!.id, count, peers });
   }
 
   #reach(seq: unknown): void {

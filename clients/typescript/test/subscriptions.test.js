@@ -85,6 +85,31 @@ test("a silent edge is left, and the presence is sent again to the next", async 
   assert.deepEqual(seen, [frozen.url, null, healthy.url, { x: 1 }]);
 });
 
+test("an edge offers changes of presence, and the handler still gets whole views", async (t) => {
+  const edge = await socketEdge(t, (send, socket) => {
+    send({ ...hello(0), changes: true });
+    send({ t: "presence", count: 3, peers: { me: null, ann: 1, bob: 2 } });
+    socket.on("message", (text) => {
+      if (JSON.parse(text).t === "changes") {
+        send({ t: "changes", count: 3, gone: ["bob"], changed: { ann: 5, eve: null } });
+        send({ t: "presence", count: 1, peers: { me: 7 } });
+      }
+    });
+  });
+  const seen = [];
+
+  const subscription = chatAt(edge.url).subscribe({
+    onPresence({ count, peers }) {
+      seen.push({ ...peers });
+      delete peers.me;
+      if (count === 1) subscription.close();
+    },
+  });
+  await subscription.closed;
+
+  assert.deepEqual(seen.slice(-2), [{ me: null, ann: 5, eve: null }, { me: 7 }]);
+});
+
 test("a quiet edge that answers pings is kept", async (t) => {
   let pings = 0;
   const edge = await socketEdge(t, (send, socket) => {

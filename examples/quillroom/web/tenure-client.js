@@ -685,6 +685,7 @@ var ResumingSubscription = class {
   #wasReset = false;
   #presenceFrame;
   #willResendPresence = false;
+  #peers = /* @__PURE__ */ new Map();
   /** The present socket, once its edge has said hello. */
   #live;
   constructor(caller, path, options) {
@@ -833,6 +834,9 @@ var ResumingSubscription = class {
         if (this.#lastGeneration !== this.#live.generation) {
           socket.send(PING);
         }
+        if (frame.changes) {
+          socket.send('{"t":"changes"}');
+        }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
         break;
@@ -867,10 +871,21 @@ var ResumingSubscription = class {
         }
         break;
       case "presence":
-        this.#options.onPresence?.({ id: this.#live.id, count: frame.count, peers: frame.peers });
+        this.#peers.clear();
+        this.#show(frame.count, frame.peers);
+        break;
+      case "changes":
+        frame.gone.forEach((id) => this.#peers.delete(id));
+        this.#show(frame.count, frame.changed);
         break;
     }
     return true;
+  }
+  /** The handler gets a record of its own, since it may well delete itself from that. */
+  #show(count, changed) {
+    Object.entries(changed).forEach(([id, data]) => this.#peers.set(id, data));
+    const peers = Object.fromEntries(this.#peers);
+    this.#options.onPresence?.({ id: this.#live.id, count, peers });
   }
   #reach(seq) {
     this.#lastSeq = Number(seq);

@@ -6,6 +6,8 @@ import java.net.URI;
 import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,7 +18,20 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Opens one socket after another, each starting after the last event that was delivered. */
 final class ResumingSubscription<E> implements Subscription {
-  private record Frame(String t, Long seq, Long generation, Json data, Json error) {}
+  private record Frame(
+      String t,
+      Long seq,
+      Long generation,
+      Json data,
+      Json error,
+      String id,
+      Boolean changes,
+      Integer count,
+      Map<String, Json> peers,
+      Map<String, Json> changed,
+      List<String> gone) {}
+
+  private static final Json NO_DATA = Json.parse("null");
 
   private final Caller caller;
   private final String path;
@@ -33,6 +48,9 @@ final class ResumingSubscription<E> implements Subscription {
   private volatile boolean wasInterrupted;
 
   private final Diagnosis diagnosis = new Diagnosis();
+  private final OwnPresence ownPresence = new OwnPresence();
+  private final Map<String, Json> peers = new LinkedHashMap<>();
+  private String viewerId;
   private OptionalLong lastSeq;
 
   /** The history that {@link #lastSeq} is from, if that is known. */
@@ -76,6 +94,14 @@ final class ResumingSubscription<E> implements Subscription {
   @Override
   public OptionalLong generation() {
     return lastGeneration;
+  }
+
+  @Override
+  public void setPresence(Object data) {
+    if (!(subscriber instanceof Viewer)) {
+      throw new IllegalStateException("only the subscription of a Viewer has a presence");
+    }
+    ownPresence.set(data);
   }
 
   @Override
@@ -131,6 +157,9 @@ final class ResumingSubscription<E> implements Subscription {
     var parameters = new LinkedHashMap<String, Object>(subscriber.parameters());
     lastSeq.ifPresent(seq -> parameters.put("after", seq));
     lastGeneration.ifPresent(generation -> parameters.put("generation", generation));
+    if (subscriber instanceof Viewer) {
+      parameters.put("presence", true);
+    }
     String query = Query.of(parameters, Set.of()).text();
     Optional<String> token;
     try {
@@ -143,6 +172,7 @@ final class ResumingSubscription<E> implements Subscription {
         caller.transport.openSocket(edge, path + query, token, reader);
     try {
       WebSocket socket = opening.get();
+      var sender = new FrameSender(socket);
       long openedNanos = System.nanoTime();
       diagnosis.connected();
       for (String text;
@@ -152,7 +182,7 @@ final class ResumingSubscription<E> implements Subscription {
           // Another socket resumes with the event that is really the next.
           break;
         }
-        deliver(frame, socket, edge);
+        deliver(frame, sender, edge);
       }
       if (isWanted()) {
         subscriber.onDisconnected();
@@ -177,7 +207,14 @@ final class ResumingSubscription<E> implements Subscription {
     lastGeneration = OptionalLong.of(socketsGeneration);
   }
 
-  private void deliver(Frame frame, WebSocket socket, URI edge) {
+  private void show(int count, Map<String, Json> changed) {
+    changed.forEach((id, data) -> peers.put(id, Objects.requireNonNullElse(data, NO_DATA)));
+    if (subscriber instanceof Viewer<E> viewer) {
+      viewer.onPresence(new Presence(viewerId, count, Map.copyOf(peers)));
+    }
+  }
+
+  private void deliver(Frame frame, FrameSender sender, URI edge) {
     switch (frame.t) {
       case "hello" -> {
         socketsGeneration = Objects.requireNonNullElse(frame.generation, 0L);
@@ -188,8 +225,13 @@ final class ResumingSubscription<E> implements Subscription {
         // socket. So it counts as from before any restore, until a pong shows that none has come.
         lastGeneration = OptionalLong.of(lastGeneration.orElse(0));
         if (lastGeneration.getAsLong() != socketsGeneration) {
-          var _ = socket.sendText("{\"t\":\"ping\"}", true);
+          sender.send("{\"t\":\"ping\"}");
         }
+        if (Boolean.TRUE.equals(frame.changes)) {
+          sender.send("{\"t\":\"changes\"}");
+        }
+        viewerId = frame.id;
+        ownPresence.connected(sender);
         subscriber.onConnected(edge, lastSeq.getAsLong());
       }
       case "pong" -> reached(lastSeq.orElseThrow());
@@ -203,6 +245,20 @@ final class ResumingSubscription<E> implements Subscription {
         subscriber.onReset(frame.seq);
       }
       case "message" -> subscriber.onMessage(frame.data);
+      case "presence" -> {
+        peers.clear();
+        show(frame.count, frame.peers);
+      }
+      case "changes" -> {
+        frame.gone.forEach(peers::remove);
+        show(frame.count, frame.changed);
+      }
+      case "error" -> {
+        // A presence is the only frame of ours that the edge may refuse.
+        if (Problem.in(0, frame.error.toString()).retryable()) {
+          ownPresence.resendLater();
+        }
+      }
       case "refused" -> {
         String error = frame.error.toString();
         throw new RefusedException(

@@ -19,6 +19,13 @@ public interface Subscription extends AutoCloseable {
   OptionalLong generation();
 
   /**
+   * Shows the other viewers up to 1 KiB of JSON, such as a cursor. It outlasts reconnections.
+   *
+   * @throws IllegalStateException if the subscriber is no {@link Viewer}
+   */
+  void setPresence(Object data);
+
+  /**
    * Ends the subscription, and does not wait. A subscriber that is running is interrupted, unless
    * it has called this itself.
    */

@@ -151,6 +151,11 @@ final class CallFrame {
     return "auth".equals(kind);
   }
 
+  /** Whether a viewer asks to be sent only what has changed in each view. */
+  boolean asksForChanges() {
+    return "changes".equals(kind);
+  }
+
   private void check() throws Refusal {
     if (id.length() > MAX_ID_LENGTH) {
       throw Refusal.badRequest("an id is at most " + MAX_ID_LENGTH + " characters of JSON");
@@ -158,7 +163,7 @@ final class CallFrame {
     if (mistake != null) {
       throw Refusal.badRequest(mistake);
     }
-    if (isPing() || isAuth()) {
+    if (isPing() || isAuth() || asksForChanges()) {
       return;
     }
     if ("presence".equals(kind)) {

@@ -7,6 +7,7 @@ import io.tenure.edge.Event;
 import io.tenure.edge.Result;
 import io.tenure.edge.View;
 import java.nio.ByteBuffer;
+import java.util.Map;
 
 /** What goes down a socket. */
 final class Frames {
@@ -14,13 +15,13 @@ final class Frames {
 
   private Frames() {}
 
-  /** A generation of 0 and an empty id are left out. */
+  /** A generation of 0 and an empty id are left out. Only a viewer has an id. */
   static ByteBuffer hello(long number, long generation, String id) {
     return SocketWriter.frame(
         "{\"t\":\"hello\",\"seq\":"
             + number
             + (generation == 0 ? "" : ",\"generation\":" + generation)
-            + (id.isEmpty() ? "" : ",\"id\":\"" + id + "\""),
+            + (id.isEmpty() ? "" : ",\"id\":\"" + id + "\",\"changes\":true"),
         NOTHING);
   }
 
@@ -51,8 +52,23 @@ final class Frames {
   }
 
   static ByteString peers(View view) {
+    return objectOf(view.peers);
+  }
+
+  static String changesStart(View view) {
+    return "{\"t\":\"changes\",\"count\":" + view.count + ",\"changed\":";
+  }
+
+  /** The rest of that frame, but for its closing brace. */
+  static ByteString changes(View view) {
+    String gone =
+        view.gone.stream().map(id -> "\"" + id + "\"").collect(joining(",", ",\"gone\":[", "]"));
+    return ByteString.copyFromUtf8(objectOf(view.changed).toStringUtf8() + gone);
+  }
+
+  private static ByteString objectOf(Map<String, ByteString> peers) {
     return ByteString.copyFromUtf8(
-        view.peers.entrySet().stream()
+        peers.entrySet().stream()
             .map(peer -> "\"" + peer.getKey() + "\":" + peer.getValue().toStringUtf8())
             .collect(joining(",", "{", "}")));
   }

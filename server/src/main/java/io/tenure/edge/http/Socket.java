@@ -97,6 +97,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** What is counted for the request, while the socket waits for its seat. */
   private int requestBytes;
 
+  /** The number of the last view that it was sent, or 0. */
+  private long lastView;
+
+  private boolean wantsChanges;
   private int unanswered;
   private boolean hasLeft;
 
@@ -342,7 +346,14 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   void deliver(View view) {
-    if (!writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers))) {
+    boolean hasViewBefore = lastView > 0 && view.number == lastView + 1;
+    lastView = view.number;
+    // If every peer has changed, the whole view is the shorter frame.
+    boolean isWritten =
+        wantsChanges && hasViewBefore && view.changed.size() < view.peers.size()
+            ? writer.write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
+            : writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers));
+    if (!isWritten) {
       writer.closeAsTooSlow();
     }
   }
@@ -447,7 +458,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     var frame = new CallFrame();
     try {
       frame.read(text);
-      if (!frame.isPing()) {
+      if (!frame.isPing() && !frame.asksForChanges()) {
         session.takeFromRate();
       }
     } catch (Refusal refusal) {
@@ -458,7 +469,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       checkTokenInTurn(frame.id, frame.newToken);
     } else if (frame.isPing()) {
       write(Frames.pong());
-    } else if (frame.presence == null) {
+    } else if (frame.asksForChanges() && wantsViews) {
+      wantsChanges = true;
+    } else if (frame.presence == null && !frame.asksForChanges()) {
       call(frame, caller);
     } else if (wantsViews) {
       seat.present(frame.presence);

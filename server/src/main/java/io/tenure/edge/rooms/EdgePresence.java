@@ -159,8 +159,8 @@ final class EdgePresence {
         Duration.ofMillis(
             Math.clamp(
                 message.getPauseMillis() / 2, SHORTEST_PAUSE.toMillis(), LONGEST_PAUSE.toMillis()));
-    var next = new View(message);
-    if (!viewers.isEmpty() && !next.looksLike(view)) {
+    var next = new View(message, view);
+    if (!viewers.isEmpty() && next.isNews()) {
       view = next;
       viewers.forEach(this::offerView);
     }

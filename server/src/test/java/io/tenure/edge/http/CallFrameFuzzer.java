@@ -33,6 +33,10 @@ public final class CallFrameFuzzer {
       assertThat(call.required("t").stringValue()).isEqualTo("ping");
       return;
     }
+    if (frame.asksForChanges()) {
+      assertThat(call.required("t").stringValue()).isEqualTo("changes");
+      return;
+    }
     if (frame.isAuth()) {
       assertThat(call.required("t").stringValue()).isEqualTo("auth");
       assertThat(frame.newToken).isEqualTo(call.path("token").stringValueOpt().orElse(null));

@@ -37,6 +37,14 @@ final class Conversation {
     return this;
   }
 
+  /** Sends a short text frame, which is written with single quotes. */
+  Conversation say(String json) {
+    String header = "\u0081" + (char) (0x80 | json.length()) + "\0\0\0\0";
+    wire.send((header + json.replace('\'', '"')).getBytes(ISO_8859_1));
+    wire.settle();
+    return this;
+  }
+
   /** Lets time pass, and returns what has come since the last time, with single quotes. */
   String hear() {
     for (int i = 0; i < 2; i++) {

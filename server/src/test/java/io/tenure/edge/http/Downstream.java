@@ -125,6 +125,8 @@ final class Downstream {
         assertThat(message.propertyNames()).containsExactly("t", "seq", "data");
       }
       case "presence" -> assertThat(message.propertyNames()).containsExactly("t", "count", "peers");
+      case "changes" ->
+          assertThat(message.propertyNames()).containsExactly("t", "count", "changed", "gone");
       case "pong" -> answers++;
       case "result" -> {
         answers++;

@@ -7,9 +7,11 @@ import static io.tenure.system.Quillroom.textArguments;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Presence;
 import io.tenure.client.RefusedException;
 import io.tenure.client.Subscriber;
 import io.tenure.client.TenureClient;
+import io.tenure.client.Viewer;
 import io.tenure.system.Clusters;
 import io.tenure.system.TestJars;
 import io.tenure.testkit.Client;
@@ -22,10 +24,12 @@ import io.tenure.testkit.Reply;
 import io.tenure.testkit.Socket;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -148,6 +152,33 @@ class PresenceTest {
           .withThrowableThat()
           .withCauseInstanceOf(RefusedException.class)
           .withMessageContaining("goodbye");
+    }
+  }
+
+  @Test
+  void javaViewers_seeEachOtherComeAndChangeAndGo() {
+    class Watcher implements Viewer<String> {
+      volatile List<String> seen = List.of();
+
+      @Override
+      public void onEvent(String data, long seq) {}
+
+      @Override
+      public void onPresence(Presence presence) {
+        seen = presence.peers().values().stream().map(Object::toString).sorted().toList();
+      }
+    }
+    Name lounge = Name.fresh("lounge");
+    var ann = new Watcher();
+    try (var client = TenureClient.of(edge.url().toString())) {
+      var object = client.object(lounge.type(), lounge.name());
+      object.subscribe(String.class, ann).setPresence(0);
+      try (var bob = object.subscribe(String.class, new Watcher())) {
+        Patience.await("both").until(() -> ann.seen, List.of("0", "null")::equals);
+        IntStream.rangeClosed(1, 500).forEach(bob::setPresence);
+        Patience.await("the last change").until(() -> ann.seen, List.of("0", "500")::equals);
+      }
+      Patience.await("only one").until(() -> ann.seen, List.of("0")::equals);
     }
   }
 
