@@ -14,7 +14,7 @@ An edge with tokens files a call under a hash of its key and its caller, and an 
 
 A call names a *rival* key, and is refused with `key_expired` if that has been used. The rival of a caller's call is the bare key. A caller's call also uses up a *marker*,
 which is a hash of the key alone, and that is the rival of a bare call. Callers never look for the marker, so two of them can still use one key, and none can spoil another's.
-The refusal never shows the first result. The marker is an ordinary key record with no result, in a commit just before the call's own, so moves and backups carry it as they do any key.
+The refusal never shows the first result. The marker is an ordinary key record with no result, so moves and backups carry it as they do any key. At first it had a commit of its own, just before the call's. From the third format on, the call's record names it, and the shard writes both rows.
 
 The calls that a turn makes derive their rivals and markers as they derive their keys. So a turn that was lost after it had called another object does not apply that call again either.
 The first form of this fix [could end a host](call-timed-out-at-the-gate-ends-a-host.md).

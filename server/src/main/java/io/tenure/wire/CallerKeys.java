@@ -51,6 +51,16 @@ public final class CallerKeys {
     }
   }
 
+  /** The record that uses up the marker which this record names. It has no result. */
+  public static KeyRecord markerOf(KeyRecord record) {
+    return record.toBuilder()
+        .setKey(record.getMarkerKey())
+        .clearMarkerKey()
+        .setStatus(Status.OK)
+        .clearValue()
+        .build();
+  }
+
   /** Empty for a UUIDv7, which is refused to everybody once its time has passed. */
   public static String operatorsMarker(String key) {
     return Keys.timeOf(key) == Keys.NO_TIME ? scoped(OPERATOR, key) : "";

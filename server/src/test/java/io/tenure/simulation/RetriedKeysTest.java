@@ -113,6 +113,25 @@ class RetriedKeysTest {
   }
 
   @ParameterizedTest
+  @CsvSource({Formats.SECOND + ", 2", Formats.THIRD + ", 1"})
+  void callHasAToken_itsMarkerIsStoredInEitherFormat(int format, int commits) {
+    bench.cluster.setFormat(format, bench.cluster.network.nodes.values());
+    List<String> committers = new ArrayList<>();
+    bench.cluster.network.forger =
+        (_, _, message) -> {
+          commitsIn(message).forEach(committers::add);
+          return message;
+        };
+    String key = newKey(/* isTimed= */ true);
+
+    assertThat(call(ANN, X, "add", key).code()).isEqualTo(Code.OK);
+    pass(Pause.UNTIL_ONLY_STORAGE_KNOWS);
+
+    assertThat(committers).hasSize(commits);
+    assertThat(call(NOBODY, X, "add", key).code()).isEqualTo(Code.KEY_EXPIRED);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void twoCallersUseOneKey_eachHasACallAndAResultOfItsOwn(boolean isTimed) {
     String key = newKey(isTimed);

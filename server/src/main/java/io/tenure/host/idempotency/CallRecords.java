@@ -58,6 +58,7 @@ public final class CallRecords {
     }
     return first.toBuilder()
         .setKey(request.call.getKey())
+        .clearMarkerKey()
         .clearFiledMillis()
         .setCallNumber(origin.getCallNumber())
         .setRecordedMillis(wallMillis)

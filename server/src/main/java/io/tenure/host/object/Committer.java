@@ -6,8 +6,10 @@ import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Methods;
@@ -74,7 +76,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
       Call keys = UsualSpelling.keysToRecord(request, tenancy.shared.context().layout());
       record =
           request.usualSpelling == null ? record : record.toBuilder().setKey(keys.getKey()).build();
-      leaveMarker(request, keys.getMarkerKey(), record);
+      record = withMarker(request, keys.getMarkerKey(), record);
     }
     Commit.Builder next = live.nextCommit();
     turn.addTo(next);
@@ -86,14 +88,21 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     return commit.getSerializedSize();
   }
 
-  /** The marker has a commit of its own, which goes first, so the key is never used without it. */
-  private void leaveMarker(Request request, String marker, KeyRecord record) {
+  /**
+   * The key must never be used without its marker, so the record names that. An older format has no
+   * room for it there, and the marker then goes first, in a commit of its own.
+   */
+  private KeyRecord withMarker(Request request, String marker, KeyRecord record) {
     Status status = record.getStatus();
-    if (!marker.isEmpty() && !Keys.leavesKeyFree(status) && status != Status.KEY_EXPIRED) {
-      KeyRecord.Builder marking =
-          record.toBuilder().setKey(marker).setStatus(Status.OK).clearValue();
-      var _ = append(request, live.nextCommit().setKey(marking).build());
+    if (marker.isEmpty() || Keys.leavesKeyFree(status) || status == Status.KEY_EXPIRED) {
+      return record;
     }
+    KeyRecord marked = record.toBuilder().setMarkerKey(marker).build();
+    if (tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
+      return marked;
+    }
+    var _ = append(request, live.nextCommit().setKey(CallerKeys.markerOf(marked)).build());
+    return record;
   }
 
   private long append(Request request, Commit commit) {
@@ -102,13 +111,16 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     long batch = tenancy.commit(activation.object, commit);
     live.committed(commit, batch);
     if (commit.hasKey()) {
-      tenancy.recentKeys.add(
-          live.keys,
-          commit.getKey(),
-          UsualSpelling.timeOf(request, commit.getKey()),
-          batch,
-          tenancy.nanoTime());
+      if (!commit.getKey().getMarkerKey().isEmpty()) {
+        remember(request, CallerKeys.markerOf(commit.getKey()), batch);
+      }
+      remember(request, commit.getKey(), batch);
     }
     return batch;
+  }
+
+  private void remember(Request request, KeyRecord record, long batch) {
+    long keyMillis = UsualSpelling.timeOf(request, record);
+    tenancy.recentKeys.add(live.keys, record, keyMillis, batch, tenancy.nanoTime());
   }
 }

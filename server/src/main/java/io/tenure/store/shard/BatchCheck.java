@@ -141,6 +141,7 @@ final class BatchCheck {
 
   private static boolean mayBeLogged(KeyRecord record) {
     return Lengths.fits(record.getKey())
+        && Lengths.fits(record.getMarkerKey())
         && isKnown(record.getStatus())
         && record.getRecordedMillis() >= 0
         && record.getRecordedMillis() < LATEST_MILLIS

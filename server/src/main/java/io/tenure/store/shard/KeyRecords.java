@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
+import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
@@ -59,6 +60,9 @@ final class KeyRecords {
 
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
   void add(String object, KeyRecord record, Lease.Builder lease) {
+    if (!record.getMarkerKey().isEmpty()) {
+      add(object, CallerKeys.markerOf(record), lease);
+    }
     String key = record.getKey();
     int resultBytes = record.getValue().size();
     if (resultBytes > Math.max(Keys.TINY_RESULT_BYTES, lease.getLargestResultBytes())) {
@@ -139,7 +143,14 @@ final class KeyRecords {
   private void file(byte[] row, long millis, KeyRecord record, BiConsumer<byte[], byte[]> put) {
     noteKeyAt(millis);
     if (millis >= clock.getHorizonMillis()) {
-      put.accept(row, record.toBuilder().clearKey().clearRecordedMillis().build().toByteArray());
+      put.accept(
+          row,
+          record.toBuilder()
+              .clearKey()
+              .clearMarkerKey()
+              .clearRecordedMillis()
+              .build()
+              .toByteArray());
     }
   }
 
