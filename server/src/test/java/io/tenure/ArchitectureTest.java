@@ -41,7 +41,7 @@ class ArchitectureTest {
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
           Map.entry("code", "wire loop cluster host runtime security"),
-          Map.entry("code.local", "wire code host runtime yjs"),
+          Map.entry("code.local", "wire code host runtime"),
           Map.entry("code.command", "wire admin code code.local runtime security yjs"),
           Map.entry("backup", "wire cluster admin security store.shard"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),

@@ -141,9 +141,7 @@ public final class DeployRelay implements Receiver {
       } else if (!layout.hasFormat(Formats.THIRD)) {
         giveUp("deploys need every node to run release 0.3.0 or later");
       } else {
-        layout.groups(Group.Kind.SHARD).stream()
-            .filter(Group::getFounded)
-            .forEach(shard -> awaitedShards.add(shard.getId()));
+        layout.groups(Group.Kind.SHARD).forEach(shard -> awaitedShards.add(shard.getId()));
         then.run();
       }
     }

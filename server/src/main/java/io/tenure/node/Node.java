@@ -28,8 +28,10 @@ import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.telemetry.TraceExport;
 import io.tenure.telemetry.Tracing;
+import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import io.tenure.yjs.YjsType;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,7 +105,10 @@ final class Node implements NodeControls {
             .orElse(Tracing.OFF);
     wiring = new Wiring(self, transport, meters, tracing, stalls);
     var registry = new Registry(security.deployTrust, () -> wiring.layout().map().getCluster());
-    code = application.map(own -> new LoadedCode(own, folder.code(), reloader::loadFrom, registry));
+    var yjs = new YjsType(() -> wiring.layout().hasFormat(Formats.THIRD));
+    code =
+        application.map(
+            own -> new LoadedCode(own, folder.code(), reloader::loadFrom, registry, yjs));
     membership =
         new Membership(
             wiring,

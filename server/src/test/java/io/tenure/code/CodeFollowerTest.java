@@ -63,6 +63,7 @@ class CodeFollowerTest {
             Application.load(List.of()),
             folder.resolve("code"),
             Application::load,
+            new UnknownType(),
             new UnknownType());
     ClusterMap.Builder map =
         ClusterMap.newBuilder()

@@ -86,8 +86,12 @@ public final class Deployer {
 
   private Done activate(Deployment.Builder next) {
     DeployReport report = check(Deployments.running(next.build()));
+    // Only the jars of --app can differ from one host to the next.
     List<String> types =
-        report.getHostsMap().values().iterator().next().getTypesList().getLast().getNamesList();
+        report.getHostsMap().values().stream()
+            .<List<String>>map(host -> host.getTypesList().getLast().getNamesList())
+            .reduce((some, others) -> some.stream().filter(others::contains).toList())
+            .orElseThrow();
     requireStoredTypes(report, types);
     next.setCluster(report.getCluster())
         .setNumber(Math.max(next.getReplaces(), report.getHighestMark()) + 1);

@@ -15,7 +15,6 @@ import io.tenure.wire.Deployment;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.SignedBundle;
 import io.tenure.yjs.Yjs;
-import io.tenure.yjs.YjsType;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,7 +53,7 @@ public final class LoadedCode implements CodeLoader {
   private final BundleFiles files;
   private final Function<List<Path>, Application> jarLoader;
   private final ObjectType registry;
-  private final ObjectType yjs = new YjsType();
+  private final ObjectType yjs;
 
   /** Only the worker uses these three. */
   private final Map<Bundle, Application> loaded = new HashMap<>();
@@ -69,11 +68,13 @@ public final class LoadedCode implements CodeLoader {
       Application own,
       Path folder,
       Function<List<Path>, Application> jarLoader,
-      ObjectType registry) {
+      ObjectType registry,
+      ObjectType yjs) {
     this.own = own;
     this.files = new BundleFiles(folder);
     this.jarLoader = jarLoader;
     this.registry = registry;
+    this.yjs = yjs;
     this.state = stateOf(Deployment.getDefaultInstance(), List.of(own));
   }
 
@@ -114,7 +115,11 @@ public final class LoadedCode implements CodeLoader {
   public CompletableFuture<?> install(Deployment deployment, Pieces pieces) {
     return CompletableFuture.runAsync(
         () -> {
+          boolean ranOwn = running().contains(own);
           run(deployment, pieces);
+          if (ranOwn && !running().contains(own)) {
+            afterRetirementDelay(this::resetOwnUnlessRunning);
+          }
           log.info("Running {}", Deployments.describe(deployment));
           dropUnused();
         },
@@ -211,10 +216,21 @@ public final class LoadedCode implements CodeLoader {
   }
 
   private void retireLater(Application replaced) {
+    afterRetirementDelay(replaced::retire);
+  }
+
+  /** A rollback may need the host's own jars again, but not their threads and static fields. */
+  private void resetOwnUnlessRunning() {
+    if (!running().contains(own)) {
+      own.reload();
+    }
+  }
+
+  private void afterRetirementDelay(Runnable retirement) {
     var _ =
         worker.schedule(
             () -> {
-              replaced.retire();
+              retirement.run();
               worker.execute(LoadedCode::collectOldClasses);
             },
             RETIREMENT_DELAY.toMillis(),

@@ -163,7 +163,7 @@ public final class DeploymentFence {
 
   /** Whether the host has lacked the cluster's code for so long that others should take over. */
   public boolean isStuck() {
-    return isBehind() && context.nanoTime() - notBehindNanos > PATIENCE_NANOS;
+    return isBehind() && (!hasBeenReady || context.nanoTime() - notBehindNanos > PATIENCE_NANOS);
   }
 
   /**
@@ -231,6 +231,13 @@ public final class DeploymentFence {
       reconcile();
     }
     marks.forEach(this::sweep);
+    if (isStuck()) {
+      // It has taken these because no other host would, but one may by now.
+      held.stream()
+          .filter(it -> context.nanoTime() - it.claimedNanos > PATIENCE_NANOS)
+          .toList()
+          .forEach(Activation::retire);
+    }
   }
 
   private void reconcile() {
