@@ -10,6 +10,7 @@ import io.tenure.bench.workload.Geography;
 import io.tenure.bench.workload.Incident;
 import io.tenure.bench.workload.Workload;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,7 @@ record Cluster(
   private static final double SPARE_PER_OBJECT = 1.25;
 
   /** {@code pid} is 0 for a node on another machine. */
-  record Node(String id, String region, List<String> roles, URI url, long pid) {}
+  record Node(String id, String region, List<String> roles, URI url, long pid, Path data) {}
 
   Map<String, Long> pids() {
     return new TreeMap<>(nodes.stream().collect(toMap(Node::id, Node::pid)));
@@ -116,6 +117,7 @@ record Cluster(
         geography,
         edgesInOrder(),
         pids(),
-        new TreeMap<>(nodes.stream().collect(toMap(Node::id, Node::url))));
+        new TreeMap<>(nodes.stream().collect(toMap(Node::id, Node::url))),
+        nodes.stream().collect(toMap(Node::id, Node::data)));
   }
 }

@@ -124,7 +124,8 @@ final class ClusterOptions {
         json.required("region").asString(),
         json.required("roles").valueStream().map(JsonNode::asString).toList(),
         URI.create(url),
-        local ? json.path("pid").asLong(0) : 0);
+        local ? json.path("pid").asLong(0) : 0,
+        Path.of(json.path("data").asString("")));
   }
 
   private static JsonNode read(Path path) {

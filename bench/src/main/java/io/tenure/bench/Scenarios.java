@@ -1,12 +1,15 @@
 package io.tenure.bench;
 
 import io.tenure.bench.flood.Flood;
+import io.tenure.bench.report.Figure;
 import io.tenure.bench.room.Room;
 import io.tenure.bench.room.Wing;
 import io.tenure.bench.scenario.Findings;
 import io.tenure.bench.scenario.Scenario;
+import io.tenure.bench.soak.Soak;
 import io.tenure.bench.workload.Settings;
 import java.io.IOException;
+import java.util.Map;
 
 /** Plays a workload whose file names a scenario. */
 final class Scenarios {
@@ -18,23 +21,39 @@ final class Scenarios {
     Scenario scenario =
         switch (settings.text("scenario")) {
           case "flood" -> new Flood(settings, means);
+          case "soak" -> new Soak(settings, means);
           case "room" -> room(settings, sharing, means);
           default ->
               throw new IllegalArgumentException(
                   "there is no scenario '%s'".formatted(settings.text("scenario")));
         };
     if (target.devOptions == null) {
-      return scenario.play(target.resolve(target.file).site());
+      return play(scenario, target.resolve(target.file));
     }
     String options = target.devOptions + " " + scenario.devOptions();
     means.log().accept("starting ./tenure dev " + options);
     try (DevCluster dev = new DevCluster(target.devRoot(means.root()), options, target.devCores)) {
-      Findings findings = scenario.play(target.resolve(dev.awaitReady()).site());
+      Findings findings = play(scenario, target.resolve(dev.awaitReady()));
       if (findings.isScored()) {
         dev.discardFolderOnClose();
       }
       return findings;
     }
+  }
+
+  private static Findings play(Scenario scenario, Cluster cluster)
+      throws IOException, InterruptedException {
+    var meters = new Meters(cluster.nodes());
+    Findings findings = scenario.play(cluster.site());
+    Map<Figure, Long> changes = meters.changes();
+    if (changes.containsKey(Figure.TERMS_BEGUN) && changes.containsKey(Figure.TENANCIES_LOST)) {
+      findings.add(
+          "stability",
+          "%d terms begun, %d tenancies lost",
+          changes.get(Figure.TERMS_BEGUN),
+          changes.get(Figure.TENANCIES_LOST));
+    }
+    return findings;
   }
 
   private static Scenario room(Settings settings, SharingOptions sharing, Scenario.Means means) {

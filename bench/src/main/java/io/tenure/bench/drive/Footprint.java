@@ -16,12 +16,17 @@ public record Footprint(double liveHeap, double direct, double resident) {
   public static final String JVM_OPTION = "-XX:NativeMemoryTracking=summary";
 
   public static Footprint of(long pid) throws IOException {
-    Path status = Path.of("/proc/" + pid + "/status");
     ask(pid, "GC.run");
     return new Footprint(
         find("Total +\\d+ +(\\d+)", ask(pid, "GC.class_histogram")) / 1024,
         find("Other \\(reserved=\\d+KB, committed=(\\d+)KB", ask(pid, "VM.native_memory")),
-        find("VmRSS:\\s+(\\d+)", Files.exists(status) ? Files.readString(status) : ""));
+        residentKib(pid));
+  }
+
+  /** Unlike {@link #of}, this does not disturb the process. */
+  public static double residentKib(long pid) throws IOException {
+    Path status = Path.of("/proc/" + pid + "/status");
+    return find("VmRSS:\\s+(\\d+)", Files.exists(status) ? Files.readString(status) : "");
   }
 
   public Footprint plusGrowth(Footprint before, Footprint after) {

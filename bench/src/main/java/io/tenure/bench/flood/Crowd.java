@@ -2,10 +2,10 @@ package io.tenure.bench.flood;
 
 import io.netty.channel.EventLoop;
 import io.tenure.bench.check.WrongAnswer;
+import io.tenure.bench.scenario.Errands;
 import io.tenure.bench.scenario.Site;
 import io.tenure.bench.scenario.WrongAnswers;
 import java.time.InstantSource;
-import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /** How clients of one kind behave on one event loop: when they retry, and when they give up. */
@@ -127,7 +127,6 @@ final class Crowd {
   }
 
   private String drawKey() {
-    long high = (wallClock.millis() << 16) | 0x7000 | random.nextInt(0x1000);
-    return new UUID(high, (random.nextLong() >>> 2) | Long.MIN_VALUE).toString();
+    return Errands.timedKey(wallClock, random);
   }
 }

@@ -7,9 +7,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,6 +30,22 @@ public final class Errands implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+  private final Supplier<String> keys;
+
+  public Errands() {
+    this(() -> UUID.randomUUID().toString());
+  }
+
+  public Errands(Supplier<String> keys) {
+    this.keys = keys;
+  }
+
+  /** A UUID of version 7. */
+  public static String timedKey(InstantSource wallClock, RandomGenerator random) {
+    long high = (wallClock.millis() << 16) | 0x7000 | random.nextInt(0x1000);
+    return new UUID(high, (random.nextLong() >>> 2) | Long.MIN_VALUE).toString();
+  }
+
   /** Does an errand for each item, many at once. */
   public static <T, R> List<R> forEach(List<T> items, Function<T, R> errand) {
     return items.stream().gather(Gatherers.mapConcurrent(AT_ONCE, errand)).toList();
@@ -41,7 +60,7 @@ public final class Errands implements AutoCloseable {
         edges,
         "/v1/objects/" + call,
         HttpRequest.newBuilder()
-            .header("Idempotency-Key", UUID.randomUUID().toString())
+            .header("Idempotency-Key", keys.get())
             .POST(HttpRequest.BodyPublishers.ofString(arguments)));
   }
 

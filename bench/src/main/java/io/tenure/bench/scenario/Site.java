@@ -2,12 +2,20 @@ package io.tenure.bench.scenario;
 
 import io.tenure.bench.workload.Geography;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
-/** A cluster: its edges by region, and, if it has a cluster.json, each node's process and URL. */
+/**
+ * A cluster: its edges by region, and, if it has a cluster.json, each node's process, URL and data
+ * folder.
+ */
 public record Site(
-    Geography geography, List<List<URI>> edges, Map<String, Long> pids, Map<String, URI> urls) {
+    Geography geography,
+    List<List<URI>> edges,
+    Map<String, Long> pids,
+    Map<String, URI> urls,
+    Map<String, Path> folders) {
   public Site {
     if (edges.stream().anyMatch(List::isEmpty)) {
       throw new IllegalArgumentException("this workload needs an edge in every region");
