@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
-import io.tenure.flow.BackgroundWindow;
 import io.tenure.host.Messaging;
 import io.tenure.host.Request;
 import io.tenure.host.TurnPlan;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Turn;
 import io.tenure.host.object.Work;
+import io.tenure.loop.BackgroundWindow;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;

@@ -3,7 +3,7 @@ package io.tenure.store.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import io.tenure.flow.BackgroundWindow;
+import io.tenure.loop.BackgroundWindow;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.shard.WakeUpTargets.Target;

@@ -1,4 +1,4 @@
-package io.tenure.flow;
+package io.tenure.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
