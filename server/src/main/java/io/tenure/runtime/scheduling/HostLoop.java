@@ -6,7 +6,6 @@ import io.tenure.runtime.Ticket;
 import io.tenure.runtime.Turns;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,9 +43,6 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   volatile LoopThread carrier;
 
   private volatile boolean closed;
-
-  /** Not null while the loop stands still. It completes with the task that is to run first. */
-  private CompletableFuture<Runnable> resumption;
 
   /** Set while a turn is being finished. One that it asks for then is its object's next. */
   private Thread finisher;
@@ -133,22 +129,8 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     home.close();
   }
 
-  /**
-   * Has the loop stand still after the tasks that are waiting, without holding up its thread.
-   *
-   * @param next when it completes, the loop runs that task and then carries on
-   * @return completes once the loop stands still
-   */
-  CompletableFuture<Void> pauseUntil(CompletableFuture<Runnable> next) {
-    next.thenRun(this::wake);
-    return CompletableFuture.runAsync(() -> resumption = next, this);
-  }
-
   /** Runs the timers that are due and one task, on the carrier. Returns whether there were any. */
   boolean runSome(long nowNanos) {
-    if (resumption != null) {
-      return resume();
-    }
     boolean hasRun = false;
     for (Runnable due = timers.pollDue(nowNanos); due != null; due = timers.pollDue(nowNanos)) {
       runTask(due);
@@ -162,20 +144,8 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     return hasRun || task != null;
   }
 
-  private boolean resume() {
-    Runnable first = resumption.getNow(null);
-    if (first != null) {
-      resumption = null;
-      runTask(first);
-    }
-    return first != null;
-  }
-
   /** How long the carrier may sleep, as far as this loop goes. */
   long idleNanos(long nowNanos) {
-    if (resumption != null) {
-      return resumption.isDone() ? 0 : Long.MAX_VALUE;
-    }
     return tasks.isEmpty() && nextTask == null ? timers.nanosUntilNext(nowNanos) : 0;
   }
 

@@ -3,8 +3,6 @@ package io.tenure.runtime.scheduling;
 import io.tenure.loop.LoadSpreader;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -39,24 +37,6 @@ public final class HostLoops implements AutoCloseable {
 
   public HostLoop get(int number) {
     return loops.get(number);
-  }
-
-  /**
-   * Makes a change while no loop runs a task. Call it from another thread.
-   *
-   * @param afterwards the first thing that each loop then does, given its number
-   */
-  public void whilePaused(Runnable change, IntConsumer afterwards) {
-    var changed = new CompletableFuture<Void>();
-    IntStream.range(0, loops.size())
-        .mapToObj(i -> get(i).pauseUntil(changed.thenApply(_ -> () -> afterwards.accept(i))))
-        .toList()
-        .forEach(CompletableFuture::join);
-    try {
-      change.run();
-    } finally {
-      changed.complete(null);
-    }
   }
 
   @Override

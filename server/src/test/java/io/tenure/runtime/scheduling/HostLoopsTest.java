@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -76,24 +75,6 @@ class HostLoopsTest {
     assertThat(threadsInUse()).doesNotContain(blocked);
     release.release();
     assertThat(outcome.join()).isEqualTo(returned("null"));
-  }
-
-  @Test
-  void loopsThatShareAThread_canBePausedTogether() {
-    awaitThreadsInUse(1);
-    List<String> events = new CopyOnWriteArrayList<>();
-
-    loops.whilePaused(
-        () -> {
-          loops.get(2).execute(() -> events.add("task"));
-          loops.get(2).executeFirst(() -> events.add("timer"));
-          LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
-          events.add("change");
-        },
-        number -> events.add("resumed " + number));
-
-    await().until(() -> events.size() == 3 + LOOPS);
-    assertThat(events).startsWith("change").containsSubsequence("resumed 2", "timer", "task");
   }
 
   private static void keepBusy(HostLoop loop, CompletableFuture<Void> enough) {
