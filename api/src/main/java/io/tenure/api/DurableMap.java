@@ -1,5 +1,8 @@
 package io.tenure.api;
 
+import java.util.Collection;
+import java.util.SequencedMap;
+
 /**
  * A durable map, ordered by its keys' UTF-8 bytes. Entries are stored one by one, so a write costs
  * the same however large the map is. Neither keys nor values may be null.
@@ -7,6 +10,12 @@ package io.tenure.api;
 public interface DurableMap<V> extends Range<V>, Versioned<V, DurableMap<V>> {
   /** A copy of the key's value, or null if it has none. */
   V get(String key);
+
+  /**
+   * Copies of the entries with these keys, in the order given. A key that has no value is left out.
+   * Those that are not in memory are fetched together, which is much quicker than one by one.
+   */
+  SequencedMap<String, V> getAll(Collection<String> keys);
 
   /** Whether the key has a value. */
   boolean containsKey(String key);
@@ -21,8 +30,8 @@ public interface DurableMap<V> extends Range<V>, Versioned<V, DurableMap<V>> {
   void remove(String key);
 
   /**
-   * How many entries there are. This reads them all, until it has once been called in a turn that
-   * may write. From then on the map keeps count, and each put or remove reads its key.
+   * How many entries there are. Storage counts them all, until this has once been called in a turn
+   * that may write. From then on the map keeps count, and each put or remove reads its key.
    */
   long size();
 

@@ -8,7 +8,23 @@ package io.tenure.runtime;
  * @param calls how many calls wait for the object, this one included
  * @param mayBeRefused whether a caller waits for it that can be told to try again
  */
-public record Ticket(int habit, long sinceNanos, int calls, boolean mayBeRefused) {
+public record Ticket(int habit, long sinceNanos, int calls, boolean mayBeRefused, Mode mode) {
   /** For a turn of which nothing is known. It is never refused. */
   public static final Ticket PLAIN = new Ticket(0, 0, 1, false);
+
+  /** Where a turn runs, and under which limits. */
+  public enum Mode {
+    /** It runs on the loop, unless its method has been slow. */
+    ORDINARY,
+    /** It runs beside the loop, so that it may use {@link Turns#await}. */
+    WAITING
+  }
+
+  public Ticket(int habit, long sinceNanos, int calls, boolean mayBeRefused) {
+    this(habit, sinceNanos, calls, mayBeRefused, Mode.ORDINARY);
+  }
+
+  public Ticket as(Mode other) {
+    return new Ticket(habit, sinceNanos, calls, mayBeRefused, other);
+  }
 }

@@ -11,7 +11,7 @@ import java.util.Map;
  * ordered by unsigned bytes.
  *
  * <p>A read of something that is not in memory throws {@link NotLoaded}. The host then fetches it
- * and runs the turn again from the start.
+ * and runs the turn again from the start. After a few such runs, a read waits for its rows instead.
  */
 public interface TurnState {
   /** Returns null if there is no such key. */
@@ -20,6 +20,21 @@ public interface TurnState {
   /** At most {@code limit} entries of [from, to), from its lower end or from its upper. */
   List<Map.Entry<ByteString, ByteString>> range(
       ByteString from, ByteString to, int limit, boolean downwards);
+
+  /** The keys' values in their order, with null for each that has none. */
+  default List<ByteString> getAll(List<ByteString> keys) {
+    return keys.stream().map(this::get).toList();
+  }
+
+  /** All of the few entries of [from, to). As with {@link #get}, a miss fetches later ones too. */
+  default List<Map.Entry<ByteString, ByteString>> group(ByteString from, ByteString to) {
+    return range(from, to, Integer.MAX_VALUE, /* downwards= */ false);
+  }
+
+  /** How many entries [from, to) has. They need not fit into memory. */
+  default long count(ByteString from, ByteString to) {
+    return range(from, to, Integer.MAX_VALUE, /* downwards= */ false).size();
+  }
 
   void put(ByteString key, ByteString value);
 

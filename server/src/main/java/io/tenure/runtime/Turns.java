@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -30,5 +31,21 @@ public interface Turns {
       Consumer<Outcome> finished,
       Runnable abandoned) {
     run(kind, code, finished, abandoned);
+  }
+
+  /** Whether there are threads beside the loop, on which a turn can {@link #await}. */
+  default boolean canWait() {
+    return false;
+  }
+
+  /**
+   * Has the loop run the task, and returns once the answer is complete. It is for running code
+   * whose ticket is not {@link Ticket.Mode#ORDINARY}. The wait does not count towards its time
+   * limit.
+   *
+   * @throws TurnState.NotLoaded if the turn is stopped meanwhile
+   */
+  default void await(Runnable task, CompletableFuture<?> answer) {
+    throw new UnsupportedOperationException("turns cannot wait here");
   }
 }

@@ -270,21 +270,15 @@ final class SimCluster {
     ObjectType watched = watch(TAPE, node);
     // A turn takes time, and the host may be frozen before it starts or before it has finished.
     Turns turns =
-        (_, code, finished, _) ->
-            context
-                .loop()
-                .after(
-                    world.nanosBetween(0, 2),
-                    () -> {
-                      var outcome = code.get();
-                      long turnNanos =
-                          fixedTurnNanos > 0
-                              ? fixedTurnNanos
-                              : weather.hasFlood()
-                                  ? world.nanosBetween(5, 15)
-                                  : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
-                      context.loop().after(turnNanos, () -> finished.accept(outcome));
-                    });
+        new SimTurns(
+            context.loop(),
+            () -> world.nanosBetween(0, 2),
+            () ->
+                fixedTurnNanos > 0
+                    ? fixedTurnNanos
+                    : weather.hasFlood()
+                        ? world.nanosBetween(5, 15)
+                        : world.nanosBetween(0, world.chance(0.02) ? 300 : 2));
     // An effect takes up to a few seconds, and cannot be interrupted.
     EffectThreads threads =
         task -> {

@@ -29,6 +29,8 @@ final class Workbench {
   /** The region for new objects. */
   String home = "a";
 
+  private int insistedCalls;
+
   Workbench(long seed, Class<?>... classes) {
     this(seed, Duration.ofHours(1), classes);
   }
@@ -51,6 +53,16 @@ final class Workbench {
     return SimNode.trueWallMillis(world);
   }
 
+  /** Kills every host and starts it again, and returns once the old leases have ended. */
+  void restartHosts() {
+    for (SimNode host : cluster.hosts) {
+      host.kill();
+      cluster.network.nodes.values().forEach(peer -> cluster.network.reset(host, peer));
+      host.start();
+    }
+    world.runFor(3000);
+  }
+
   /** Sends a call through any edge that is running. With none, there is never a result. */
   void send(
       String object, String method, Map<String, ?> arguments, String key, Consumer<Result> then) {
@@ -69,6 +81,18 @@ final class Workbench {
       world.runFor(10);
     }
     return results.getFirst();
+  }
+
+  /** Repeats a call under one key until its result is final, for at most five simulated minutes. */
+  Result insist(String object, String method, Map<String, ?> arguments) {
+    String key = "insisted-" + ++insistedCalls;
+    long endMillis = nowMillis() + 300_000;
+    Result result = await(object, method, arguments, key);
+    while (result.code().isRetryable() && nowMillis() < endMillis) {
+      world.runFor(100);
+      result = await(object, method, arguments, key);
+    }
+    return result;
   }
 
   /** The result of a call that must succeed. */

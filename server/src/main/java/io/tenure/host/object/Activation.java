@@ -145,6 +145,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return closed;
   }
 
+  boolean isRetiring() {
+    return retiring;
+  }
+
   public HostPresence audience() {
     hostPresence = hostPresence != null ? hostPresence : new HostPresence(this, null);
     return hostPresence;
@@ -463,6 +467,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   private void dropRunnerIfSpent() {
     if (runner != null && (closed || runner.isSpent())) {
+      runner.stopWaiting();
       runner.leaveLine();
       runner = null;
     }

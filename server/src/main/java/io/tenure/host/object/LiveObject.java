@@ -9,6 +9,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -154,6 +155,18 @@ public final class LiveObject {
     return cache.stretchAt(key.toByteArray()) != null;
   }
 
+  /**
+   * Ends a count before the first write that storage may still lack. Other loads stay as they are.
+   */
+  Load withinSaved(Load load, long lastAppliedBatch) {
+    if (!load.getOnlyCounts()) {
+      return load;
+    }
+    return load.toBuilder()
+        .setTo(cache.endOfSaved(load.getFrom(), load.getTo(), lastAppliedBatch))
+        .build();
+  }
+
   public void loaded(Page page) {
     int bytesBefore = cache.bytes();
     cache.fill(page);
@@ -164,13 +177,21 @@ public final class LiveObject {
 
   /** One call has loaded so much that it endangers the host's other objects. */
   boolean isOverfull() {
-    return cache.bytes() > 2 * MOST_CACHE_LIMIT_BYTES;
+    return cache.bytes() > Turn.MOST_HELD_BYTES;
+  }
+
+  boolean holdsTooMuch(BooleanSupplier hostHasRoom) {
+    return cache.bytes() > MOST_CACHE_LIMIT_BYTES
+        || (cache.bytes() > SMALL_CACHE_BYTES && !hostHasRoom.getAsBoolean());
+  }
+
+  void dropEntries(long lastAppliedBatch) {
+    cache.dropEntries(lastAppliedBatch);
   }
 
   /** Only between calls: a call that is waiting for a load relies on what is there. */
   public void trimCache(long lastAppliedBatch, BooleanSupplier hostHasRoom) {
-    if (cache.bytes() > MOST_CACHE_LIMIT_BYTES
-        || (cache.bytes() > SMALL_CACHE_BYTES && !hostHasRoom.getAsBoolean())) {
+    if (holdsTooMuch(hostHasRoom)) {
       emptyCache(lastAppliedBatch);
     } else if (cache.bytes() > cacheLimitBytes) {
       use(cache.trimmed(lastAppliedBatch));

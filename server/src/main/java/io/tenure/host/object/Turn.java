@@ -1,9 +1,11 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
+import io.tenure.flow.Limiter;
 import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.host.outbox.OutboxRows;
 import io.tenure.host.state.CachedRange;
+import io.tenure.host.state.RowCount;
 import io.tenure.host.state.StateCache;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
@@ -17,6 +19,7 @@ import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
+import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Strikes;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * One attempt at one call. Its writes and events stay here until the activation commits them, so
@@ -36,6 +40,16 @@ import java.util.TreeMap;
 public final class Turn implements TurnState {
   /** A miss fetches its neighbours too, since a turn that reads one key often reads the next. */
   static final int LEAST_TO_LOAD = 32;
+
+  /** The most state that one read may return, or that a turn which starts again may need. */
+  static final int MOST_HELD_BYTES = 64 << 20;
+
+  static final Outcome READS_TOO_MUCH =
+      new Outcome.Failed("the call reads more state than one turn may hold in memory");
+
+  private static final int ENTRY_OVERHEAD_BYTES = 32;
+  private static final int MOST_KEYS_TO_LOAD = 1 << 10;
+  private static final int MOST_KEY_BYTES_TO_LOAD = 48 << 10;
 
   static final KeyRange DELETABLE_KEYS = KeyRange.newBuilder().setTo(StateKeys.LASTING).build();
 
@@ -62,7 +76,11 @@ public final class Turn implements TurnState {
   /** Null unless the turn changes the strikes in the lease. */
   private Strikes strikes;
 
+  /** Null unless the running code waits for what it lacks. */
+  private WaitingRun waitingRun;
+
   private Load missing;
+  private Outcome failure;
   private boolean calledOff;
 
   Turn(StateCache cache, long lastEventBefore) {
@@ -82,26 +100,104 @@ public final class Turn implements TurnState {
     if (written != null) {
       return valueOf(written);
     }
-    CachedRange stretch = cache.stretchAt(bytes);
-    if (stretch == null) {
-      throw miss(key, StateKeys.END, 1, false);
+    noteRead(key);
+    CachedRange stretch;
+    while ((stretch = cache.stretchAt(bytes)) == null) {
+      loadAhead(loadOf(key, StateKeys.END, LEAST_TO_LOAD).build());
     }
     return stretch.get(bytes);
   }
 
   @Override
+  public List<ByteString> getAll(List<ByteString> keys) {
+    List<ByteString> values = new ArrayList<>(keys.size());
+    long heldBytes = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      Entry written = writes.get(keys.get(i).toByteArray());
+      ByteString value = written != null ? valueOf(written) : storedValue(keys, i);
+      heldBytes += value == null ? 0 : value.size();
+      requireRoomFor(heldBytes);
+      values.add(value);
+    }
+    return values;
+  }
+
+  /** The value that one of the keys had before this turn. A miss fetches the later keys too. */
+  private ByteString storedValue(List<ByteString> keys, int index) {
+    byte[] key = keys.get(index).toByteArray();
+    CachedRange stretch;
+    while ((stretch = cache.stretchAt(key)) == null) {
+      Load.Builder load = loadOf(keys.get(index), StateKeys.END, 1);
+      int end = Math.min(keys.size(), index + MOST_KEYS_TO_LOAD);
+      for (int i = index + 1, bytes = 0; i < end && bytes < MOST_KEY_BYTES_TO_LOAD; i++) {
+        if (cache.stretchAt(keys.get(i).toByteArray()) == null) {
+          load.addFurtherKeys(keys.get(i));
+          bytes += keys.get(i).size();
+        }
+      }
+      var _ = load(load.build());
+    }
+    return stretch.get(key);
+  }
+
+  @Override
   public List<Map.Entry<ByteString, ByteString>> range(
       ByteString from, ByteString to, int limit, boolean downwards) {
+    return read(from, to, limit, downwards, /* readsAhead= */ false);
+  }
+
+  @Override
+  public List<Map.Entry<ByteString, ByteString>> group(ByteString from, ByteString to) {
+    noteRead(from);
+    return read(from, to, Integer.MAX_VALUE, /* downwards= */ false, /* readsAhead= */ true);
+  }
+
+  private List<Map.Entry<ByteString, ByteString>> read(
+      ByteString from, ByteString to, int limit, boolean downwards, boolean readsAhead) {
     byte[] lower = from.toByteArray();
     byte[] upper = to.toByteArray();
     if (limit <= 0 || Arrays.compareUnsigned(lower, upper) >= 0) {
       return List.of();
     }
+    List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(Math.min(limit, LEAST_TO_LOAD));
+    long heldBytes = 0;
+    while (true) {
+      int before = found.size();
+      byte[] gap = readKnown(lower, upper, limit, downwards, found);
+      if (found.size() >= limit || gap == null) {
+        return found.size() > limit ? found.subList(0, limit) : found;
+      }
+      for (var entry : found.subList(before, found.size())) {
+        heldBytes += entry.getKey().size() + entry.getValue().size() + ENTRY_OVERHEAD_BYTES;
+      }
+      requireRoomFor(heldBytes);
+      lower = downwards ? lower : gap;
+      upper = downwards ? gap : upper;
+      ByteString border = ByteString.copyFrom(gap);
+      int more = Math.max(limit - found.size(), LEAST_TO_LOAD);
+      if (readsAhead) {
+        loadAhead(
+            loadOf(border, StateKeys.END, MOST_KEYS_TO_LOAD)
+                .setMostBytes(Limiter.SMALL_BYTES)
+                .build());
+      } else {
+        Load.Builder rest = downwards ? loadOf(from, border, more) : loadOf(border, to, more);
+        var _ = load(rest.setDownwards(downwards).build());
+      }
+    }
+  }
+
+  /** Adds the entries up to the first unknown key, and returns that key, or null if it met none. */
+  private byte[] readKnown(
+      byte[] lower,
+      byte[] upper,
+      int limit,
+      boolean downwards,
+      List<Map.Entry<ByteString, ByteString>> found) {
     NavigableMap<byte[], Entry> written = writes.subMap(lower, true, upper, false);
+    int before = found.size();
     // Each write hides at most one stored entry, so this many are enough.
     long wanted = (long) limit + written.size();
-    List<Map.Entry<ByteString, ByteString>> found =
-        new ArrayList<>((int) Math.min(wanted, LEAST_TO_LOAD));
     byte[] gap =
         downwards
             ? cache.readDown(lower, upper, wanted, found)
@@ -113,14 +209,27 @@ public final class Turn implements TurnState {
               : writes.subMap(lower, true, gap, false);
     }
     if (!written.isEmpty()) {
-      found = overlay(found, written.values(), downwards);
+      var stored = found.subList(before, found.size());
+      var merged = overlay(stored, written.values(), downwards);
+      stored.clear();
+      found.addAll(merged);
     }
-    if (found.size() >= limit || gap == null) {
-      return found.size() > limit ? found.subList(0, limit) : found;
+    return gap;
+  }
+
+  @Override
+  public long count(ByteString from, ByteString to) {
+    List<Entry> written = List.copyOf(writes.subMap(from.toByteArray(), to.toByteArray()).values());
+    List<ByteString> keys = written.stream().map(Entry::getKey).toList();
+    long added = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      added += (written.get(i).hasValue() ? 1 : 0) - (storedValue(keys, i) != null ? 1 : 0);
     }
-    int more = limit - found.size();
-    ByteString border = ByteString.copyFrom(gap);
-    throw downwards ? miss(from, border, more, true) : miss(border, to, more, false);
+    RowCount stored;
+    while (!(stored = cache.count(from, to)).to().equals(to)) {
+      var _ = load(loadOf(stored.to(), to, Integer.MAX_VALUE).setOnlyCounts(true).build());
+    }
+    return stored.rows() + added;
   }
 
   private static List<Map.Entry<ByteString, ByteString>> overlay(
@@ -139,17 +248,68 @@ public final class Turn implements TurnState {
     return write.hasValue() ? write.getValue() : null;
   }
 
-  private NotLoaded miss(ByteString from, ByteString to, int limit, boolean downwards) {
-    if (missing == null) {
-      missing =
-          Load.newBuilder()
-              .setFrom(from)
-              .setTo(to)
-              .setLimit(Math.max(limit, LEAST_TO_LOAD))
-              .setDownwards(downwards)
-              .build();
+  private static Load.Builder loadOf(ByteString from, ByteString to, int limit) {
+    return Load.newBuilder().setFrom(from).setTo(to).setLimit(limit);
+  }
+
+  private void noteRead(ByteString key) {
+    if (waitingRun != null) {
+      waitingRun.readAhead.noteRead(key);
     }
+  }
+
+  private void loadAhead(Load load) {
+    if (waitingRun == null) {
+      throw miss(load);
+    }
+    ReadAhead readAhead = waitingRun.readAhead;
+    readAhead.noteLoaded(load(readAhead.scale(load)));
+  }
+
+  /** Returns the page once it is in the cache, or else ends the run. */
+  private Page load(Load load) {
+    Page page = waitingRun != null && missing == null ? waitingRun.load(load) : null;
+    if (page == null) {
+      throw miss(load);
+    }
+    return page;
+  }
+
+  private NotLoaded miss(Load load) {
+    missing = missing != null ? missing : load;
     return new NotLoaded();
+  }
+
+  private void requireRoomFor(long heldBytes) {
+    if (heldBytes > MOST_HELD_BYTES) {
+      failWith(READS_TOO_MUCH);
+      throw new NotLoaded();
+    }
+  }
+
+  /** With null, a miss ends the run again. */
+  void waitThrough(WaitingRun run) {
+    waitingRun = run;
+  }
+
+  /** Repeats a change of the object's cache in this turn's copy, if it has one. */
+  void changeOwnCache(Consumer<StateCache> change) {
+    if (hasOwnCache()) {
+      change.accept(cache);
+    }
+  }
+
+  private boolean hasOwnCache() {
+    return deletesObject || !clears.isEmpty();
+  }
+
+  void failWith(Outcome outcome) {
+    failure = outcome;
+  }
+
+  /** If not null, this takes the place of the code's outcome, and the turn is not run again. */
+  Outcome failure() {
+    return failure;
   }
 
   @Override
@@ -182,9 +342,9 @@ public final class Turn implements TurnState {
   }
 
   private void clearInOwnCache(KeyRange keys) {
-    boolean isCopy = deletesObject || !clears.isEmpty();
-    cache = isCopy ? cache : cache.copy();
-    cache.clear(keys, 0);
+    cache = hasOwnCache() ? cache : cache.copy();
+    // No batch has this yet, so storage cannot give it back.
+    cache.clear(keys, Long.MAX_VALUE);
   }
 
   @Override

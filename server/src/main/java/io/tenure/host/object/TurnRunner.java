@@ -18,6 +18,7 @@ import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.ListedStep;
+import io.tenure.wire.Load;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
@@ -35,8 +36,9 @@ import java.util.function.Supplier;
  * <p>Most objects are at rest, and then have no runner.
  */
 public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
-  private static final Outcome READS_TOO_MUCH =
-      new Outcome.Failed("the call reads more state than one turn may hold in memory");
+  /** After so many runs of one call have lacked state, the next is a {@link WaitingRun}. */
+  private static final int MOST_RESTARTS = 3;
+
   private static final Outcome WRITES_TOO_MUCH =
       new Outcome.Failed(
           "together, the calls of one turn to this object write more than a turn may");
@@ -59,7 +61,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private EventRateLimiter eventRate;
   private Phase phase = Phase.READY;
-  private boolean hasLoaded;
+
+  /** Null unless the running code may wait for the loop. */
+  private WaitingRun waitingRun;
+
+  /** How many runs have lacked state since a call was last answered. */
+  private int misses;
+
   private long firstLoadNanos;
 
   /** How long the last turn took, until its call is answered. */
@@ -91,7 +99,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** Whether it asked for state at least so long ago, and has answered no call since. */
   boolean hasLoadedFor(long nanos) {
-    return hasLoaded && tenancy.nanoTime() - firstLoadNanos >= nanos;
+    return misses > 0 && tenancy.nanoTime() - firstLoadNanos >= nanos;
   }
 
   /** A turn that has called another object is in progress between its runs too. */
@@ -237,19 +245,35 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         };
     Consumer<Outcome> finished =
         outcome -> {
+          long waitedNanos = waitingRun == null ? 0 : waitingRun.waitedNanos();
+          stopWaiting();
+          turn.waitThrough(null);
           if (Turns.REFUSED.equals(outcome)) {
             request.giveUp(Replies.of(outcome));
             ran(turn, turn.callOff());
           } else {
-            turnNanos = tenancy.nanoTime() - startedNanos;
+            turnNanos = tenancy.nanoTime() - startedNanos - waitedNanos;
+            codeNanos = Math.max(0, codeNanos - waitedNanos);
             request.turnTook(turnNanos);
             ran(turn, outcome);
           }
         };
-    tenancy
-        .shared
-        .turns()
-        .run(request.kind(), ticketOf(request, startedNanos), guarded, finished, this::abandoned);
+    Turns turns = tenancy.shared.turns();
+    Ticket ticket = ticketOf(request, startedNanos);
+    if (misses >= MOST_RESTARTS && turns.canWait()) {
+      waitingRun = new WaitingRun(activation, request, turn);
+      turn.waitThrough(waitingRun);
+      ticket = ticket.as(Ticket.Mode.WAITING);
+    }
+    turns.run(request.kind(), ticket, guarded, finished, this::abandoned);
+  }
+
+  /** Wakes the code if it waits for the loop, and gives it nothing further. */
+  void stopWaiting() {
+    if (waitingRun != null) {
+      waitingRun.end();
+      waitingRun = null;
+    }
   }
 
   /** Only a turn that could also miss its deadline may be refused. */
@@ -264,23 +288,30 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return;
     }
     phase = Phase.READY;
-    if (turn.missing() != null && !live.isOverfull()) {
+    if (turn.missing() != null && live.isOverfull()) {
+      turn.failWith(Turn.READS_TOO_MUCH);
+    }
+    if (turn.failure() != null) {
+      end(
+          waiting.first().calls(),
+          turn,
+          outcome instanceof Outcome.Harmed ? outcome : turn.failure());
+    } else if (turn.missing() != null) {
       live.discardInstance();
       load(turn);
-    } else if (turn.wantedCall() != null
-        && turn.missing() == null
-        && !(outcome instanceof Outcome.Harmed)) {
+    } else if (turn.wantedCall() != null && !(outcome instanceof Outcome.Harmed)) {
       live.discardInstance();
       callOut(waiting.first(), turn);
     } else if (!turn.wasCalledOff()) {
       live.hadTurn(codeNanos, tenancy.nanoTime());
-      end(waiting.first().calls(), turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
+      end(waiting.first().calls(), turn, outcome);
     }
     activation.advance();
   }
 
   /** The code still runs somewhere, and may still read the old cache. It can commit nothing. */
   private void abandoned() {
+    stopWaiting();
     if (!activation.isClosed()) {
       live.emptyCache(tenancy.lastAppliedBatch());
       phase = Phase.READY;
@@ -291,14 +322,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void load(Turn turn) {
     phase = Phase.WORKING;
-    if (!hasLoaded) {
-      hasLoaded = true;
+    if (misses++ == 0) {
       firstLoadNanos = tenancy.nanoTime();
     }
-    int mostBytes = live.bytes() < Limiter.SMALL_BYTES / 2 ? Limiter.SMALL_BYTES : 0;
+    Load missing = live.withinSaved(turn.missing(), tenancy.lastAppliedBatch());
+    int mostBytes =
+        live.bytes() < Limiter.SMALL_BYTES / 2 ? Limiter.SMALL_BYTES : missing.getMostBytes();
     tenancy.loads.ask(
         activation.object,
-        turn.missing().toBuilder().setMostBytes(mostBytes).build(),
+        missing.toBuilder().setMostBytes(mostBytes).build(),
         () -> !activation.isClosed(),
         page -> {
           live.loaded(page);
@@ -467,8 +499,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     var _ = waiting.served(turnNanos, codeNanos, tenancy.nanoTime());
     turnNanos = 0;
     codeNanos = 0;
-    if (hasLoaded) {
-      hasLoaded = false;
+    if (misses > 0) {
+      misses = 0;
       activation.warmedUp();
     }
     if (eventRate != null && response.events() != null) {

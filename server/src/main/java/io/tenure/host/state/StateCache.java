@@ -29,11 +29,21 @@ public final class StateCache {
 
   private static final int RECENT_TURNS = 16;
 
+  /**
+   * The rows that only an object's own code reads lie between these: entries and database pages.
+   */
+  private static final byte[] ENTRIES_START = StateKeys.LAZY.toByteArray();
+
+  private static final byte[] ENTRIES_END = {StateKeys.ALARMS_CALL_LOG};
+
   /** The stretch that starts at the lowest key, or null. Most objects have no other. */
   private CachedRange first;
 
   /** The others by their starts, or null. */
   private TreeMap<byte[], CachedRange> later;
+
+  /** What {@link #count} has found so far, in ranges that have not been written since. */
+  private List<RowCount> counts = List.of();
 
   private int bytes;
   private int turn;
@@ -116,7 +126,61 @@ public final class StateCache {
     return null;
   }
 
+  /**
+   * Counts the rows of [from, to), as far as they are known. If the result ends before {@code to},
+   * it is remembered, and a page that has the count of the following rows extends it.
+   */
+  public RowCount count(ByteString from, ByteString to) {
+    byte[] end = to.toByteArray();
+    RowCount earlier =
+        counts.stream()
+            .filter(it -> it.from().equals(from) && compareUnsigned(border(it.to()), end) <= 0)
+            .findAny()
+            .orElse(new RowCount(from, from, 0));
+    byte[] key = earlier.to().toByteArray();
+    long rows = earlier.rows();
+    while (compareUnsigned(key, end) < 0) {
+      CachedRange stretch = stretchAt(key);
+      if (stretch == null) {
+        var partial = new RowCount(from, ByteString.copyFrom(key), rows);
+        Stream<RowCount> others = counts.stream().filter(it -> !it.from().equals(from));
+        counts = Stream.concat(others, Stream.of(partial)).toList();
+        return partial;
+      }
+      rows += stretch.countBelow(end) - stretch.countBelow(key);
+      key = stretch.to;
+    }
+    return new RowCount(from, to, rows);
+  }
+
+  /** How far storage has all writes from this unknown key on: up to {@code limit}, or less. */
+  public ByteString endOfSaved(ByteString start, ByteString limit, long lastAppliedBatch) {
+    return overlapping(border(start), border(limit)).stream()
+        .filter(it -> it.lastBatch > lastAppliedBatch)
+        .findFirst()
+        .map(it -> ByteString.copyFrom(it.from))
+        .orElse(limit);
+  }
+
+  private void forgetCounts(ByteString lowest, ByteString highest) {
+    if (!counts.isEmpty()) {
+      counts = counts.stream().filter(it -> !it.overlaps(lowest, highest)).toList();
+    }
+  }
+
+  private void extendCounts(Page page) {
+    counts =
+        counts.stream()
+            .map(
+                it ->
+                    it.to().equals(page.getFrom())
+                        ? new RowCount(it.from(), page.getTo(), it.rows() + page.getCount())
+                        : it)
+            .toList();
+  }
+
   public void write(Entry write, long batch) {
+    forgetCounts(write.getKey(), write.getKey());
     byte[] key = write.getKey().toByteArray();
     CachedRange stretch = stretchAt(key);
     if (stretch == null) {
@@ -128,6 +192,11 @@ public final class StateCache {
 
   /** Takes from storage whatever is not known better here. */
   public void fill(Page page) {
+    if (page.hasCount()) {
+      extendCounts(page);
+      return;
+    }
+    page.getFurtherList().forEach(this::fill);
     List<Entry> news =
         page.getEntriesList().stream()
             .filter(entry -> stretchAt(entry.getKey().toByteArray()) == null)
@@ -154,12 +223,26 @@ public final class StateCache {
     return copy(each -> each.lastBatch > lastAppliedBatch);
   }
 
+  /**
+   * Forgets the entries that storage can give back. The host's own rows stay, since it reads them
+   * at the end of a turn, when it can no longer load any.
+   */
+  public void dropEntries(long lastAppliedBatch) {
+    if (later != null) {
+      List.copyOf(later.subMap(ENTRIES_START, ENTRIES_END).values()).stream()
+          .filter(
+              it -> it.lastBatch <= lastAppliedBatch && compareUnsigned(it.to, ENTRIES_END) <= 0)
+          .forEach(this::remove);
+    }
+  }
+
   public StateCache copy() {
     return copy(_ -> true);
   }
 
   /** Notes these keys as absent, as of the commit in this batch. It visits no other stretches. */
   public void clear(KeyRange keys, long batch) {
+    forgetCounts(keys.getFrom(), keys.getTo());
     byte[] from = border(keys.getFrom());
     byte[] to = border(keys.getTo());
     for (CachedRange stretch : overlapping(from, to)) {
@@ -184,6 +267,7 @@ public final class StateCache {
   private StateCache copy(Predicate<CachedRange> keep) {
     var copy = new StateCache();
     copy.turn = turn;
+    copy.counts = counts;
     ranges().stream().filter(keep).map(CachedRange::copy).forEach(copy::add);
     return copy;
   }

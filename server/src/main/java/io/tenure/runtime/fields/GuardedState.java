@@ -82,6 +82,33 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
+  public List<ByteString> getAll(List<ByteString> keys) {
+    try {
+      return state.getAll(keys);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public List<Map.Entry<ByteString, ByteString>> group(ByteString from, ByteString to) {
+    try {
+      return state.group(from, to);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
+  public long count(ByteString from, ByteString to) {
+    try {
+      return state.count(from, to);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
   public void put(ByteString key, ByteString value) {
     if (!deferred.isEmpty()) {
       Map<ByteString, ByteString> due = deferred;

@@ -5,6 +5,10 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.Range;
 import io.tenure.runtime.UserObject;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
@@ -41,6 +45,19 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
   public V get(String key) {
     ByteString stored = state().get(storedKey(key));
     return stored == null ? null : decode(stored);
+  }
+
+  @Override
+  public SequencedMap<String, V> getAll(Collection<String> keys) {
+    List<String> distinct = List.copyOf(new LinkedHashSet<>(keys));
+    List<ByteString> stored = state().getAll(distinct.stream().map(this::storedKey).toList());
+    LinkedHashMap<String, V> entries = LinkedHashMap.newLinkedHashMap(distinct.size());
+    for (int i = 0; i < distinct.size(); i++) {
+      if (stored.get(i) != null) {
+        entries.put(distinct.get(i), decode(stored.get(i)));
+      }
+    }
+    return entries;
   }
 
   @Override
@@ -100,7 +117,7 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     if (hasCount(head)) {
       return longIn(head);
     }
-    long count = state.range(prefix, end(), Integer.MAX_VALUE, /* downwards= */ false).size();
+    long count = state.count(prefix, end());
     if (state.isWritable()) {
       if (count > 0 || objectHasFields()) {
         state.putDerived(headKey, bytesOf(count));

@@ -118,6 +118,17 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean canWait() {
+    return true;
+  }
+
+  @Override
+  public void await(Runnable task, CompletableFuture<?> answer) {
+    // Behind the waiting tasks, each of a thousand loads would take a whole pass of a busy loop.
+    TurnThread.current().awaitHost(() -> executeFirst(task), answer);
+  }
+
   /** Whether so many turns would not stop that their methods are refused. Any thread may ask. */
   public boolean isExhausted() {
     return lanes.isExhausted();

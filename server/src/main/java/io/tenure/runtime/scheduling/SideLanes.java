@@ -80,11 +80,10 @@ final class SideLanes {
   /** Takes the turn, unless it should run on the loop. */
   boolean divert(TurnExecution turn) {
     Lane lane = lanes.isEmpty() ? null : lanes.get(turn.kind());
-    if (lane == null) {
-      return false;
-    }
-    // A full lane stays in use, or each stall of the loop would add a thread beyond its bound.
-    if (loop.nanoTime() - lane.spellEndNanos >= 0 && hasRoom(lane)) {
+    if (turn.mayWait()) {
+      lane = laneOf(turn.kind());
+    } else if (lane == null || (loop.nanoTime() - lane.spellEndNanos >= 0 && hasRoom(lane))) {
+      // A full lane stays in use, or each stall of the loop would add a thread beyond its bound.
       return false;
     }
     lane.waiting.add(turn, loop.nanoTime());
@@ -96,12 +95,7 @@ final class SideLanes {
    * The turn held up the loop, and was left its thread. One that only lacked a core is no stall.
    */
   void adopt(TurnExecution turn, boolean stalled) {
-    Lane lane = lanes.get(turn.kind());
-    if (lane == null) {
-      lane = new Lane(loop.nanoTime());
-      lanes.put(turn.kind(), lane);
-      loop.after(2 * FIRST_SPELL_NANOS, () -> forgetOnceQuiet(turn.kind()));
-    }
+    Lane lane = laneOf(turn.kind());
     if (stalled) {
       lane.spellNanos =
           lane.hasStalled
@@ -112,6 +106,16 @@ final class SideLanes {
     }
     lane.threads++;
     threads++;
+  }
+
+  private Lane laneOf(String kind) {
+    Lane lane = lanes.get(kind);
+    if (lane == null) {
+      lane = new Lane(loop.nanoTime());
+      lanes.put(kind, lane);
+      loop.after(2 * FIRST_SPELL_NANOS, () -> forgetOnceQuiet(kind));
+    }
+    return lane;
   }
 
   void ended(TurnExecution turn, Outcome outcome) {
@@ -180,7 +184,10 @@ final class SideLanes {
     lane.waiting.refuseOverdue(loop.nanoTime());
     while (!lane.waiting.isEmpty() && lane.fresh.size() < MAX_FRESH_TURNS && hasRoom(lane)) {
       TurnExecution turn = lane.waiting.remove();
-      lane.fresh.add(turn);
+      // One that will wait for storage leaves its core to the next.
+      if (!turn.mayWait()) {
+        lane.fresh.add(turn);
+      }
       lane.threads++;
       threads++;
       sideThread.accept(turn);

@@ -77,8 +77,11 @@ final class TurnBudget {
     if (turn.hasEnded()) {
       return false;
     }
-    ranNanos += elapsedNanos;
-    frozenNanos += elapsedNanos >= Watchdog.LONGEST_TICK_NANOS ? elapsedNanos : 0;
+    // Slow storage is not the object's fault.
+    if (!turn.thread().isAwaitingHost()) {
+      ranNanos += elapsedNanos;
+      frozenNanos += elapsedNanos >= Watchdog.LONGEST_TICK_NANOS ? elapsedNanos : 0;
+    }
     appetite.observe(
         turn.thread().allocatedBytes() - allocatedBeforeBytes, HeapMonitor.usedBytes());
     yieldToOthers(kindCpuNanos);

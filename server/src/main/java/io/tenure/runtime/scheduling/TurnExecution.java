@@ -49,6 +49,10 @@ final class TurnExecution {
     return kind;
   }
 
+  boolean mayWait() {
+    return ticket.mode() != Ticket.Mode.ORDINARY;
+  }
+
   /** A turn that goes from one queue to another keeps the time at which it joined the first. */
   void beginWait(long nowNanos) {
     waitBeganNanos = hasWaited ? waitBeganNanos : nowNanos;

@@ -3,11 +3,14 @@ package io.tenure.runtime.scheduling;
 import com.alipay.sofa.jraft.core.State;
 import com.sun.management.ThreadMXBean;
 import io.tenure.loop.Niceness;
+import io.tenure.runtime.TurnState;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.LargeArrays;
 import io.tenure.runtime.sandbox.StopCheck;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 
 /** A thread that runs the user's code: the loop's, or one to the side of it. */
 public final class TurnThread extends Thread {
@@ -31,6 +34,7 @@ public final class TurnThread extends Thread {
   private volatile Unwinding unwinding;
 
   private volatile boolean spent;
+  private volatile boolean isAwaitingHost;
   private boolean lostLoop;
   private Stopped stop;
 
@@ -75,6 +79,37 @@ public final class TurnThread extends Thread {
       }
       throw stop;
     }
+  }
+
+  /** Asks, and waits for the answer. An interrupt ends the wait only if the turn is to stop. */
+  void awaitHost(Runnable ask, Future<?> answer) {
+    boolean wasInterrupted = false;
+    isAwaitingHost = true;
+    try {
+      if (unwinding == null) {
+        ask.run();
+      }
+      while (unwinding == null) {
+        try {
+          answer.get();
+          return;
+        } catch (InterruptedException _) {
+          wasInterrupted = true;
+        } catch (ExecutionException e) {
+          throw new IllegalStateException(e);
+        }
+      }
+      throw new TurnState.NotLoaded();
+    } finally {
+      isAwaitingHost = false;
+      if (wasInterrupted) {
+        interrupt();
+      }
+    }
+  }
+
+  boolean isAwaitingHost() {
+    return isAwaitingHost;
   }
 
   void tellToStop(boolean isHoarding) {

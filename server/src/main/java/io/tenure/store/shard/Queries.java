@@ -75,6 +75,7 @@ record Queries(
     String object = question.getObject();
     Load load = question.getLoad();
     Lease lease = ledger.lease(object);
+    var pages = new PageReader(ledger.contents, new StateRows(table));
     long prepared = question.getMinIndex() == 0 ? lease.getPreparedSequence() : 0;
     Consumer<Page> send =
         page -> {
@@ -86,7 +87,7 @@ record Queries(
     } else if (StateRows.holdsStartOf(lease, load)) {
       send.accept(StateRows.inLease(lease));
     } else if (question.getMinIndex() > 0) {
-      scans.read(asker, question, () -> ledger.contents.load(object, lease, load), send);
+      scans.read(asker, question, () -> pages.read(object, lease, load), send);
     } else {
       Consumer<Page> sendUnlessMoved =
           page -> {
@@ -97,11 +98,7 @@ record Queries(
               load(asker, question, reply);
             }
           };
-      scans.read(
-          asker,
-          question,
-          () -> ledger.contents.load(object, lease, load),
-          onLoop(sendUnlessMoved));
+      scans.read(asker, question, () -> pages.read(object, lease, load), onLoop(sendUnlessMoved));
     }
   }
 

@@ -1,0 +1,110 @@
+package io.tenure.simulation;
+
+import io.tenure.loop.Loop;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Turns;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Runs a simulated host's turns. One that may wait gets a thread of its own, but that thread runs
+ * only while the simulation's stands still, so a seed still decides everything.
+ */
+record SimTurns(Loop loop, LongSupplier delayNanos, LongSupplier turnNanos) implements Turns {
+  @Override
+  public void run(
+      String kind, Supplier<Outcome> code, Consumer<Outcome> finished, Runnable abandoned) {
+    loop.after(delayNanos.getAsLong(), () -> finish(code.get(), finished));
+  }
+
+  @Override
+  public void run(
+      String kind,
+      Ticket ticket,
+      Supplier<Outcome> code,
+      Consumer<Outcome> finished,
+      Runnable abandoned) {
+    if (ticket.mode() == Ticket.Mode.ORDINARY) {
+      run(kind, code, finished, abandoned);
+    } else {
+      var thread = new SideThread(code, outcome -> finish(outcome, finished));
+      loop.after(delayNanos.getAsLong(), () -> thread.letRun(thread::start));
+    }
+  }
+
+  private void finish(Outcome outcome, Consumer<Outcome> finished) {
+    loop.after(turnNanos.getAsLong(), () -> finished.accept(outcome));
+  }
+
+  @Override
+  public boolean canWait() {
+    return true;
+  }
+
+  @Override
+  public void await(Runnable task, CompletableFuture<?> answer) {
+    var thread = (SideThread) Thread.currentThread();
+    thread.pause(
+        () -> {
+          var _ = answer.thenRun(() -> loop.execute(() -> thread.letRun(thread.resumed::release)));
+          loop.execute(task);
+        });
+  }
+
+  private static final class SideThread extends Thread {
+    /** In real time. Nothing wakes the threads of a host that has been killed. */
+    private static final long PATIENCE_SECONDS = 60;
+
+    private final Semaphore resumed = new Semaphore(0);
+    private final Semaphore paused = new Semaphore(0);
+    private final Supplier<Outcome> code;
+    private final Consumer<Outcome> ended;
+    private Runnable forSimulation;
+
+    SideThread(Supplier<Outcome> code, Consumer<Outcome> ended) {
+      super(null, null, "simulated-side", 4 << 20);
+      this.code = code;
+      this.ended = ended;
+      setDaemon(true);
+    }
+
+    void letRun(Runnable wake) {
+      wake.run();
+      paused.acquireUninterruptibly();
+      forSimulation.run();
+    }
+
+    @Override
+    public void run() {
+      try {
+        Outcome outcome = code.get();
+        forSimulation = () -> ended.accept(outcome);
+      } catch (RuntimeException | Error e) {
+        forSimulation =
+            () -> {
+              throw e;
+            };
+      }
+      paused.release();
+    }
+
+    void pause(Runnable meanwhile) {
+      forSimulation = meanwhile;
+      paused.release();
+      try {
+        if (resumed.tryAcquire(PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+          return;
+        }
+      } catch (InterruptedException _) {
+        interrupt();
+      }
+      throw new TurnState.NotLoaded();
+    }
+  }
+}
