@@ -225,9 +225,10 @@ public final class Turn implements TurnState {
     for (int i = 0; i < keys.size(); i++) {
       added += (written.get(i).hasValue() ? 1 : 0) - (storedValue(keys, i) != null ? 1 : 0);
     }
-    RowCount stored;
-    while (!(stored = cache.count(from, to)).to().equals(to)) {
+    RowCount stored = cache.count(from, to);
+    while (!stored.to().equals(to)) {
       var _ = load(loadOf(stored.to(), to, Integer.MAX_VALUE).setOnlyCounts(true).build());
+      stored = cache.count(from, to);
     }
     return stored.rows() + added;
   }
