@@ -34,7 +34,7 @@ record Cluster(
   record Node(String id, String region, List<String> roles, URI url, long pid) {}
 
   Map<String, Long> pids() {
-    return new TreeMap<>(nodes.stream().collect(toMap(Node::id, Node::pid)));
+    return new TreeMap<>(nodes.stream().collect(toMap(Node::id, Node::pid, (pid, _) -> pid)));
   }
 
   List<Node> killedBy(Workload.Fault fault) {

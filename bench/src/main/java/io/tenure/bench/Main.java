@@ -1,6 +1,7 @@
 package io.tenure.bench;
 
 import io.tenure.bench.check.WrongAnswer;
+import io.tenure.bench.roofline.RooflineCommand;
 import java.io.IOException;
 import picocli.CommandLine;
 import tools.jackson.core.JacksonException;
@@ -18,6 +19,7 @@ public final class Main {
 
   static CommandLine commandLine() {
     return new CommandLine(new BenchCommand())
+        .addSubcommand(new RooflineCommand())
         // What follows --dev is the other command's options, many of which are ours too.
         .setAllowOptionsAsOptionParameters(true)
         .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command));
