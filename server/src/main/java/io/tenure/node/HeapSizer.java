@@ -6,6 +6,7 @@ import com.sun.management.VMOption;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
  */
 final class HeapSizer {
   private static final String SOFT_LIMIT = "SoftMaxHeapSize";
+  private static final long MOST_MARGIN_BYTES = 512 << 20;
   private static final Set<VMOption.Origin> NOT_CHOSEN =
       Set.of(VMOption.Origin.DEFAULT, VMOption.Origin.ERGONOMIC);
 
@@ -43,7 +45,8 @@ final class HeapSizer {
 
   private void keepSizing() {
     long reserveBytes = HeapReserve.bytes();
-    HeapReserve.touch(reserveBytes);
+    Optional<HeapPages> pages = HeapFile.find().map(HeapPages::new).filter(HeapPages::start);
+    pages.ifPresentOrElse(it -> it.expect(reserveBytes), () -> HeapReserve.touch(reserveBytes));
     var goal =
         new HeapGoal(Math.max(reserveBytes, bytesOf("InitialHeapSize")), HeapMonitor.CROWDED_BYTES);
     while (true) {
@@ -56,6 +59,11 @@ final class HeapSizer {
               refusedCalls.getAsLong() > refusedBefore);
       long goalBytes = goal.after(second, heap.liveBytes(), Runtime.getRuntime().totalMemory());
       jvm.setVMOption(SOFT_LIMIT, Long.toString(goalBytes));
+      // The collector goes beyond the goal when garbage comes faster than it had foreseen.
+      long marginBytes = Math.min(second.allocatedBytes(), MOST_MARGIN_BYTES);
+      long heapBytes = Runtime.getRuntime().totalMemory();
+      long nextBytes = Math.clamp(goalBytes, heapBytes, heapBytes + second.allocatedBytes());
+      pages.ifPresent(it -> it.expect(Math.max(reserveBytes, nextBytes + marginBytes)));
     }
   }
 
