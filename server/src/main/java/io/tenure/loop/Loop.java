@@ -11,6 +11,11 @@ public interface Loop extends Executor {
   /** Wall-clock time, which may be wrong and may jump. No promise rests on it. */
   long wallMillis();
 
+  /** Whether cores are idle, so that work had better not wait for company. See {@link SpareCpu}. */
+  default boolean hasSpareCpu() {
+    return false;
+  }
+
   /** Runs the task after those already waiting. Any thread may call this. */
   @Override
   void execute(Runnable task);

@@ -13,6 +13,11 @@ public interface SystemLoop extends Loop {
   }
 
   @Override
+  default boolean hasSpareCpu() {
+    return SpareCpu.exists();
+  }
+
+  @Override
   default void nextTick(long periodNanos, Runnable task) {
     after(TimerCoalescing.delayNanos(nanoTime(), periodNanos, periodNanos), task);
   }

@@ -1,6 +1,7 @@
 package io.tenure.net;
 
 import io.tenure.loop.Beat;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,13 +18,18 @@ final class PollPace {
   private static final int MOST_GATHERED = 40;
   private static final long WINDOW_NANOS = 1 << 25;
 
+  /** While cores are idle, requests that are further apart than this are read as they come. */
+  private static final long LIGHT_LOAD_GAP_NANOS = 400_000;
+
   private final LongSupplier patienceNanos;
+  private final BooleanSupplier hasSpareCpu;
   private long windowBegunNanos;
   private int eventsInWindow;
   private Beat beat = Beat.NONE;
   private long nextPollNanos;
 
-  PollPace(LongSupplier patienceNanos, long nowNanos) {
+  PollPace(LongSupplier patienceNanos, BooleanSupplier hasSpareCpu, long nowNanos) {
+    this.hasSpareCpu = hasSpareCpu;
     this.patienceNanos = patienceNanos;
     this.windowBegunNanos = nowNanos;
     this.nextPollNanos = nowNanos;
@@ -49,6 +55,9 @@ final class PollPace {
   }
 
   private Beat beatFor(long betweenEventsNanos) {
+    if (betweenEventsNanos > LIGHT_LOAD_GAP_NANOS && hasSpareCpu.getAsBoolean()) {
+      return Beat.NONE;
+    }
     long mostNanos =
         Math.clamp(MOST_GATHERED * betweenEventsNanos, BUSY_PERIOD_NANOS, LONGEST_PERIOD_NANOS);
     Beat allowed = Beat.atMost(Math.min(patienceNanos.getAsLong(), mostNanos));

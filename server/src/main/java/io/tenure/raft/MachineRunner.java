@@ -128,6 +128,11 @@ final class MachineRunner implements Receiver, AutoCloseable {
     }
 
     @Override
+    public boolean hasSpareCpu() {
+      return loop.hasSpareCpu();
+    }
+
+    @Override
     public void execute(Runnable task) {
       loop.execute(() -> run(task));
     }

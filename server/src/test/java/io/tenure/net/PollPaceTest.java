@@ -12,7 +12,19 @@ class PollPaceTest {
 
   private long nowNanos = -70 * MILLISECOND;
   private long patienceNanos = 10 * MILLISECOND;
-  private final PollPace pace = new PollPace(() -> patienceNanos, nowNanos);
+  private boolean hasSpareCpu;
+  private final PollPace pace = new PollPace(() -> patienceNanos, () -> hasSpareCpu, nowNanos);
+
+  @Test
+  void whileCoresAreIdle_onlyAHeavyLoadPauses() {
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND)).isPositive();
+
+    hasSpareCpu = true;
+    longestPauseWithRequestsEvery(MILLISECOND);
+
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND)).isZero();
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND / 5)).isPositive();
+  }
 
   @Test
   void whenManyRequestsComeAndCallsAreSlow_theLoopPausesButBriefly() {

@@ -1,6 +1,7 @@
 package io.tenure.host.commit;
 
 import io.tenure.loop.Beat;
+import io.tenure.wire.BatchResult.Pace;
 import java.time.Duration;
 
 /**
@@ -16,8 +17,11 @@ final class BatchClock {
   private static final int BATCHES_PER_ROUND_TRIP = 8;
 
   // About 1 ms and about 4.
-  static final long SHORTEST_BEAT_NANOS = 1 << 20;
+  static final long SHORT_BEAT_NANOS = 1 << 20;
   static final long LONGEST_BEAT_NANOS = 1 << 22;
+
+  /** About 0.25 ms. A lone commit never waits for it, but a burst still shares its batches. */
+  static final long EAGER_BEAT_NANOS = 1 << 18;
 
   /** More than clocks drift apart between two answers. */
   private static final long DRIFT_NANOS = 2000;
@@ -26,7 +30,8 @@ final class BatchClock {
   private static final long OTHER_CLOCK_NANOS = Duration.ofMillis(10).toNanos();
 
   private final BatchBackoff backoff;
-  private Beat beat = Beat.atMost(SHORTEST_BEAT_NANOS);
+  private Beat beat = Beat.atMost(SHORT_BEAT_NANOS);
+  private Pace pace = Pace.USUAL;
   private long leaderAheadNanos;
 
   BatchClock(long nowNanos) {
@@ -46,15 +51,31 @@ final class BatchClock {
     leaderAheadNanos = wasSlow ? leaderAheadNanos - DRIFT_NANOS : aheadNanos;
   }
 
+  /** The leader cannot know whether this host has the CPU for many small batches. */
+  void heardPace(Pace wanted, boolean hasSpareCpu) {
+    pace = wanted == Pace.AT_ONCE && !hasSpareCpu ? Pace.USUAL : wanted;
+  }
+
   /** {@code queuedNanos} is how much longer than usual the batch took. */
   void answered(long tookNanos, long queuedNanos, long nowNanos) {
     backoff.observe(queuedNanos, nowNanos);
+    beat = Beat.atMost(periodNanos(tookNanos));
+  }
+
+  private long periodNanos(long tookNanos) {
     // Half as much again, since a beat rounds down.
-    long periodNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
-    beat =
-        Beat.atMost(
-            backoff.isNeeded() && tookNanos >= 2 * BatchBackoff.BEAT_NANOS
-                ? BatchBackoff.BEAT_NANOS
-                : Math.clamp(periodNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS));
+    long partNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
+    // Without distance, clients that wait for each answer would spend their time on a longer beat.
+    long leastNanos = Math.min(SHORT_BEAT_NANOS, tookNanos / 2);
+    return switch (pace) {
+      case AT_ONCE -> EAGER_BEAT_NANOS;
+      // Its entries are well filled, so a slower beat would spare it little.
+      case QUICK ->
+          Math.clamp(partNanos, leastNanos, LONGEST_BEAT_NANOS / (backoff.isNeeded() ? 1 : 2));
+      case USUAL, UNRECOGNIZED ->
+          backoff.isNeeded() && tookNanos >= 2 * BatchBackoff.BEAT_NANOS
+              ? BatchBackoff.BEAT_NANOS
+              : Math.clamp(partNanos, leastNanos, LONGEST_BEAT_NANOS);
+    };
   }
 }

@@ -9,6 +9,7 @@ import io.tenure.loop.Pacer;
 import io.tenure.runtime.Limits;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult.Pace;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Operation;
 import java.time.Duration;
@@ -160,6 +161,10 @@ public final class CommitStream {
    */
   public long extraDelayNanos() {
     return context.nanoTime() - lastFullNanos < DOUBT_NANOS ? delay.extraNanos() : 0;
+  }
+
+  public void keepPace(Pace pace) {
+    batchClock.heardPace(pace, context.loop().hasSpareCpu());
   }
 
   /** A batch or its answer has probably gone missing. */

@@ -206,6 +206,7 @@ public final class Tenancy {
 
   /** The shard has applied the oldest batch in flight. */
   void applied(BatchResult result) {
+    stream.keepPace(result.getPace());
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
     reachedIndex = Math.max(reachedIndex, result.getIndex());

@@ -5,6 +5,7 @@ import io.tenure.loop.Pacer;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Log;
 import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult.Pace;
 import io.tenure.wire.Command;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TrialLease;
@@ -27,12 +28,12 @@ final class ProposalBatcher {
     FOLLOWS_GAP
   }
 
-  /** A log entry costs far more than a commit within one, so all hosts' batches share entries. */
-  private static final Duration ENTRY_INTERVAL = Duration.ofMillis(2);
-
   // All tenancies send on this node's beat. Their batches arrive together, give or take this.
   private static final Duration WAIT_FOR_OTHER_LOOPS = Duration.ofNanos(300_000);
   private static final Duration WAIT_FOR_OTHER_HOSTS = Duration.ofNanos(1_200_000);
+
+  /** Such a wait must be short beside the time that the entry then takes to commit. */
+  private static final int WAITS_PER_COMMIT_TIME = 8;
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int MOST_BARRIERS = 100_000;
@@ -45,6 +46,7 @@ final class ProposalBatcher {
   private final Loop loop;
   private final Leadership leadership;
   private final Pacer pacer;
+  private final EntryPace entryPace;
   private final ShardEntry.Builder next = ShardEntry.newBuilder().setNumber(1);
   private final Map<Long, Logged> latestByTenancy = new HashMap<>();
 
@@ -59,7 +61,8 @@ final class ProposalBatcher {
     this.log = log;
     this.loop = loop;
     this.leadership = leadership;
-    this.pacer = new Pacer(loop, ENTRY_INTERVAL, this::propose);
+    this.pacer = new Pacer(loop, Duration.ZERO, this::propose);
+    this.entryPace = new EntryPace(loop.nanoTime());
   }
 
   Offer offer(Command.Builder command, long lastApplied) {
@@ -69,6 +72,8 @@ final class ProposalBatcher {
     if (batch.getNumber() == expected) {
       latestByTenancy.put(
           batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));
+      entryPace.logged(
+          batch.getOperationsCount(), latestByTenancy.size(), loop.hasSpareCpu(), loop.nanoTime());
       add(command);
       boolean isFirstCopy = highestByTenancy.getOrDefault(batch.getTenancy(), 0L) < expected;
       highestByTenancy.merge(batch.getTenancy(), expected, Math::max);
@@ -115,13 +120,17 @@ final class ProposalBatcher {
   }
 
   private Duration waitForOthers() {
-    if (latestByTenancy.values().stream().allMatch(logged -> logged.entry() == next.getNumber())) {
+    if (pace() == Pace.AT_ONCE
+        || latestByTenancy.values().stream()
+            .allMatch(logged -> logged.entry() == next.getNumber())) {
       return Duration.ZERO;
     }
     String one = latestByTenancy.values().iterator().next().host();
-    return latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
-        ? WAIT_FOR_OTHER_LOOPS
-        : WAIT_FOR_OTHER_HOSTS;
+    Duration wait =
+        latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
+            ? WAIT_FOR_OTHER_LOOPS
+            : WAIT_FOR_OTHER_HOSTS;
+    return wait.toNanos() * WAITS_PER_COMMIT_TIME < commitNanos() ? wait : Duration.ZERO;
   }
 
   /** Whatever was proposed before this entry has been applied by now, or never will be. */
@@ -133,6 +142,10 @@ final class ProposalBatcher {
         barriers.remove().then().run();
       }
     }
+  }
+
+  Pace pace() {
+    return entryPace.pace();
   }
 
   /** See {@link CommitLatency}. */
@@ -159,6 +172,7 @@ final class ProposalBatcher {
   }
 
   private void propose() {
+    pacer.restFor(Duration.ofNanos(entryPace.intervalNanos(commitNanos())));
     latency.proposed(next.getNumber(), loop.nanoTime());
     log.propose(next.setTerm(leadership.term()).build().toByteString());
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);

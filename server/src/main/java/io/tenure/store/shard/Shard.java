@@ -354,6 +354,7 @@ public final class Shard implements Machine {
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
+            .setPace(batcher.pace())
             .setLeaderNanos(loop.nanoTime());
     for (Operation operation : batch.getOperationsList()) {
       if (verdict == Verdict.APPLIED && operation.hasClaim()) {

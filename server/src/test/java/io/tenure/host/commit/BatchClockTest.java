@@ -1,10 +1,11 @@
 package io.tenure.host.commit;
 
 import static io.tenure.host.commit.BatchClock.LONGEST_BEAT_NANOS;
-import static io.tenure.host.commit.BatchClock.SHORTEST_BEAT_NANOS;
+import static io.tenure.host.commit.BatchClock.SHORT_BEAT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tenure.wire.BatchResult.Pace;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,7 @@ class BatchClockTest {
   void commitsAreQuick_theBeatIsQuickToo() {
     answer(10, 2 * MILLISECOND, 0);
 
-    assertThat(periodNanos()).isEqualTo(SHORTEST_BEAT_NANOS);
+    assertThat(periodNanos()).isEqualTo(SHORT_BEAT_NANOS / 2);
   }
 
   @Test
@@ -73,7 +74,28 @@ class BatchClockTest {
     answer(1000, 2 * MILLISECOND, 20 * MILLISECOND);
     answer(1, 2 * MILLISECOND, 0);
 
-    assertThat(periodNanos()).isEqualTo(SHORTEST_BEAT_NANOS);
+    assertThat(periodNanos()).isEqualTo(SHORT_BEAT_NANOS / 2);
+  }
+
+  @Test
+  void theLeaderWantsNoWait_theHostObeysOnlyWithSpareCpu() {
+    batchClock.heardPace(Pace.AT_ONCE, /* hasSpareCpu= */ true);
+    answer(1, FAR, 0);
+    assertThat(periodNanos()).isEqualTo(BatchClock.EAGER_BEAT_NANOS);
+
+    batchClock.heardPace(Pace.AT_ONCE, /* hasSpareCpu= */ false);
+    answer(1, FAR, 0);
+    assertThat(periodNanos()).isEqualTo(LONGEST_BEAT_NANOS);
+  }
+
+  @Test
+  void entriesAreWellFilled_theBeatIsHalved_underStrainToo() {
+    batchClock.heardPace(Pace.QUICK, /* hasSpareCpu= */ false);
+    answer(1, FAR, 0);
+    assertThat(periodNanos()).isEqualTo(LONGEST_BEAT_NANOS / 2);
+
+    answer(1000, FAR, 10 * MILLISECOND);
+    assertThat(periodNanos()).isEqualTo(BatchBackoff.BEAT_NANOS / 2);
   }
 
   private void answer(int count, long floorNanos, long queuedNanos) {

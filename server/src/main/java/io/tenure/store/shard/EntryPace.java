@@ -1,0 +1,80 @@
+package io.tenure.store.shard;
+
+import io.tenure.wire.BatchResult.Pace;
+import java.time.Duration;
+
+/**
+ * Decides how long a shard's writes wait for others to share a log entry with. The leader sees all
+ * of the shard's load, so it decides for its hosts too, and tells them with each result.
+ *
+ * <p>An entry costs as much CPU as some twenty commits, however little it holds. As with a network
+ * card's interrupts, there are three cases:
+ *
+ * <ul>
+ *   <li>A light load on idle cores does not wait. Its cost is bounded because the load is.
+ *   <li>A heavy load waits half as long as usual, since that is enough to fill an entry.
+ *   <li>Any other load waits for the usual beat.
+ * </ul>
+ *
+ * <p>Only speed depends on this, never safety. It reads no clock. See journal/batching.md.
+ */
+final class EntryPace {
+  private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LONGEST_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** Without distance, a follower's disk has room for about this many syncs in a commit's time. */
+  private static final int ENTRIES_PER_COMMIT_TIME = 3;
+
+  private static final double LIGHT_OPERATIONS_PER_SECOND = 2000;
+
+  // What a quick beat must gather: this much for its entry, and this for each batch in it.
+  private static final int OPERATIONS_PER_ENTRY = 20;
+  private static final int OPERATIONS_PER_BATCH = 4;
+  private static final double QUICK_BEATS_PER_SECOND = 500;
+
+  /** A pace is kept until the load is this much beyond its limit. */
+  private static final double MARGIN = 1.25;
+
+  private Pace pace = Pace.USUAL;
+  private long windowBegunNanos;
+  private long operations;
+
+  EntryPace(long nowNanos) {
+    this.windowBegunNanos = nowNanos;
+  }
+
+  Pace pace() {
+    return pace;
+  }
+
+  /** The least time between two entries, given how long one takes to commit. */
+  long intervalNanos(long commitNanos) {
+    long longestNanos =
+        switch (pace) {
+          case AT_ONCE -> 0;
+          case QUICK -> LONGEST_INTERVAL_NANOS / 2;
+          case USUAL, UNRECOGNIZED -> LONGEST_INTERVAL_NANOS;
+        };
+    return Math.min(longestNanos, commitNanos / ENTRIES_PER_COMMIT_TIME);
+  }
+
+  /** Notes a batch. {@code senders} is how many tenancies have batches on their way. */
+  void logged(int batchOperations, int senders, boolean hasSpareCpu, long nowNanos) {
+    operations += batchOperations;
+    long passedNanos = nowNanos - windowBegunNanos;
+    if (passedNanos >= WINDOW_NANOS) {
+      pace = paceFor(operations * 1e9 / passedNanos, senders, hasSpareCpu);
+      windowBegunNanos = nowNanos;
+      operations = 0;
+    }
+  }
+
+  private Pace paceFor(double perSecond, int senders, boolean hasSpareCpu) {
+    double light = LIGHT_OPERATIONS_PER_SECOND * (pace == Pace.AT_ONCE ? MARGIN : 1);
+    if (hasSpareCpu && perSecond < light) {
+      return Pace.AT_ONCE;
+    }
+    double heavy = QUICK_BEATS_PER_SECOND * (OPERATIONS_PER_ENTRY + OPERATIONS_PER_BATCH * senders);
+    return perSecond * (pace == Pace.QUICK ? MARGIN : 1) > heavy ? Pace.QUICK : Pace.USUAL;
+  }
+}
