@@ -1,5 +1,8 @@
 package io.tenure.loop;
 
+import java.util.function.Consumer;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Queue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,9 +42,16 @@ public final class Stopwatch {
   /** A piece of work that has begun. */
   public record Lap(Worker worker, long startedNanos) {}
 
-  private static final Set<Stopwatch> ALL = Collections.newSetFromMap(new WeakHashMap<>());
+  /** A piece of work that has ended, after 10 ms or more. */
+public record SlowLap(Worker worker, long nanos) {}
 
-  private volatile Lap lap;
+private static final long SLOW_NANOS = Duration.ofMillis(10).toNanos();
+private static final int MOST_SLOW_LAPS = 64;
+
+private static final Set<Stopwatch> ALL = Collections.newSetFromMap(new WeakHashMap<>());
+
+  private final Queue<SlowLap> slowLaps = new ArrayBlockingQueue<>(MOST_SLOW_LAPS);
+private volatile Lap lap;
 
   public Stopwatch() {
     synchronized (ALL) {
@@ -65,8 +75,16 @@ public final class Stopwatch {
   }
 
   public void stop() {
-    lap = null;
-  }
+Lap ended = lap;
+lap = null;
+long nanos = ended == null ? 0 : System.nanoTime() - ended.startedNanos;
+if (nanos >= SLOW_NANOS) { slowLaps.offer(new SlowLap(ended.worker, nanos)); }
+}
+
+/** Passes on those since the last call. Any thread may call this. */
+public void takeSlowLaps(Consumer<SlowLap> each) {
+for (SlowLap slow = slowLaps.poll(); slow != null; slow = slowLaps.poll()) { each.accept(slow); }
+}
 
   /** Empty between two pieces of work. */
   public Optional<Lap> lap() {

@@ -1,5 +1,6 @@
 package io.tenure.stalls;
 
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,8 +49,20 @@ class StallRecorderTest {
     }
   }
 
-  @Test
-  @EnabledOnOs(OS.LINUX)
+  @Test void loopStandsStillBriefly_itIsListedAndCounted() throws Exception {
+Path brief = folder.resolve("stalls.log.brief");
+try (var recorder = StallRecorder.start(folder.resolve("stalls.log"), meters); var loop = new ThreadLoop("halting-loop")) {
+while (!Files.exists(brief) || !Files.readString(brief).contains("halting-loop")) {
+CompletableFuture.runAsync(() -> LockSupport.parkNanos(12_000_000), loop).join();
+Thread.sleep(20);
+}
+
+assertThat(brief).content().containsPattern("halting-loop \\d+ \\(up to [1-4]\\d ms\\)");
+assertThat(meters.get("tenure.brief.stalls").timer().count()).isPositive();
+}
+}
+
+@Test @EnabledOnOs(OS.LINUX)
   void threadComputes_itsOwnCountersShowIt() {
     ThreadUsage before = ThreadUsage.read(Worker.current());
     while (ThreadUsage.read(Worker.current()).since(before).cpuNanos() < 20_000_000) {
