@@ -17,7 +17,7 @@ final class BatchClock {
   private static final int BATCHES_PER_ROUND_TRIP = 8;
 
   // About 1 ms and about 4.
-  static final long SHORT_BEAT_NANOS = 1 << 20;
+  static final long SHORTEST_BEAT_NANOS = 1 << 20;
   static final long LONGEST_BEAT_NANOS = 1 << 22;
 
   /** About 0.25 ms. A lone commit never waits for it, but a burst still shares its batches. */
@@ -30,7 +30,7 @@ final class BatchClock {
   private static final long OTHER_CLOCK_NANOS = Duration.ofMillis(10).toNanos();
 
   private final BatchBackoff backoff;
-  private Beat beat = Beat.atMost(SHORT_BEAT_NANOS);
+  private Beat beat = Beat.atMost(SHORTEST_BEAT_NANOS);
   private Pace pace = Pace.USUAL;
   private long leaderAheadNanos;
 
@@ -65,17 +65,16 @@ final class BatchClock {
   private long periodNanos(long tookNanos) {
     // Half as much again, since a beat rounds down.
     long partNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
-    // Without distance, clients that wait for each answer would spend their time on a longer beat.
-    long leastNanos = Math.min(SHORT_BEAT_NANOS, tookNanos / 2);
+    
     return switch (pace) {
       case AT_ONCE -> EAGER_BEAT_NANOS;
       // Its entries are well filled, so a slower beat would spare it little.
       case QUICK ->
-          Math.clamp(partNanos, leastNanos, LONGEST_BEAT_NANOS / (backoff.isNeeded() ? 1 : 2));
+          Math.clamp(partNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS / (backoff.isNeeded() ? 1 : 2));
       case USUAL, UNRECOGNIZED ->
           backoff.isNeeded() && tookNanos >= 2 * BatchBackoff.BEAT_NANOS
               ? BatchBackoff.BEAT_NANOS
-              : Math.clamp(partNanos, leastNanos, LONGEST_BEAT_NANOS);
+              : Math.clamp(partNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS);
     };
   }
 }

@@ -22,8 +22,7 @@ final class EntryPace {
   private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LONGEST_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** Without distance, a follower's disk has room for about this many syncs in a commit's time. */
-  private static final int ENTRIES_PER_COMMIT_TIME = 3;
+  
 
   private static final double LIGHT_OPERATIONS_PER_SECOND = 2000;
 
@@ -47,15 +46,13 @@ final class EntryPace {
     return pace;
   }
 
-  /** The least time between two entries, given how long one takes to commit. */
-  long intervalNanos(long commitNanos) {
-    long longestNanos =
+  /** The least time between two entries. */ long intervalNanos() { return
         switch (pace) {
           case AT_ONCE -> 0;
           case QUICK -> LONGEST_INTERVAL_NANOS / 2;
           case USUAL, UNRECOGNIZED -> LONGEST_INTERVAL_NANOS;
         };
-    return Math.min(longestNanos, commitNanos / ENTRIES_PER_COMMIT_TIME);
+    
   }
 
   /** Notes a batch. {@code senders} is how many tenancies have batches on their way. */

@@ -32,8 +32,7 @@ final class ProposalBatcher {
   private static final Duration WAIT_FOR_OTHER_LOOPS = Duration.ofNanos(300_000);
   private static final Duration WAIT_FOR_OTHER_HOSTS = Duration.ofNanos(1_200_000);
 
-  /** Such a wait must be short beside the time that the entry then takes to commit. */
-  private static final int WAITS_PER_COMMIT_TIME = 8;
+  
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int MOST_BARRIERS = 100_000;
@@ -126,11 +125,11 @@ final class ProposalBatcher {
       return Duration.ZERO;
     }
     String one = latestByTenancy.values().iterator().next().host();
-    Duration wait =
+    return
         latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
             ? WAIT_FOR_OTHER_LOOPS
             : WAIT_FOR_OTHER_HOSTS;
-    return wait.toNanos() * WAITS_PER_COMMIT_TIME < commitNanos() ? wait : Duration.ZERO;
+    
   }
 
   /** Whatever was proposed before this entry has been applied by now, or never will be. */
@@ -172,7 +171,7 @@ final class ProposalBatcher {
   }
 
   private void propose() {
-    pacer.restFor(Duration.ofNanos(entryPace.intervalNanos(commitNanos())));
+    pacer.restFor(Duration.ofNanos(entryPace.intervalNanos()));
     latency.proposed(next.getNumber(), loop.nanoTime());
     log.propose(next.setTerm(leadership.term()).build().toByteString());
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);

@@ -1,7 +1,7 @@
 package io.tenure.host.commit;
 
 import static io.tenure.host.commit.BatchClock.LONGEST_BEAT_NANOS;
-import static io.tenure.host.commit.BatchClock.SHORT_BEAT_NANOS;
+import static io.tenure.host.commit.BatchClock.SHORTEST_BEAT_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -48,7 +48,7 @@ class BatchClockTest {
   void commitsAreQuick_theBeatIsQuickToo() {
     answer(10, 2 * MILLISECOND, 0);
 
-    assertThat(periodNanos()).isEqualTo(SHORT_BEAT_NANOS / 2);
+    assertThat(periodNanos()).isEqualTo(SHORTEST_BEAT_NANOS);
   }
 
   @Test
@@ -74,7 +74,7 @@ class BatchClockTest {
     answer(1000, 2 * MILLISECOND, 20 * MILLISECOND);
     answer(1, 2 * MILLISECOND, 0);
 
-    assertThat(periodNanos()).isEqualTo(SHORT_BEAT_NANOS / 2);
+    assertThat(periodNanos()).isEqualTo(SHORTEST_BEAT_NANOS);
   }
 
   @Test

@@ -15,11 +15,11 @@ class EntryPaceTest {
   @Test
   void aLightLoad_waitsOnlyWhileCoresAreBusy() {
     assertThat(paceAt(1000, 3)).isEqualTo(Pace.AT_ONCE);
-    assertThat(pace.intervalNanos(30 * MILLISECOND)).isZero();
+    assertThat(pace.intervalNanos()).isZero();
 
     hasSpareCpu = false;
     assertThat(paceAt(1000, 3)).isEqualTo(Pace.USUAL);
-    assertThat(pace.intervalNanos(30 * MILLISECOND)).isEqualTo(2 * MILLISECOND);
+    assertThat(pace.intervalNanos()).isEqualTo(2 * MILLISECOND);
   }
 
   @Test
@@ -36,10 +36,7 @@ class EntryPaceTest {
     assertThat(paceAt(2200, 3)).isEqualTo(Pace.AT_ONCE);
   }
 
-  @Test
-  void commitsAreQuick_entriesAreCloseTogether() {
-    assertThat(pace.intervalNanos(MILLISECOND)).isLessThan(MILLISECOND / 2);
-  }
+  
 
   private Pace paceAt(int operationsPerSecond, int senders) {
     for (int i = 0; i < 100; i++) {
