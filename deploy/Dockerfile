@@ -1,6 +1,9 @@
 # Build this in an unpacked release archive. docs/containers.md has the steps.
 FROM docker.io/library/eclipse-temurin:25-jre
 
+# Objects' SQL databases use the system's SQLite.
+RUN apt-get update && apt-get install --yes --no-install-recommends libsqlite3-0 && rm -r /var/lib/apt/lists/*
+
 COPY . /opt/tenure
 RUN test -e /opt/tenure/RELEASE || { echo "Build this in an unpacked release archive." >&2; exit 1; }
 RUN useradd --uid 7400 --user-group --no-create-home tenure \

@@ -178,11 +178,31 @@ paths:
                     items:
                       type: object
                       properties:
-                        kind: {enum: [cell, map, log, alarms, other]}
+                        kind: {enum: [cell, map, log, alarms, sql, other]}
                         field: {type: string}
                         key: {type: [string, "null"], description: A map's key or a log's index.}
                         value: {type: string, description: "Text for people, cut short after 2,000 characters."}
                   next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/sql:
+    get:
+      summary: Run a read-only statement in an object's database. A read-only admin token may not
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: q, in: query, required: true, description: One statement., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The statement's first rows.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  columns: {type: array, items: {type: string}}
+                  rows: {type: array, items: {type: array}, description: "A blob is an object with the member `base64`."}
+                  more: {type: boolean, description: Whether there are more rows than the limit.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/objects/{type}/{name}/quarantine:
     delete:

@@ -42,10 +42,10 @@ const config :Workerd.Config = (
   ],
   sockets = [(name = "http", address = "127.0.0.1:${port}", http = (), service = "main")]);`;
 
-export async function start(servers) {
+export async function start(servers, worker = WORKER) {
   const workerd = path.join(INSTALLED, "node_modules/@cloudflare/workerd-linux-64/bin/workerd");
   const ports = Array.from({ length: PROCESSES }, (_, index) => servers.firstPort + index);
-  servers.write("worker.js", WORKER);
+  servers.write("worker.js", worker);
   for (const port of ports) {
     const disk = path.join(servers.folder, `data-${port}`);
     fs.mkdirSync(disk);

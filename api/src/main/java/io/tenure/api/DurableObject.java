@@ -27,8 +27,9 @@ import java.util.Optional;
  * <p>Three things to keep in mind:
  *
  * <ul>
- *   <li><b>Only cells, maps and logs last.</b> A plain field is at most a cache: the object may be
- *       constructed afresh before any turn, and always is after one that threw.
+ *   <li><b>Only cells, maps, logs and the {@linkplain #sql database} last.</b> A plain field is at
+ *       most a cache: the object may be constructed afresh before any turn, and always is after one
+ *       that threw.
  *   <li><b>A turn may be run more than once</b>, for instance when it reads state that has to be
  *       fetched first. Only one run counts, but what the others did to the outside world stays
  *       done. Use {@link #startEffect} for that.
@@ -248,6 +249,11 @@ public abstract class DurableObject {
   /** Declares a log of a generic type that keeps only its last {@code keep} entries. */
   protected final <E> DurableLog<E> log(String name, TypeOf<E> entryType, long keep) {
     return context.log(name, entryType.type(), keep);
+  }
+
+  /** This object's SQL database. It is empty at first, and costs nothing unless it is used. */
+  protected final Sql sql() {
+    return context.sql();
   }
 
   /**

@@ -153,7 +153,7 @@ final class TestedType implements ObjectType {
         instance = type.newInstance(object);
       }
       Outcome outcome = instance.run(method, arguments, turn);
-      if (journal.wanted() == null && turn.missing() == null) {
+      if (!turn.isToBeRepeated()) {
         noteIfHook(method, arguments, journal.checked(outcome));
       }
       return outcome;

@@ -15,9 +15,12 @@ final class Columns {
 
   /** The headings are separated by spaces. */
   Columns(String headings) {
-    List<String> cells = List.of(headings.split(" ", -1));
-    widths = new int[cells.size()];
-    add(cells, List.of());
+    this(List.of(headings.split(" ", -1)));
+  }
+
+  Columns(List<String> headings) {
+    widths = new int[headings.size()];
+    add(headings, List.of());
   }
 
   void add(List<String> first, List<String> rest) {

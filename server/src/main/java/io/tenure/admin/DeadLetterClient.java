@@ -99,7 +99,7 @@ record DeadLetterClient(Contact contact) {
   }
 
   /** Dots are escaped too, or the name ".." would lead to another path. */
-  private static String escaped(String text) {
+  static String escaped(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Homes;
 import io.tenure.runtime.fields.StateEntry;
+import io.tenure.runtime.sql.SqlKeys;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
@@ -111,6 +112,9 @@ public final class StateReader {
       for (Entry entry : page.getEntriesList()) {
         if (ByteString.unsignedLexicographicalComparator().compare(entry.getKey(), from) < 0) {
           continue;
+        } else if (SqlKeys.isOfPage(entry.getKey())) {
+          loadFrom(SqlKeys.PAGES_END);
+          return;
         } else if (entries.size() == limit) {
           finish(entry.getKey());
           return;

@@ -339,6 +339,7 @@ public final class Host implements Receiver {
       case Methods.DELETE -> new Work.Delete();
       case Methods.END_QUARANTINE -> new Work.EndQuarantine();
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
+      case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
       default -> Work.Invoke.METHOD;
     };
   }

@@ -106,7 +106,10 @@ public final class Request {
   void bind(ObjectType running, Reply.Builder mistakeFound) {
     type = running;
     mistake = mistakeFound;
-    isReadOnly = isJoin() || type.readOnlyMethods().contains(call.getMethod());
+    isReadOnly =
+        isJoin()
+            || work instanceof Work.QueryDatabase
+            || type.readOnlyMethods().contains(call.getMethod());
     keyMillis = needsKeyCheck() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
   }
 

@@ -5,6 +5,7 @@ import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
 import io.tenure.admin.RemoveCommand;
+import io.tenure.admin.SqlCommand;
 import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
 import io.tenure.backup.BackupCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Command;
       RemoveCommand.class,
       VouchCommand.class,
       DeadLettersCommand.class,
+      SqlCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       CertCommand.class,

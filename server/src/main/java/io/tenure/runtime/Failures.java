@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tenure.api.CallFailed;
 import io.tenure.api.Json;
 import io.tenure.api.Rejected;
+import io.tenure.api.SqlException;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.sandbox.HeapMonitor;
@@ -52,6 +53,8 @@ public final class Failures {
       case ArgumentMismatch misfit -> new Outcome.BadArguments(misfit.getMessage());
       case Rejected rejected -> reject(rejected, objectName);
       case Violation violation -> fail(" failed: " + violation.getMessage(), thrown, objectName);
+      case SqlException sql ->
+          fail(" failed: " + Limits.shorten(sql.getMessage()), thrown, objectName);
       case OutOfMemoryError _ when HeapMonitor.hasRoomAgain() ->
           new Outcome.Harmed(fail(" ran out of memory", thrown, objectName).detail(), false);
       default -> fail(" threw " + shortName(cause.getClass()), thrown, objectName);

@@ -17,7 +17,9 @@ public record Ticket(int habit, long sinceNanos, int calls, boolean mayBeRefused
     /** It runs on the loop, unless its method has been slow. */
     ORDINARY,
     /** It runs beside the loop, so that it may use {@link Turns#await}. */
-    WAITING
+    WAITING,
+    /** The same, for Tenure's own code, which may take an hour and bounds its own memory. */
+    UPKEEP
   }
 
   public Ticket(int habit, long sinceNanos, int calls, boolean mayBeRefused) {

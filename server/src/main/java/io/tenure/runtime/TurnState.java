@@ -5,6 +5,8 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.Outgoing;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * An object's durable state as one turn sees it, the turn's own writes included: keys and values,
@@ -26,8 +28,14 @@ public interface TurnState {
     return keys.stream().map(this::get).toList();
   }
 
-  /** All of the few entries of [from, to). As with {@link #get}, a miss fetches later ones too. */
-  default List<Map.Entry<ByteString, ByteString>> group(ByteString from, ByteString to) {
+  /** The keys of [from, to), which hold at most about so many bytes. */
+  record Vicinity(ByteString from, ByteString to, int bytes) {}
+
+  /**
+   * All of the few entries of [from, to). A miss fetches their vicinity, which must include them.
+   */
+  default List<Map.Entry<ByteString, ByteString>> group(
+      ByteString from, ByteString to, Supplier<Vicinity> vicinity) {
     return range(from, to, Integer.MAX_VALUE, /* downwards= */ false);
   }
 
@@ -59,6 +67,25 @@ public interface TurnState {
 
   /** The number of the object's latest event, or 0. */
   long lastEvent();
+
+  /**
+   * Asks the host to do this work as a transaction of its own, and then to run the turn again. The
+   * work may take an hour, and the state that it gets has no limit on writes. It fails by throwing
+   * a {@link Violation}, which the turn's next demand then throws.
+   *
+   * @return what the caller must throw to end this run
+   */
+  default Error demandUpkeep(Consumer<TurnState> work) {
+    throw new UnsupportedOperationException("this state has no host");
+  }
+
+  /**
+   * For upkeep that is too large for one commit: has these writes saved now, even if the work later
+   * fails. So they must mean nothing until the work's own commit says that they do.
+   */
+  default void saveAhead(Consumer<TurnState> writes) {
+    writes.accept(this);
+  }
 
   /** An Error, so that object code which catches Exception lets it pass. */
   final class NotLoaded extends Error {

@@ -7,6 +7,7 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
+import io.tenure.api.Sql;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.edge.Invocation;
 import io.tenure.runtime.alarms.AlarmTable;
@@ -19,6 +20,7 @@ import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.outgoing.Invocations;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.outgoing.Report;
+import io.tenure.runtime.sql.ObjectSql;
 import java.io.Serializable;
 import java.lang.reflect.Type;
 import java.time.Duration;
@@ -26,12 +28,10 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** One of the user's objects in memory. There are millions, so it has few fields. */
 public final class UserObject implements ObjectType.Instance, ObjectContext {
@@ -47,8 +47,8 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   /** The running turn's, and null between turns. */
   private Arguments running;
 
-  /** The names of the fields so far; null except during construction. */
-  private Set<String> declared;
+  /** Null until the object asks for it. */
+  private ObjectSql sql;
 
   UserObject(UserType type, String object) {
     this.type = type;
@@ -78,11 +78,15 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
       }
       var returned = new Outcome.Returned(method.invoke(target, values, arguments));
       if (guarded.fault() == null) {
+        if (sql != null) {
+          sql.save(guarded);
+        }
         return returned;
       }
     } catch (Throwable e) {
       thrown = e;
     } finally {
+      dropUnsavedSql();
       state = null;
       running = null;
       thread.setContextClassLoader(hostLoader);
@@ -129,11 +133,14 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     // Offered once, so that an object which the constructor makes with `new` cannot claim it too.
     var offer = new ArrayDeque<ObjectContext>(1);
     offer.add(this);
-    declared = new HashSet<>();
+    if (sql != null) {
+      sql.forgetMigrations();
+    }
+    state.setConstructing(true);
     try {
       target = ScopedValue.where(OFFERED, offer::poll).call(type::construct);
     } finally {
-      declared = null;
+      state.setConstructing(false);
     }
   }
 
@@ -156,7 +163,8 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     InstantSource clock = type.environment().clock();
     GuardedState current = state;
     // Not every run of a turn constructs the object, so a constructor's readings are not repeated.
-    boolean isInMethod = current != null && current.belongsToThisThread() && declared == null;
+    boolean isInMethod =
+        current != null && current.belongsToThisThread() && !current.isConstructing();
     return isInMethod ? current.callJournal().now(clock) : clock.instant();
   }
 
@@ -181,6 +189,19 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   @Override
+  public Sql sql() {
+    var _ = state();
+    sql = sql != null ? sql : new ObjectSql(this, type.sql(), type.environment().clock());
+    return sql;
+  }
+
+  private void dropUnsavedSql() {
+    if (sql != null) {
+      sql.close();
+    }
+  }
+
+  @Override
   public long emit(Object data) {
     return state().emit(JsonEncoder.EVENTS.encode(data));
   }
@@ -198,8 +219,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   private void requireMethod(String action) {
-    state();
-    if (declared != null) {
+    if (state().isConstructing()) {
       throw new Violation("a constructor may not " + action);
     }
   }
@@ -270,6 +290,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   @Override
   public void deleteObject() {
     state().deleteObject();
+    dropUnsavedSql();
   }
 
   @Override
@@ -296,7 +317,8 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   /** The maker of this object's fields, which may be used only while it is constructed. */
   public Fields fieldsBeingDeclared() {
-    if (declared == null) {
+    GuardedState current = state;
+    if (current == null || !current.isConstructing()) {
       throw new Violation("cells, maps and logs must be declared while the object is constructed");
     }
     return type.fields();
@@ -304,7 +326,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
 
   private Fields declare(String field) {
     Fields fields = fieldsBeingDeclared();
-    if (!declared.add(field)) {
+    if (!state.declare(field)) {
       throw new Violation("two fields are named '" + Limits.shorten(field) + "'");
     }
     return fields;

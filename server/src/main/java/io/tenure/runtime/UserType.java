@@ -9,6 +9,7 @@ import io.tenure.runtime.loading.Signatures;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Effects;
 import io.tenure.runtime.outgoing.Invocations;
+import io.tenure.runtime.sql.TypeSql;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -29,6 +30,7 @@ final class UserType implements ObjectType {
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
   private final Fields fields;
+  private final TypeSql sql;
   private final Invocations invocations;
   private final Effects effects;
 
@@ -39,6 +41,7 @@ final class UserType implements ObjectType {
     this.type = type;
     this.constructor = constructorOf(type);
     this.fields = new Fields(type);
+    this.sql = new TypeSql(type);
     this.effects = new Effects(name, type.getClassLoader(), environment);
     for (Method method : Signatures.callableMethods(type)) {
       methods.put(method.getName(), new UserMethod(name, type, method));
@@ -127,6 +130,10 @@ final class UserType implements ObjectType {
 
   Fields fields() {
     return fields;
+  }
+
+  TypeSql sql() {
+    return sql;
   }
 
   Invocations invocations() {

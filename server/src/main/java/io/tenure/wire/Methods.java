@@ -13,6 +13,9 @@ public final class Methods {
   /** Serves a {@link DeadLetterRequest}, and runs none of the object's code. */
   public static final String DEAD_LETTERS = "deadLetters()";
 
+  /** Runs a read-only statement in the object's database, and none of its code. */
+  public static final String QUERY_DATABASE = "queryDatabase()";
+
   /** Asks the object to admit a socket. */
   public static final String CONNECT = "onConnect(Connection)";
 
@@ -40,6 +43,9 @@ public final class Methods {
 
   /** Whether it is one that an operator makes, and that every type therefore has. */
   public static boolean isOperators(String method) {
-    return method.equals(DELETE) || method.equals(END_QUARANTINE) || method.equals(DEAD_LETTERS);
+    return method.equals(DELETE)
+        || method.equals(END_QUARANTINE)
+        || method.equals(DEAD_LETTERS)
+        || method.equals(QUERY_DATABASE);
   }
 }

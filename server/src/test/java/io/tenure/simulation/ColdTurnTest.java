@@ -44,7 +44,9 @@ class ColdTurnTest {
     }
 
     public long sum(int count, int step) {
-      return IntStream.range(0, count).mapToLong(i -> numberIn(rows.get(key(i * step)))).sum();
+      return IntStream.range(0, count)
+          .mapToLong(i -> numberIn(rows.get(key(i * step + (step < 0 ? count - 1 : 0)))))
+          .sum();
     }
 
     @ReadOnly
@@ -85,12 +87,13 @@ class ColdTurnTest {
     assertThat(SCATTERED_RUNS).hasValue(4);
   }
 
-  @Test
-  void readsInOrder_takeFewLoads() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void readsInEitherOrder_takeFewLoads(int step) {
     fill(100_000, 0);
     double before = loads();
 
-    assertThat(sum(20_000, 1)).isEqualTo(19_999L * 10_000);
+    assertThat(sum(20_000, step)).isEqualTo(19_999L * 10_000);
     assertThat(loads() - before).isBetween(4.0, 40.0);
   }
 

@@ -55,12 +55,14 @@ final class Workbench {
 
   /** Kills every host and starts it again, and returns once the old leases have ended. */
   void restartHosts() {
-    for (SimNode host : cluster.hosts) {
-      host.kill();
-      cluster.network.nodes.values().forEach(peer -> cluster.network.reset(host, peer));
-      host.start();
-    }
+    cluster.hosts.forEach(this::restart);
     world.runFor(3000);
+  }
+
+  void restart(SimNode node) {
+    node.kill();
+    cluster.network.nodes.values().forEach(peer -> cluster.network.reset(node, peer));
+    node.start();
   }
 
   /** Sends a call through any edge that is running. With none, there is never a result. */

@@ -9,6 +9,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.NameAndTypeEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.invoke.MethodType;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 
 /** Reads from class files what reflection does not show. It runs none of a class's code. */
 public final class ClassFiles {
@@ -74,6 +76,17 @@ public final class ClassFiles {
                     at >= 4
                         && code.get(at - 4).opcode() == Opcode.ALOAD_0
                         && code.get(at - 3) instanceof NewObjectInstruction);
+  }
+
+  /** Whether the class's code names a method of this name and descriptor, in whichever class. */
+  public static boolean refersToMethod(Class<?> type, String name, String descriptor) {
+    return modelOf(type).stream()
+        .flatMap(model -> StreamSupport.stream(model.constantPool().spliterator(), false))
+        .anyMatch(
+            entry ->
+                entry instanceof NameAndTypeEntry member
+                    && member.name().equalsString(name)
+                    && member.type().equalsString(descriptor));
   }
 
   /** Empty for a class that was made at run time, such as a lambda's or a proxy's. */

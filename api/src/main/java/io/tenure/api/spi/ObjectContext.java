@@ -7,6 +7,7 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.Effect;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
+import io.tenure.api.Sql;
 import java.io.Serializable;
 import java.lang.reflect.Type;
 import java.time.Duration;
@@ -45,6 +46,8 @@ public interface ObjectContext {
   <V> DurableMap<V> map(String name, Type valueType);
 
   <E> DurableLog<E> log(String name, Type entryType, long keep);
+
+  Sql sql();
 
   long emit(Object data);
 

@@ -31,6 +31,7 @@ final class ConsoleFiles {
           "/console/main.js", load("main.js", "text/javascript"),
           "/console/admin.js", load("admin.js", "text/javascript"),
           "/console/cluster.js", load("cluster.js", "text/javascript"),
+          "/console/sql.js", load("sql.js", "text/javascript"),
           "/console/objects.js", load("objects.js", "text/javascript"),
           "/console/traffic.js", load("traffic.js", "text/javascript"),
           "/console/dom.js", load("dom.js", "text/javascript"));

@@ -189,6 +189,12 @@ final class Routes {
       StateRoute.serve(Inputs.object(segments[0], segments[1]), Inputs.parameters(query), node)
           .thenAcceptAsync(client::respond, loop);
       return;
+    } else if (segments.length == 3 && segments[2].equals("sql")) {
+      allow(request, GET, HEAD);
+      access.requireFullAdmin(request);
+      new SqlRoute(edge(), client)
+          .serve(Inputs.object(segments[0], segments[1]), Inputs.parameters(query));
+      return;
     } else if (segments.length == 3 && segments[2].equals("quarantine")) {
       allow(request, DELETE);
       String key = Inputs.key(request.headers().get(KEY));

@@ -1,7 +1,6 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
-import io.tenure.flow.Limiter;
 import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.host.outbox.OutboxRows;
 import io.tenure.host.state.CachedRange;
@@ -32,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One attempt at one call. Its writes and events stay here until the activation commits them, so
@@ -78,6 +78,9 @@ public final class Turn implements TurnState {
 
   /** Null unless the running code waits for what it lacks. */
   private WaitingRun waitingRun;
+
+  /** What this run has demanded, or what has failed just before it. Mostly null. */
+  private Upkeep upkeep;
 
   private Load missing;
   private Outcome failure;
@@ -141,19 +144,29 @@ public final class Turn implements TurnState {
   }
 
   @Override
-  public List<Map.Entry<ByteString, ByteString>> range(
-      ByteString from, ByteString to, int limit, boolean downwards) {
-    return read(from, to, limit, downwards, /* readsAhead= */ false);
+  public List<Map.Entry<ByteString, ByteString>> group(
+      ByteString from, ByteString to, Supplier<Vicinity> vicinity) {
+    byte[] lower = from.toByteArray();
+    byte[] upper = to.toByteArray();
+    List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(LEAST_TO_LOAD);
+    boolean hasLoaded = false;
+    while (readKnown(lower, upper, Integer.MAX_VALUE, /* downwards= */ false, found) != null) {
+      Vicinity around = vicinity.get();
+      // A host that is short of memory may drop each load before the next, so only one starts
+      // early.
+      byte[] start = hasLoaded ? lower : around.from().toByteArray();
+      hasLoaded = true;
+      byte[] firstUnknown = cache.readUp(start, upper, Long.MAX_VALUE, found);
+      found.clear();
+      Load.Builder load = loadOf(ByteString.copyFrom(firstUnknown), around.to(), Integer.MAX_VALUE);
+      var _ = load(load.setMostBytes(around.bytes()).build());
+    }
+    return found;
   }
 
   @Override
-  public List<Map.Entry<ByteString, ByteString>> group(ByteString from, ByteString to) {
-    noteRead(from);
-    return read(from, to, Integer.MAX_VALUE, /* downwards= */ false, /* readsAhead= */ true);
-  }
-
-  private List<Map.Entry<ByteString, ByteString>> read(
-      ByteString from, ByteString to, int limit, boolean downwards, boolean readsAhead) {
+  public List<Map.Entry<ByteString, ByteString>> range(
+      ByteString from, ByteString to, int limit, boolean downwards) {
     byte[] lower = from.toByteArray();
     byte[] upper = to.toByteArray();
     if (limit <= 0 || Arrays.compareUnsigned(lower, upper) >= 0) {
@@ -175,15 +188,8 @@ public final class Turn implements TurnState {
       upper = downwards ? gap : upper;
       ByteString border = ByteString.copyFrom(gap);
       int more = Math.max(limit - found.size(), LEAST_TO_LOAD);
-      if (readsAhead) {
-        loadAhead(
-            loadOf(border, StateKeys.END, MOST_KEYS_TO_LOAD)
-                .setMostBytes(Limiter.SMALL_BYTES)
-                .build());
-      } else {
-        Load.Builder rest = downwards ? loadOf(from, border, more) : loadOf(border, to, more);
-        var _ = load(rest.setDownwards(downwards).build());
-      }
+      Load.Builder rest = downwards ? loadOf(from, border, more) : loadOf(border, to, more);
+      var _ = load(rest.setDownwards(downwards).build());
     }
   }
 
@@ -264,7 +270,7 @@ public final class Turn implements TurnState {
       throw miss(load);
     }
     ReadAhead readAhead = waitingRun.readAhead;
-    readAhead.noteLoaded(load(readAhead.scale(load)));
+    readAhead.noteLoaded(load(readAhead.adapt(load)));
   }
 
   /** Returns the page once it is in the cache, or else ends the run. */
@@ -284,6 +290,39 @@ public final class Turn implements TurnState {
   private void requireRoomFor(long heldBytes) {
     if (heldBytes > MOST_HELD_BYTES) {
       failWith(READS_TOO_MUCH);
+      throw new NotLoaded();
+    }
+  }
+
+  @Override
+  public Error demandUpkeep(Consumer<TurnState> work) {
+    if (upkeep != null && upkeep.failure() != null) {
+      throw upkeep.failure();
+    }
+    upkeep = new Upkeep(work);
+    return new NotLoaded();
+  }
+
+  void follow(Upkeep failed) {
+    upkeep = failed;
+  }
+
+  /** What to do before running the call again. If not null, the outcome means nothing. */
+  Upkeep demandedUpkeep() {
+    return upkeep != null && upkeep.failure() == null ? upkeep : null;
+  }
+
+  /** Whether the run was cut short for something that it lacked, and will be repeated. */
+  public boolean isToBeRepeated() {
+    return missing != null || wantedCall() != null || demandedUpkeep() != null;
+  }
+
+  @Override
+  public void saveAhead(Consumer<TurnState> earlyWrites) {
+    Turn early = waitingRun == null ? this : onEmptyState();
+    earlyWrites.accept(early);
+    if (waitingRun != null && !waitingRun.save(early)) {
+      calledOff = true;
       throw new NotLoaded();
     }
   }

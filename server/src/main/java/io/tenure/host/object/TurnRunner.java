@@ -65,6 +65,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** Null unless the running code may wait for the loop. */
   private WaitingRun waitingRun;
 
+  /** What has to be done before the next call runs, or has just failed. Mostly null. */
+  private Upkeep upkeep;
+
   /** How many runs have lacked state since a call was last answered. */
   private int misses;
 
@@ -184,6 +187,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** Returns false if the call has to wait for its key to be looked up. */
   private boolean start(Request request) {
     Turn turn = live.newTurn();
+    if (upkeep != null && upkeep.failure() == null) {
+      runUpkeep(request, turn);
+      return true;
+    }
     Start start;
     try {
       start = prepare(request, turn);
@@ -229,7 +236,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.calls() != null) {
       turn.replay(request.calls().journal());
     }
-    Supplier<Outcome> untraced = live.code(activation.type(), request, turn);
+    if (upkeep != null) {
+      upkeep = upkeep.mayBeTriedAgain(startedNanos) ? null : upkeep;
+      turn.follow(upkeep);
+    }
+    Supplier<Outcome> untraced = request.work.code(request, activation, turn);
     Supplier<Outcome> code =
         request.trace() == null ? untraced : request.trace().aroundTurn(untraced);
     int expectedBytes = expectedBytes();
@@ -261,11 +272,50 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Turns turns = tenancy.shared.turns();
     Ticket ticket = ticketOf(request, startedNanos);
     if (misses >= MOST_RESTARTS && turns.canWait()) {
-      waitingRun = new WaitingRun(activation, request, turn);
+      waitingRun = new WaitingRun(activation, request, turn, /* isUpkeep= */ false);
       turn.waitThrough(waitingRun);
       ticket = ticket.as(Ticket.Mode.WAITING);
     }
     turns.run(request.kind(), ticket, guarded, finished, this::abandoned);
+  }
+
+  /** The turn has none of a transaction's steps, since their runs would have demanded it first. */
+  private void runUpkeep(Request request, Turn turn) {
+    phase = Phase.WORKING;
+    Upkeep due = upkeep;
+    upkeep = null;
+    Turns turns = tenancy.shared.turns();
+    if (turns.canWait()) {
+      waitingRun = new WaitingRun(activation, request, turn, /* isUpkeep= */ true);
+      turn.waitThrough(waitingRun);
+    }
+    turns.run(
+        "the migration of a " + request.typeName,
+        Ticket.PLAIN.as(Ticket.Mode.UPKEEP),
+        () -> tenancy.mayStart(0) ? due.run(turn, tenancy::nanoTime) : turn.callOff(),
+        outcome -> {
+          stopWaiting();
+          if (!activation.isClosed()) {
+            ranUpkeep(due, turn, outcome);
+          }
+        },
+        this::abandoned);
+  }
+
+  /** Upkeep that was cut short is demanded again by the call's next run. */
+  private void ranUpkeep(Upkeep ran, Turn turn, Outcome outcome) {
+    phase = Phase.READY;
+    if (ran.failure() != null) {
+      upkeep = ran;
+    } else if (turn.missing() != null) {
+      load(turn);
+    } else if (!turn.wasCalledOff() && outcome instanceof Outcome.Returned) {
+      var _ = committer().save(waiting.first(), turn, null);
+      live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
+    } else if (!turn.wasCalledOff()) {
+      upkeep = ran.failedWith(outcome, tenancy.nanoTime());
+    }
+    activation.advance();
   }
 
   /** Wakes the code if it waits for the loop, and gives it nothing further. */
@@ -299,6 +349,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (turn.missing() != null) {
       live.discardInstance();
       load(turn);
+    } else if (turn.demandedUpkeep() != null && !(outcome instanceof Outcome.Harmed)) {
+      live.discardInstance();
+      upkeep = turn.demandedUpkeep();
     } else if (turn.wantedCall() != null && !(outcome instanceof Outcome.Harmed)) {
       live.discardInstance();
       callOut(waiting.first(), turn);
@@ -430,7 +483,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.calls() != null) {
       request.calls().record(turn, outcome);
     }
-    if (outcome instanceof Outcome.Harmed harm) {
+    if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.QueryDatabase)) {
       tenancy.shared.strikes().increment();
       live.setQuarantine(
           live.quarantine().after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime()),

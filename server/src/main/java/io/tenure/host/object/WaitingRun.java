@@ -1,6 +1,7 @@
 package io.tenure.host.object;
 
 import io.tenure.host.Request;
+import io.tenure.host.commit.OutputGate;
 import io.tenure.host.lease.Tenancy;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Load;
@@ -35,6 +36,7 @@ final class WaitingRun {
   private final Tenancy tenancy;
   private final Request request;
   private final Turn turn;
+  private final boolean isUpkeep;
 
   /** What the turn's thread waits for, or has last waited for. Only the loop uses these two. */
   private CompletableFuture<?> awaited;
@@ -42,7 +44,8 @@ final class WaitingRun {
   private boolean isOver;
   private long waitedNanos;
 
-  WaitingRun(Activation activation, Request request, Turn turn) {
+  WaitingRun(Activation activation, Request request, Turn turn, boolean isUpkeep) {
+    this.isUpkeep = isUpkeep;
     this.activation = activation;
     this.tenancy = activation.tenancy;
     this.request = request;
@@ -54,6 +57,37 @@ final class WaitingRun {
    */
   Page load(Load load) {
     return await(answer -> ask(load, answer));
+  }
+
+  /**
+   * For the turn's thread. Returns true once the writes are durable, or false if the run must end.
+   */
+  boolean save(Turn early) {
+    Consumer<CompletableFuture<Boolean>> commit =
+        answer -> {
+          makeRoom();
+          var _ = new Committer(activation, tenancy, activation.live()).save(request, early, null);
+          activation.advance();
+          activation.onceDurable(new Saved(answer));
+        };
+    return await(commit) != null;
+  }
+
+  private record Saved(CompletableFuture<Boolean> answer) implements OutputGate.Output {
+    @Override
+    public int bytes() {
+      return 0;
+    }
+
+    @Override
+    public void send() {
+      answer.complete(true);
+    }
+
+    @Override
+    public void abandon() {
+      answer.complete(null);
+    }
   }
 
   long waitedNanos() {
@@ -89,11 +123,11 @@ final class WaitingRun {
   private boolean isWanted() {
     return !isOver
         && !activation.isRetiring()
-        && !(request.isReadOnly() && request.isExpired(tenancy.nanoTime()));
+        && (isUpkeep || !request.isReadOnly() || !request.isExpired(tenancy.nanoTime()));
   }
 
   private void ask(Load load, CompletableFuture<Page> answer) {
-    if (waitedNanos > LONGEST_WAIT.toNanos()) {
+    if (!isUpkeep && waitedNanos > LONGEST_WAIT.toNanos()) {
       turn.failWith(WAITED_TOO_LONG);
       answer.complete(null);
       return;

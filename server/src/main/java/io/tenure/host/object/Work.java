@@ -14,6 +14,7 @@ import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.runtime.sql.OperatorQuery;
 import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
@@ -22,6 +23,7 @@ import io.tenure.wire.Status;
 import io.tenure.wire.Transaction;
 import io.tenure.wire.TurnKeys;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The kinds of work that take a turn at an object. Each reads and writes only the {@link Turn} that
@@ -39,6 +41,11 @@ public sealed interface Work {
    * @throws TurnState.NotLoaded if state has to be fetched first
    */
   Start prepare(Request request, Activation activation, Turn turn);
+
+  /** What is run, on whichever thread, if {@link #prepare} says so. */
+  default Supplier<Outcome> code(Request request, Activation activation, Turn turn) {
+    return activation.live().code(activation.type(), request, turn);
+  }
 
   /**
    * Adds what has to be saved with the outcome, and may change the reply. Unless the code has
@@ -200,6 +207,19 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       return Start.answer(new DeadLetterWork(activation, request.call).prepare(turn));
+    }
+  }
+
+  /** An operator reads the object's database. That passes a quarantine, and earns no strike. */
+  record QueryDatabase() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      return Start.RUN_CODE;
+    }
+
+    @Override
+    public Supplier<Outcome> code(Request request, Activation activation, Turn turn) {
+      return () -> OperatorQuery.run(request.call.getArguments(), turn);
     }
   }
 

@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One turn's state, held to the rules. It remembers the first thing that went wrong in it: object
@@ -33,12 +35,38 @@ public final class GuardedState implements TurnState {
   /** Derived values that are stored only if the turn goes on to store something else. */
   private Map<ByteString, ByteString> deferred = Map.of();
 
+  /** The names of the fields so far; null except while the object is constructed. */
+  private Set<String> declared;
+
   public GuardedState(TurnState state) {
     this.state = state;
   }
 
   public boolean belongsToThisThread() {
     return Thread.currentThread().equals(thread);
+  }
+
+  public void setConstructing(boolean isConstructing) {
+    declared = isConstructing ? new HashSet<>() : null;
+  }
+
+  public boolean isConstructing() {
+    return declared != null;
+  }
+
+  /** Returns false if the object has a field of this name already. */
+  public boolean declare(String field) {
+    return declared.add(field);
+  }
+
+  /** For a write that reaches the state only when the turn ends. */
+  public void noteWrite() {
+    hasWritten = true;
+  }
+
+  @Override
+  public Error demandUpkeep(Consumer<TurnState> work) {
+    return remember(state.demandUpkeep(work));
   }
 
   public void allowWrites() {
@@ -91,9 +119,10 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
-  public List<Map.Entry<ByteString, ByteString>> group(ByteString from, ByteString to) {
+  public List<Map.Entry<ByteString, ByteString>> group(
+      ByteString from, ByteString to, Supplier<Vicinity> vicinity) {
     try {
-      return state.group(from, to);
+      return state.group(from, to, vicinity);
     } catch (Error e) {
       throw remember(e);
     }
@@ -250,7 +279,7 @@ public final class GuardedState implements TurnState {
   }
 
   /** Fails the turn, whatever the object's code does with the exception. */
-  <T extends Throwable> T remember(T thrown) {
+  public <T extends Throwable> T remember(T thrown) {
     if (fault == null) {
       fault = thrown;
     }

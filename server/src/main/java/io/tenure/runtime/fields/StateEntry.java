@@ -2,6 +2,7 @@ package io.tenure.runtime.fields;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.runtime.sql.SqlKeys;
 import io.tenure.runtime.values.ValuePrinter;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -11,7 +12,8 @@ import java.util.stream.Collectors;
 /**
  * One stored key and its value, in words for an operator. See {@link FieldKeys} for the keys.
  *
- * @param kind "cell", "map", "log", "alarms", or "other" for a key that this build does not know
+ * @param kind "cell", "map", "log", "alarms", "sql", or "other" for a key that this build does not
+ *     know
  * @param field the name under which the object declared it
  * @param key a map's key or a log's index; null for a cell, and for the summary of a map or log
  * @param value text that looks like JSON, cut short if it is long
@@ -29,7 +31,10 @@ public record StateEntry(String kind, String field, String key, String value) {
 
   private static StateEntry decode(ByteString key, ByteString value) {
     int tag = key.byteAt(0) & 0xff;
-    if (key.equals(AlarmTable.KEY)) {
+    String ofDatabase = SqlKeys.describe(key, value);
+    if (ofDatabase != null) {
+      return new StateEntry("sql", "", null, ofDatabase);
+    } else if (key.equals(AlarmTable.KEY)) {
       return new StateEntry("alarms", "", null, alarmsIn(value));
     } else if (tag == FieldKeys.MAP_FINGERPRINT) {
       String text = "fingerprint of its type: " + HexFormat.of().formatHex(value.toByteArray());

@@ -23,6 +23,7 @@ final class TurnBudget {
   /** With the limit, time to compute that much at the lowest priority beside three busy threads. */
   private static final long OVERTIME_NANOS = Duration.ofSeconds(15).toNanos();
 
+  private static final Duration UPKEEP_LIMIT = Duration.ofHours(1);
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STOPPING_CPU_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -58,7 +59,7 @@ final class TurnBudget {
 
   TurnBudget(TurnExecution turn, Duration limit, Watchdog.Watched watched) {
     this.turn = turn;
-    this.limit = limit;
+    this.limit = turn.isUpkeep() ? UPKEEP_LIMIT : limit;
     this.watched = watched;
     this.allocatedBeforeBytes = turn.thread().allocatedBytes();
     this.cpuBeforeNanos = turn.thread().cpuNanos();
@@ -82,8 +83,10 @@ final class TurnBudget {
       ranNanos += elapsedNanos;
       frozenNanos += elapsedNanos >= Watchdog.LONGEST_TICK_NANOS ? elapsedNanos : 0;
     }
-    appetite.observe(
-        turn.thread().allocatedBytes() - allocatedBeforeBytes, HeapMonitor.usedBytes());
+    if (!turn.isUpkeep()) {
+      appetite.observe(
+          turn.thread().allocatedBytes() - allocatedBeforeBytes, HeapMonitor.usedBytes());
+    }
     yieldToOthers(kindCpuNanos);
     if (stopReason == null) {
       stopReason = closing ? "the host is closing" : overdraft();

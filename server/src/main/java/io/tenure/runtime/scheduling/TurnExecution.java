@@ -49,6 +49,10 @@ final class TurnExecution {
     return kind;
   }
 
+  boolean isUpkeep() {
+    return ticket.mode() == Ticket.Mode.UPKEEP;
+  }
+
   boolean mayWait() {
     return ticket.mode() != Ticket.Mode.ORDINARY;
   }

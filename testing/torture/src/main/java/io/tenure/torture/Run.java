@@ -88,6 +88,7 @@ record Run(
         load.startYjs();
         load.startMoves();
         load.startBank();
+        load.startSql();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(cluster.lostIds());
       }

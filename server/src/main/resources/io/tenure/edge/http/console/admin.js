@@ -13,9 +13,9 @@ export function useToken(text) {
 export const hasToken = () => token !== "";
 
 /** Returns the JSON at this path. If the node refuses, the error has the HTTP `status`. */
-export const read = (path) => send("GET", path);
+export const read = (path, reviver) => send("GET", path, reviver);
 
-export async function send(method, path) {
+export async function send(method, path, reviver) {
   const response = await fetch(`/v1/admin/${path}`, {
     method,
     headers: {
@@ -27,7 +27,7 @@ export async function send(method, path) {
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
   if (response.ok) {
-    return response.json();
+    return JSON.parse(await response.text(), reviver);
   }
   const problem = await response.json().catch(() => ({}));
   const error = new Error(problem.detail ?? `the answer was HTTP ${response.status}`);

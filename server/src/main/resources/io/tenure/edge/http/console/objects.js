@@ -1,6 +1,8 @@
-// Shows one object and its stored state, and lists the objects of a type. Looking activates nothing.
+// Shows one object and its stored state, and lists the objects of a type. Only a query of
+// its database activates it.
 import { read, send } from "./admin.js";
 import { badge, button, byId, element, facts, show, table } from "./dom.js";
+import { queryForm } from "./sql.js";
 
 const PAGE_SIZE = 20;
 
@@ -60,6 +62,7 @@ function showState(type, name, from) {
     return [
       entries.length > 0 ? table(columns, entries) : element("p", "muted", "Nothing is stored."),
       next === null ? "" : button("secondary", "More state", () => showState(type, name, next)),
+      entries.some((entry) => entry.kind === "sql") ? queryForm(pathOf(type, name)) : "",
     ];
   });
 }

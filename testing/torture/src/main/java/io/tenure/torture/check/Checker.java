@@ -58,7 +58,7 @@ public final class Checker {
       checkNeedsSecondRegion(operation);
     }
     switch (name.type()) {
-      case Name.COUNTER, Name.MILL, Name.TIMER, Name.SCRATCHPAD, Name.FORWARDER ->
+      case Name.COUNTER, Name.MILL, Name.TIMER, Name.SCRATCHPAD, Name.FORWARDER, Name.LOGBOOK ->
           CounterCheck.check(operations, verdict);
       case Name.REGISTER -> RegisterCheck.check(operations, verdict);
       default -> RoomCheck.check(operations, frames, verdict);

@@ -19,6 +19,9 @@ public record Name(String type, String name) {
   /** A counter that calls another object for everything. */
   public static final String FORWARDER = "forwarder";
 
+  /** A counter that keeps its value as the rows of a SQL database. */
+  public static final String LOGBOOK = "logbook";
+
   public boolean is(String otherType) {
     return type.equals(otherType);
   }

@@ -44,7 +44,8 @@ public final class Subject {
   public synchronized Request write(RandomGenerator random) {
     String unique = "w" + ++writes;
     return switch (name.type()) {
-      case Name.COUNTER, Name.SCRATCHPAD -> request("add", Json.object().put("by", 1));
+      case Name.COUNTER, Name.SCRATCHPAD, Name.LOGBOOK ->
+          request("add", Json.object().put("by", 1));
       case Name.FORWARDER -> request("add", Json.object().put("by", 1).put("id", unique));
       case Name.TIMER -> addWithAlarm(1, random.nextInt(LATEST_ALARM_MILLIS));
       case Name.REGISTER ->
@@ -63,7 +64,8 @@ public final class Subject {
   /** A write unlike any other, to be sent under a key that is taken. It must never apply. */
   Request impostor() {
     return switch (name.type()) {
-      case Name.COUNTER, Name.SCRATCHPAD -> request("add", Json.object().put("by", 1_000_000));
+      case Name.COUNTER, Name.SCRATCHPAD, Name.LOGBOOK ->
+          request("add", Json.object().put("by", 1_000_000));
       case Name.FORWARDER ->
           request("add", Json.object().put("by", 1_000_000).put("id", "impostor"));
       case Name.TIMER -> addWithAlarm(1_000_000, 0);

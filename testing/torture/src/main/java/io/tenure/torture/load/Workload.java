@@ -161,6 +161,17 @@ public final class Workload {
     start(new BankTransfers(caller, prefix, random.split()));
   }
 
+  /**
+   * Adds a busy database that keeps moving, and a sleepy one, for a cluster with the mill's jar.
+   */
+  public void startSql() {
+    Subject moving = subject(Name.LOGBOOK, "moving");
+    startBusy(moving, edges.getFirst());
+    var mover = new Mover(caller, moving.name(), edges, random.split());
+    crew.start(() -> mover.run(crew));
+    startSleepy(subject(Name.LOGBOOK, "sleepy"), edges.getLast());
+  }
+
   public void startYjs() {
     start(new YjsEditors(caller.recorder(), prefix + "-document"));
   }

@@ -1,0 +1,2 @@
+/** An issue tracker, with one object and one SQL database for each project. */
+package io.tenure.tracker;

@@ -1,0 +1,258 @@
+package io.tenure.runtime.sql;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.SqlException;
+import io.tenure.runtime.Violation;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.time.InstantSource;
+import java.util.List;
+
+/**
+ * A connection to SQLite, which serves one {@link Database} at a time, on one thread at a time.
+ *
+ * <p>After a {@link SqlException} it is as it was before the statement. After anything else that it
+ * throws, it can only be closed.
+ */
+final class Connection {
+  static final Object[] NO_VALUES = {};
+
+  private static final long FILE_NAME = Arena.global().allocateFrom("file:db?nolock=1").address();
+
+  /** READWRITE, CREATE, URI, NOMUTEX and PRIVATECACHE. */
+  private static final int OPEN_FLAGS = 0x2 | 0x4 | 0x40 | 0x8000 | 0x40000;
+
+  private static final long MOST_TEMP_BYTES = 256L << 20;
+  private static final int MIGRATION_TEMP_BYTES_PER_PAGE = 4 * PageDiff.PAGE_BYTES;
+
+  final Allocator memory = new Allocator();
+  final TempFiles tempFiles = new TempFiles();
+
+  private final DatabaseFile file = new DatabaseFile();
+  private final Statements statements = new Statements(this);
+
+  /** Kept apart, since these were prepared without the {@link Authorizer}. */
+  private final Statements ownStatements = new Statements(this);
+
+  private final boolean isForMigration;
+  private long handle;
+  private Database database;
+  private InstantSource clock;
+
+  /** Null until the first commit. */
+  private Fingerprint fingerprint;
+
+  private boolean isInTransaction;
+  private boolean isTrusted;
+  private String explanation;
+
+  /** It is opened by its first statement. */
+  Connection(boolean isForMigration) {
+    this.isForMigration = isForMigration;
+  }
+
+  void attach(Database next, InstantSource nextClock) {
+    database = next;
+    clock = nextClock;
+    file.attach(next);
+    long furtherBytes = isForMigration ? (long) next.pages() * MIGRATION_TEMP_BYTES_PER_PAGE : 0;
+    tempFiles.limitTo(MOST_TEMP_BYTES + furtherBytes);
+    if (handle != 0) {
+      Sqlite.SET_LAST_INSERT_ROWID.call(handle, 0);
+    }
+  }
+
+  /**
+   * Returns the fingerprint of the databases that it can serve next, or null if it must be closed.
+   */
+  ByteString detach() {
+    ByteString hash = database.schema().fingerprint();
+    if (handle == 0
+        || isInTransaction
+        || hash.isEmpty()
+        || (int) Sqlite.TXN_STATE.call(handle, 0) != 0
+        || memory.bytes() > Allocator.MOST_BYTES / 8
+        || memory.blocks() > Allocator.MOST_BLOCKS / 4) {
+      return null;
+    }
+    file.detach();
+    database = null;
+    clock = null;
+    return hash;
+  }
+
+  boolean hasPagesOf(Database other) {
+    return file.hasPagesOf(other);
+  }
+
+  SqlResult run(String text, Object[] values, int mostRows, boolean mayWrite) {
+    try (Visit visit = Visit.begin(this)) {
+      try {
+        if (handle == 0) {
+          open();
+        }
+        return statements.run(
+            text,
+            /* mayBeSeveral= */ mostRows == 0 && values.length == 0,
+            statement -> {
+              if (!statement.isReadOnly) {
+                beginWriting(mayWrite);
+              }
+              return statement.run(values, mostRows);
+            });
+      } finally {
+        visit.throwIfFailed();
+      }
+    }
+  }
+
+  private void open() {
+    try (Arena arena = Arena.ofConfined()) {
+      long handleOut = arena.allocate(Long.BYTES, Long.BYTES).address();
+      long code = Sqlite.OPEN_V2.call(FILE_NAME, handleOut, OPEN_FLAGS, Vfs.NAME);
+      handle = Native.getLong(handleOut);
+      check(code, "");
+      runOwn(
+          ConnectionSetup.PRAGMAS
+              + (isForMigration
+                  ? ConnectionSetup.PRAGMAS_FOR_MIGRATIONS
+                  : ConnectionSetup.PRAGMAS_FOR_TURNS));
+      ConnectionSetup.restrict(handle);
+    } catch (SqlException e) {
+      throw new Violation("the database cannot be opened: " + e.reason(), e);
+    }
+  }
+
+  private void beginWriting(boolean mayWrite) {
+    if (!mayWrite) {
+      throw new Violation("a constructor or a read-only call may not change the database");
+    } else if (!isInTransaction) {
+      runOwn("BEGIN");
+      isInTransaction = true;
+      file.setWritable(true);
+    }
+  }
+
+  boolean isInTransaction() {
+    return isInTransaction;
+  }
+
+  /**
+   * Has SQLite write its pages to the database. Returns by how many its unused pages have grown.
+   */
+  int commit() {
+    try (Visit visit = Visit.begin(this)) {
+      if (isInTransaction) {
+        endTransaction("COMMIT");
+      }
+      if (fingerprint == null
+          || file.hasSchemaChanged()
+          || fingerprint.haveSettingsChangedIn(database)) {
+        fingerprint = Fingerprint.read(this::runOwn);
+        database.setSchema(database.schema().withFingerprint(fingerprint.hash()));
+      }
+      if (file.hasSchemaChanged()) {
+        statements.closeAll();
+      }
+      visit.throwIfFailed();
+    }
+    return file.freedPages();
+  }
+
+  /**
+   * Rolls back if that is sure to leave no trace. Otherwise the transaction stays open, and so the
+   * connection will be closed. A virtual table keeps things outside its pages.
+   */
+  void rollBackIfSimple() {
+    if (isInTransaction && fingerprint != null && !fingerprint.hasVirtualTables()) {
+      try (Visit visit = Visit.begin(this)) {
+        endTransaction("ROLLBACK");
+        visit.throwIfFailed();
+      }
+    }
+  }
+
+  private void endTransaction(String how) {
+    runOwn(how);
+    isInTransaction = false;
+    file.setWritable(false);
+  }
+
+  private List<Object[]> runOwn(String text) {
+    isTrusted = true;
+    try {
+      return ownStatements
+          .run(text, /* mayBeSeveral= */ true, it -> it.run(NO_VALUES, Integer.MAX_VALUE))
+          .rows();
+    } finally {
+      isTrusted = false;
+    }
+  }
+
+  /** Whatever SQLite tries to write as it rolls back is refused. */
+  void close() {
+    try (Visit _ = Visit.begin(this)) {
+      file.setWritable(false);
+      statements.closeAll();
+      ownStatements.closeAll();
+      Sqlite.CLOSE_V2.call(handle);
+      handle = 0;
+    }
+  }
+
+  /** Throws unless the code is OK and no callback has failed. */
+  void check(long code, String statement) {
+    Visit.current().throwIfFailed();
+    if ((int) code == Sqlite.OK) {
+      return;
+    }
+    int extendedCode = (int) Sqlite.EXTENDED_ERRCODE.call(handle);
+    String reason =
+        Native.getString(Sqlite.ERRMSG.call(handle))
+            + (explanation == null ? "" : ": " + explanation);
+    explanation = null;
+    if (isInTransaction && (int) Sqlite.GET_AUTOCOMMIT.call(handle) != 0) {
+      throw new Violation("SQLite has rolled back the whole turn: " + reason);
+    } else if ((int) code == Sqlite.CORRUPT || (int) code == Sqlite.IOERR) {
+      throw new Violation(reason);
+    }
+    throw new SqlException(reason, statement, extendedCode);
+  }
+
+  long handle() {
+    return handle;
+  }
+
+  long totalChanges() {
+    return Sqlite.TOTAL_CHANGES64.call(handle);
+  }
+
+  /** SQLite's own count is left over from an earlier statement if this one has changed no row. */
+  long changesSince(long totalBefore) {
+    return Math.min(Sqlite.CHANGES64.call(handle), totalChanges() - totalBefore);
+  }
+
+  boolean isTrusted() {
+    return isTrusted;
+  }
+
+  void explainNextError(String why) {
+    explanation = why;
+  }
+
+  long nowMillis() {
+    return clock.millis();
+  }
+
+  /** The database has the number 0. */
+  Vfs.File file(long number) {
+    return number == 0 ? file : tempFiles.get(number);
+  }
+
+  int closeFile(long number) throws IOException {
+    if (number != 0) {
+      tempFiles.close(number);
+    }
+    return Sqlite.OK;
+  }
+}

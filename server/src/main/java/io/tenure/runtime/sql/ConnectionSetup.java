@@ -1,0 +1,69 @@
+package io.tenure.runtime.sql;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.sandbox.StopCheck;
+import java.lang.foreign.Arena;
+import java.util.stream.LongStream;
+
+/** The limits and settings of every connection. None is left to how the library was built. */
+final class ConnectionSetup {
+  static final String PRAGMAS =
+      """
+      PRAGMA page_size = 4096; PRAGMA synchronous = OFF; PRAGMA secure_delete = OFF;
+      PRAGMA temp_store = FILE; PRAGMA locking_mode = NORMAL;
+      """;
+
+  static final String PRAGMAS_FOR_TURNS =
+      "PRAGMA journal_mode = MEMORY; PRAGMA cache_size = 500; PRAGMA foreign_keys = ON";
+
+  /**
+   * A migration is undone by dropping its pages, so it needs no journal. With foreign keys on, the
+   * usual way to rebuild a table would delete the rows that refer to it. They are checked at the
+   * end.
+   */
+  static final String PRAGMAS_FOR_MIGRATIONS =
+      "PRAGMA journal_mode = OFF; PRAGMA cache_size = 2000; PRAGMA foreign_keys = OFF";
+
+  private static final int LIMIT_LENGTH = 0;
+  private static final int LIMIT_SQL_LENGTH = 1;
+  private static final int LIMIT_ATTACHED = 7;
+  private static final int LIMIT_LIKE_PATTERN_LENGTH = 8;
+  private static final int LIMIT_WORKER_THREADS = 11;
+  private static final int DBCONFIG_DEFENSIVE = 1010;
+  private static final int MOST_STATEMENT_BYTES = 100 << 10;
+  private static final int MOST_PATTERN_BYTES = 1000;
+  private static final int STEPS_PER_STOP_CHECK = 2000;
+
+  private static final long STOP_CHECK =
+      Native.pointerTo(
+          (_, _, _, _, _, _) -> {
+            Visit visit = Visit.current();
+            try {
+              StopCheck.checkLoop();
+            } catch (Throwable thrown) {
+              visit.fail(thrown);
+            }
+            return visit.hasFailed() ? 1 : 0;
+          });
+
+  private ConnectionSetup() {}
+
+  static void restrict(long handle) {
+    Sqlite.LIMIT.call(handle, LIMIT_LENGTH, Limits.VALUE_BYTES);
+    Sqlite.LIMIT.call(handle, LIMIT_SQL_LENGTH, MOST_STATEMENT_BYTES);
+    Sqlite.LIMIT.call(handle, LIMIT_ATTACHED, 0);
+    Sqlite.LIMIT.call(handle, LIMIT_LIKE_PATTERN_LENGTH, MOST_PATTERN_BYTES);
+    Sqlite.LIMIT.call(handle, LIMIT_WORKER_THREADS, 0);
+    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DEFENSIVE, 1, 0);
+    Sqlite.PROGRESS_HANDLER.call(handle, STEPS_PER_STOP_CHECK, STOP_CHECK, 0);
+    Sqlite.SET_AUTHORIZER.call(handle, Authorizer.CALLBACK, 0);
+    try (Arena arena = Arena.ofConfined()) {
+      LongStream names =
+          Authorizer.MODULES.stream().mapToLong(it -> arena.allocateFrom(it).address());
+      long[] kept = LongStream.concat(names, LongStream.of(0)).toArray();
+      Sqlite.DROP_MODULES.call(handle, arena.allocateFrom(JAVA_LONG, kept).address());
+    }
+  }
+}

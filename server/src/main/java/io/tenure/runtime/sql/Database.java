@@ -1,0 +1,177 @@
+package io.tenure.runtime.sql;
+
+import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Violation;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * An object's database as one run of a turn sees it. The pages that SQLite writes stay here until
+ * {@link #save} turns them into rows, so a page that changes many times is stored once.
+ */
+final class Database {
+  /** Stands for contents that are not stored, and so equals no other stamp. */
+  static final long NO_STAMP = 0;
+
+  private static final int MOST_UNSAVED_PAGES = 8192;
+  private static final int PAGES_PER_STAGE = 512;
+
+  /** Counting on from a random start is cheap, and as unlikely to repeat as a random number. */
+  private static final AtomicLong LAST_STAMP = new AtomicLong(new SecureRandom().nextLong() | 1);
+
+  private final TurnState state;
+  private final PageRows rows;
+  private final TreeMap<Integer, byte[]> unsaved = new TreeMap<>();
+  private final Schema storedSchema;
+  private final int storedPages;
+  private Schema schema;
+  private int pages;
+  private long stamp;
+
+  /** Both are set for a migration that may stage its pages. See {@link PageRows}. */
+  private ByteString attempt;
+
+  private int attemptedVersion;
+  private boolean hasStaged;
+
+  Database(TurnState state) {
+    this.state = state;
+    this.rows = new PageRows(state);
+    ByteString head = state.get(SqlKeys.HEAD);
+    if (head != null) {
+      ByteBuffer numbers = head.asReadOnlyByteBuffer();
+      stamp = numbers.getLong();
+      pages = numbers.getInt();
+    }
+    storedPages = pages;
+    storedSchema = head == null ? Schema.NONE : Schema.decode(state.get(SqlKeys.SCHEMA));
+    schema = storedSchema;
+  }
+
+  boolean isStored() {
+    return storedPages > 0;
+  }
+
+  int pages() {
+    return pages;
+  }
+
+  long stamp() {
+    return unsaved.isEmpty() ? stamp : NO_STAMP;
+  }
+
+  Schema schema() {
+    return schema;
+  }
+
+  void setSchema(Schema schema) {
+    this.schema = schema;
+  }
+
+  boolean hasWritten(int page) {
+    return unsaved.containsKey(page);
+  }
+
+  /** Pages count from 1. The caller may not change the result, nor keep it past the next call. */
+  byte[] read(int page) {
+    byte[] written = unsaved.isEmpty() ? null : unsaved.get(page);
+    if (written != null) {
+      return written;
+    }
+    return page <= storedPages || hasStaged ? rows.read(page, schema) : new byte[PAGE_BYTES];
+  }
+
+  void write(int page, byte[] content) {
+    unsaved.put(page, content);
+    pages = Math.max(pages, page);
+    if (attempt != null && unsaved.size() >= PAGES_PER_STAGE) {
+      stage();
+    } else if (unsaved.size() > MOST_UNSAVED_PAGES) {
+      throw new Violation(
+          "a turn may change at most " + MOST_UNSAVED_PAGES + " pages of its database");
+    }
+  }
+
+  /** Without a vacuum, SQLite gives back only pages that it has added in the same transaction. */
+  void truncate(int newPages) {
+    pages = Math.max(newPages, storedPages);
+    unsaved.tailMap(pages, false).clear();
+  }
+
+  void allowStaging(int version) {
+    attempt = SqlKeys.bytesOf(newStamp());
+    attemptedVersion = version;
+  }
+
+  private void stage() {
+    boolean isFirst = !hasStaged;
+    hasStaged = true;
+    schema = isFirst ? schema.withAttempt(attempt) : schema;
+    state.saveAhead(
+        early -> {
+          if (isFirst) {
+            clearBeyondStoredEnd(early);
+          }
+          unsaved.forEach(
+              (page, content) ->
+                  early.put(
+                      SqlKeys.stagedRow(page, attemptedVersion),
+                      attempt.concat(rows.baseOf(content))));
+        });
+    unsaved.clear();
+  }
+
+  /** Frees most of the space that a failed migration has taken. */
+  void dropStagedPages() {
+    if (hasStaged) {
+      state.saveAhead(this::clearBeyondStoredEnd);
+    }
+  }
+
+  private void clearBeyondStoredEnd(TurnState early) {
+    early.clear(SqlKeys.row(storedPages + 1, 0), SqlKeys.PAGES_END);
+  }
+
+  /** Writes the changes into the turn's state. SQLite must have committed them. */
+  void save(int freedPages) {
+    if (pages == 0 || (unsaved.isEmpty() && schema.equals(storedSchema))) {
+      return;
+    }
+    if (hasStaged) {
+      // An ordinary base would be hidden by a row that was staged for the same page.
+      stage();
+    }
+    for (FreePages.Run run : FreePages.longRunsAmongNewest(freedPages, this)) {
+      unsaved.subMap(run.first(), run.end()).clear();
+      state.clear(SqlKeys.row(run.first(), 0), SqlKeys.row(run.end(), 0));
+    }
+    boolean hasChanged = pages != storedPages;
+    for (var page : unsaved.entrySet()) {
+      if (page.getKey() > storedPages) {
+        rows.add(page.getKey(), page.getValue());
+      } else {
+        hasChanged |= rows.change(page.getKey(), page.getValue(), schema);
+      }
+    }
+    unsaved.clear();
+    if (!schema.equals(storedSchema)) {
+      state.put(SqlKeys.SCHEMA, schema.encode());
+      hasChanged = true;
+    }
+    if (hasChanged) {
+      stamp = newStamp();
+      ByteBuffer head =
+          ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(stamp).putInt(pages);
+      state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
+    }
+  }
+
+  private static long newStamp() {
+    return LAST_STAMP.addAndGet(2);
+  }
+}

@@ -1,0 +1,138 @@
+package io.tenure.runtime.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.SqlException;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.Violation;
+import java.nio.ByteBuffer;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+
+/** The numbered scripts that some code wants its databases to have had. Any thread may use it. */
+public final class Migrations {
+  private final List<String> scripts;
+  private final ByteString checksums;
+  private final int leastVersion;
+
+  /** The last result of {@link #then}. Objects that declare the same scripts thus share them. */
+  private volatile Migrations next;
+
+  private Migrations(List<String> scripts, ByteString checksums, int leastVersion) {
+    this.scripts = scripts;
+    this.checksums = checksums;
+    this.leastVersion = leastVersion;
+  }
+
+  public static Migrations none() {
+    return new Migrations(List.of(), ByteString.EMPTY, 0);
+  }
+
+  /**
+   * These and one more.
+   *
+   * @param isBreaking whether code that lacks it must keep off a database that has had it
+   */
+  public Migrations then(int version, String script, boolean isBreaking) {
+    if (version != scripts.size() + 1) {
+      throw new Violation(
+          "SQL migrations count up from 1, so the next is %d, and not %d"
+              .formatted(scripts.size() + 1, version));
+    }
+    int least = isBreaking ? version : leastVersion;
+    Migrations known = next;
+    if (known == null || known.leastVersion != least || !known.scripts.getLast().equals(script)) {
+      List<String> longer = Stream.concat(scripts.stream(), Stream.of(script)).toList();
+      known = new Migrations(longer, checksums.concat(checksumOf(script)), least);
+      next = known;
+    }
+    return known;
+  }
+
+  /** White space does not count, so that a formatter cannot make a script look changed. */
+  private static ByteString checksumOf(String script) {
+    var crc = new CRC32();
+    crc.update(script.replaceAll("[\\s\\uFEFF]", "").getBytes(UTF_8));
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).flip());
+  }
+
+  /** Whether the database lacks some of these. Throws if this code may not use it at all. */
+  boolean arePendingIn(Schema schema) {
+    if (schema.checksums().equals(checksums)) {
+      return false;
+    }
+    for (int i = 0; i < Math.min(checksums.size(), schema.checksums().size()); i++) {
+      if (checksums.byteAt(i) != schema.checksums().byteAt(i)) {
+        throw Violation.jarMismatch(
+            "SQL migration %d is not the one that this database has had. Restore it, and add a new one"
+                .formatted(i / Integer.BYTES + 1),
+            null);
+      }
+    }
+    if (scripts.size() < schema.leastVersion()) {
+      throw Violation.jarMismatch(
+          "the database has had the breaking migration %d, which this code lacks"
+              .formatted(schema.leastVersion()),
+          null);
+    }
+    return scripts.size() > schema.version();
+  }
+
+  /** Migrates a stored database, in a transaction of its own and of any size. */
+  void applyAsUpkeep(TurnState state, InstantSource clock) {
+    var database = new Database(state);
+    database.allowStaging(scripts.size());
+    try {
+      database.save(applyTo(database, clock));
+    } catch (Violation e) {
+      database.dropStagedPages();
+      throw e;
+    }
+  }
+
+  /** Runs all that are pending, or throws. Returns by how many the unused pages have grown. */
+  int applyTo(Database database, InstantSource clock) {
+    var connection = new Connection(/* isForMigration= */ true);
+    connection.attach(database, clock);
+    int version = database.schema().version();
+    try {
+      if (!database.isStored()) {
+        // This makes the first page, even if the scripts change nothing.
+        connection.run("PRAGMA user_version = 0", Connection.NO_VALUES, 0, /* mayWrite= */ true);
+      }
+      while (version < scripts.size()) {
+        connection.run(scripts.get(version++), Connection.NO_VALUES, 0, /* mayWrite= */ true);
+      }
+      requireSoundForeignKeys(connection);
+      int freedPages = connection.commit();
+      Schema schema = database.schema();
+      database.setSchema(
+          new Schema(schema.fingerprint(), leastVersion, checksums, schema.attempts()));
+      return freedPages;
+    } catch (SqlException | Violation e) {
+      String detail =
+          "SQL migration %d failed, and the database is unchanged: %s"
+              .formatted(version, e.getMessage());
+      throw Violation.jarMismatch(Limits.shorten(detail), e);
+    } finally {
+      connection.close();
+    }
+  }
+
+  private static void requireSoundForeignKeys(Connection connection) {
+    List<Object[]> broken =
+        connection
+            .run("PRAGMA foreign_key_check", Connection.NO_VALUES, 1, /* mayWrite= */ false)
+            .rows();
+    if (!broken.isEmpty()) {
+      throw new Violation(
+          "a row of %s would refer to a row that %s does not have"
+              .formatted(broken.getFirst()[0], broken.getFirst()[2]));
+    }
+  }
+}

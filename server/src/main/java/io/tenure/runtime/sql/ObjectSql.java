@@ -1,0 +1,115 @@
+package io.tenure.runtime.sql;
+
+import io.tenure.api.Sql;
+import io.tenure.api.SqlException;
+import io.tenure.runtime.UserObject;
+import io.tenure.runtime.Violation;
+import io.tenure.runtime.fields.GuardedState;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** The {@link Sql} of one Java object. Between turns it holds nothing but the migrations. */
+public final class ObjectSql implements Sql {
+  private final UserObject object;
+  private final TypeSql type;
+  private final InstantSource clock;
+  private Migrations migrations;
+
+  /** Null unless the running turn has used the database. */
+  private SqlTurn turn;
+
+  public ObjectSql(UserObject object, TypeSql type, InstantSource clock) {
+    this.object = object;
+    this.type = type;
+    this.clock = clock;
+    this.migrations = type.noMigrations;
+  }
+
+  @Override
+  public Sql migrate(int version, String script) {
+    return declare(version, script, /* isBreaking= */ false);
+  }
+
+  @Override
+  public Sql migrateBreaking(int version, String script) {
+    return declare(version, script, /* isBreaking= */ true);
+  }
+
+  private Sql declare(int version, String script, boolean isBreaking) {
+    if (!object.state().isConstructing() || turn != null) {
+      throw new Violation(
+          "SQL migrations must be declared while the object is constructed, before any query");
+    }
+    migrations = migrations.then(version, Objects.requireNonNull(script, "script"), isBreaking);
+    return this;
+  }
+
+  /** For an object that is about to be constructed again. */
+  public void forgetMigrations() {
+    migrations = type.noMigrations;
+  }
+
+  @Override
+  public int execute(String statement, Object... values) {
+    return Math.toIntExact(run(statement, values, 0).changedRows());
+  }
+
+  @Override
+  public <R> List<R> query(Class<R> rowType, String statement, Object... values) {
+    return read(rowType, statement, values, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public <R> Optional<R> queryFirst(Class<R> rowType, String statement, Object... values) {
+    List<R> rows = read(rowType, statement, values, 1);
+    return rows.isEmpty() ? Optional.empty() : Optional.ofNullable(rows.getFirst());
+  }
+
+  @SuppressWarnings("unchecked") // A RowType makes instances of its class, or of its wrapper.
+  private <R> List<R> read(Class<R> rowType, String statement, Object[] values, int mostRows) {
+    return (List<R>) type.rowType(rowType).read(run(statement, values, mostRows), statement);
+  }
+
+  private SqlResult run(String statement, Object[] values, int mostRows) {
+    Objects.requireNonNull(statement, "statement");
+    GuardedState state = object.state();
+    // Java passes a lone null as the array itself.
+    var converted = new Object[values == null ? 1 : values.length];
+    for (int i = 0; values != null && i < values.length; i++) {
+      converted[i] = SqlValues.toSql(values[i]);
+    }
+    try {
+      turn = turn != null ? turn : new SqlTurn(state, migrations, object::now, clock);
+      SqlResult result = turn.run(statement, converted, mostRows, state.isWritable());
+      if (turn.hasWritten()) {
+        state.noteWrite();
+      }
+      return result;
+    } catch (SqlException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw state.remember(e);
+    } catch (Error e) {
+      throw state.remember(e);
+    }
+  }
+
+  /**
+   * For a turn whose code has returned. A new database is kept only if the turn writes anything.
+   */
+  public void save(GuardedState state) {
+    if (turn != null && (turn.hasWritten() || state.hasWritten())) {
+      turn.save();
+    }
+  }
+
+  /** Drops what the turn has not saved. A later statement starts afresh. */
+  public void close() {
+    if (turn != null) {
+      turn.close();
+      turn = null;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.tenure.runtime.sql;
+
+import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.TurnState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads and writes a database's pages as rows.
+ *
+ * <p>A page is a base and a chain of changes, in adjacent rows. A write adds one small row, so the
+ * log carries what has changed, and a store needs no way to patch a value. A chain that has grown
+ * long is folded into a new base.
+ *
+ * <p>A migration that is too large for one commit <em>stages</em> its pages in earlier ones, each
+ * marked with a random number for the attempt. Such a row counts only once the {@link Schema} lists
+ * its attempt, and then takes the place of the page's rows before it. So the migration takes effect
+ * at once, with its last commit. The page's next write removes its staged rows.
+ */
+final class PageRows {
+  /** A longer chain saves bytes in the log, but makes each read of the page slower. */
+  private static final int MOST_ROWS = 24;
+
+  static final int MOST_ROW_BYTES = PAGE_BYTES * 3 / 2;
+
+  /** Large enough that a turn should not make its own. */
+  private static final class Buffers {
+    final byte[] page = new byte[PAGE_BYTES];
+    final PageDiff diff = new PageDiff();
+  }
+
+  private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
+
+  private final TurnState state;
+  private final RecentPages recent = new RecentPages();
+  private final Buffers buffers = BUFFERS.get();
+
+  PageRows(TurnState state) {
+    this.state = state;
+  }
+
+  /** The result is valid until this thread next reads or writes a page. */
+  byte[] read(int page, Schema schema) {
+    return assemble(rowsOf(page), schema);
+  }
+
+  /** Returns whether the page has changed. */
+  boolean change(int page, byte[] content, Schema schema) {
+    List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
+    ByteString change = buffers.diff.between(assemble(rows, schema), content);
+    if (change.isEmpty()) {
+      return false;
+    }
+    int bytes = change.size();
+    for (var row : rows) {
+      bytes += row.getValue().size();
+    }
+    boolean hasStaged = !rows.isEmpty() && SqlKeys.isStaged(rows.getLast().getKey());
+    if (rows.size() < MOST_ROWS
+        && bytes <= MOST_ROW_BYTES
+        && change.size() < PAGE_BYTES / 2
+        && !hasStaged) {
+      state.put(SqlKeys.row(page, rows.size()), change);
+    } else {
+      rows.forEach(row -> state.delete(row.getKey()));
+      add(page, content);
+    }
+    return true;
+  }
+
+  /** For a page beyond the stored end, which has no rows that count. */
+  void add(int page, byte[] content) {
+    state.put(SqlKeys.row(page, 0), baseOf(content));
+  }
+
+  ByteString baseOf(byte[] content) {
+    return buffers.diff.between(zeros(), content);
+  }
+
+  private List<Map.Entry<ByteString, ByteString>> rowsOf(int page) {
+    recent.add(page);
+    return state.group(
+        SqlKeys.row(page, 0), SqlKeys.row(page + 1, 0), () -> recent.vicinityOf(page));
+  }
+
+  private byte[] assemble(List<Map.Entry<ByteString, ByteString>> rows, Schema schema) {
+    byte[] page = zeros();
+    for (var row : rows) {
+      ByteString value = row.getValue();
+      if (!SqlKeys.isStaged(row.getKey())) {
+        buffers.diff.apply(value, page);
+      } else if (schema.hasAttempt(value.substring(0, Long.BYTES))) {
+        buffers.diff.apply(value.substring(Long.BYTES), zeros());
+      }
+    }
+    return page;
+  }
+
+  private byte[] zeros() {
+    Arrays.fill(buffers.page, (byte) 0);
+    return buffers.page;
+  }
+}

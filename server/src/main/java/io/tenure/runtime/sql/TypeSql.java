@@ -1,0 +1,44 @@
+package io.tenure.runtime.sql;
+
+import io.tenure.api.DurableObject;
+import io.tenure.api.Sql;
+import io.tenure.api.spi.ClassFiles;
+import io.tenure.runtime.ApplicationException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What the databases of one Java type share. It goes when the type's classes do. */
+public final class TypeSql {
+  final Migrations noMigrations = Migrations.none();
+
+  private final Map<Class<?>, RowType> rowTypes = new ConcurrentHashMap<>();
+
+  /**
+   * Loads SQLite if the class calls {@code sql()}, and not otherwise.
+   *
+   * @throws ApplicationException if it does, and the library is missing or unfit
+   */
+  public TypeSql(Class<?> objectClass) {
+    if (callsSql(objectClass) && SqliteLibrary.problem().isPresent()) {
+      throw new ApplicationException(
+          objectClass.getName() + " uses SQL, but " + SqliteLibrary.problem().orElseThrow());
+    }
+  }
+
+  static boolean callsSql(Class<?> type) {
+    return type != null
+        && type != DurableObject.class
+        && (ClassFiles.refersToMethod(type, "sql", "()" + Sql.class.descriptorString())
+            || callsSql(type.getSuperclass()));
+  }
+
+  RowType rowType(Class<?> type) {
+    RowType known = rowTypes.get(type);
+    if (known == null) {
+      // An enum's initialiser is the user's code, and must not run under the map's lock.
+      known = new RowType(type);
+      rowTypes.put(type, known);
+    }
+    return known;
+  }
+}

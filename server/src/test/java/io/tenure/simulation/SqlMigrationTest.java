@@ -1,0 +1,183 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.DurableObject;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import io.tenure.edge.Code;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.Environment;
+import io.tenure.wire.Methods;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Migrations of databases that hold data, while the code changes and hosts are lost. */
+class SqlMigrationTest {
+  private static final String OBJECT = "shop/x";
+  private static final String FIRST =
+      "CREATE TABLE goods (id INTEGER PRIMARY KEY, price INTEGER, text TEXT)";
+  private static final String DOUBLE = "UPDATE goods SET price = 2 * price";
+  private static final String TOTAL = "SELECT sum(price) FROM goods";
+
+  /** Its migrations come from its configuration, and one that starts with "!" is breaking. */
+  public static final class Shop extends DurableObject {
+    public Shop() {
+      int version = 0;
+      for (String script : config("migrations").lines().toList()) {
+        if (script.startsWith("!")) {
+          sql().migrateBreaking(++version, script.substring(1));
+        } else {
+          sql().migrate(++version, script);
+        }
+      }
+    }
+
+    public void fill(int rows) {
+      sql()
+          .execute(
+              "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?)"
+                  + " INSERT INTO goods (price, text) SELECT 1, i || hex(zeroblob(450)) FROM n",
+              rows);
+    }
+
+    @ReadOnly
+    public List<Object> read(String statement) {
+      return sql().query(Object.class, statement);
+    }
+
+    public List<Object> check() {
+      return read("PRAGMA quick_check");
+    }
+
+    public void fillAndThrow() {
+      fill(1);
+      throw new Rejected("no");
+    }
+
+    public void fillOtherAndThrow(String name) {
+      object(Shop.class, name).call(Shop::fill, 1);
+      throw new Rejected("no");
+    }
+  }
+
+  private final Workbench bench = new Workbench(1, Shop.class);
+
+  SqlMigrationTest() {
+    deploy(FIRST);
+  }
+
+  @Test
+  void aMigration_runsOnce_whateverBecomesOfTheCallThatMetIt() {
+    fill(10);
+    deploy(FIRST, DOUBLE);
+    assertThat(read(TOTAL)).isEqualTo("[20]");
+    deploy(FIRST, DOUBLE, DOUBLE);
+    assertThat(bench.insist(OBJECT, "fillAndThrow", Map.of()).code()).isEqualTo(Code.REJECTED);
+    deploy(FIRST, DOUBLE, DOUBLE, DOUBLE);
+    assertThat(readAsOperator(TOTAL)).contains("[[40]]");
+    assertThat(bench.insist("shop/y", "fillOtherAndThrow", Map.of("name", "x")).code())
+        .isEqualTo(Code.REJECTED);
+
+    assertThat(readAsOperator(TOTAL)).contains("[[80]]");
+    assertThat(read(TOTAL)).isEqualTo("[80]");
+  }
+
+  @Test
+  void aReadOrAFailedCall_createsNoDatabase() {
+    assertThat(read("SELECT count(*) FROM goods")).isEqualTo("[0]");
+    assertThat(bench.insist(OBJECT, "fillAndThrow", Map.of()).code()).isEqualTo(Code.REJECTED);
+
+    assertThat(readAsOperator(TOTAL)).contains("has no database");
+  }
+
+  @Test
+  void olderCode_goesOn_unlessTheMigrationWasBreaking() {
+    deploy(FIRST, "ALTER TABLE goods ADD COLUMN colour");
+    fill(1);
+    deploy(FIRST);
+    fill(1);
+    deploy(FIRST, "ALTER  TABLE goods ADD COLUMN colour", "!" + DOUBLE);
+    assertThat(read(TOTAL)).isEqualTo("[4]");
+
+    deploy(FIRST);
+    assertThat(read(TOTAL)).contains("breaking migration 3");
+    deploy(FIRST, "ALTER TABLE goods ADD COLUMN size", "!" + DOUBLE);
+    assertThat(read(TOTAL)).contains("migration 2 is not the one that this database has had");
+  }
+
+  @Test
+  void rebuildingATable_keepsTheRowsThatReferToIt_andBreakingAReferenceFails() {
+    String orders =
+        "CREATE TABLE orders (good REFERENCES goods ON DELETE CASCADE); INSERT INTO orders SELECT id FROM goods";
+    String rebuild =
+        "CREATE TABLE next (id INTEGER PRIMARY KEY); INSERT INTO next SELECT id FROM goods; DROP TABLE goods; ALTER TABLE next RENAME TO goods";
+    fill(3);
+
+    deploy(FIRST, orders, rebuild);
+    assertThat(read("SELECT good FROM orders")).isEqualTo("[1,2,3]");
+    deploy(FIRST, orders, rebuild, "DELETE FROM goods");
+    assertThat(read("SELECT good FROM orders")).contains("a row of orders would refer");
+  }
+
+  @Test
+  void aMigrationBeyondATurnsLimits_isAllOrNothing() {
+    for (int i = 0; i < 4; i++) {
+      fill(5000);
+    }
+    String index = "CREATE INDEX by_text ON goods (text)";
+
+    deploy(FIRST, DOUBLE, index, "CREATE UNIQUE INDEX by_price ON goods (price)");
+    assertThat(read(TOTAL)).contains("migration 4 failed", "UNIQUE", "by_price");
+    deploy(FIRST);
+    fill(1);
+    assertThat(read(TOTAL)).isEqualTo("[20001]");
+
+    deploy(FIRST, DOUBLE, index);
+    double before = commits();
+    bench.send(OBJECT, "read", Map.of("statement", "SELECT 1"), "", _ -> {});
+    while (commits() < before + 5) {
+      bench.world.runFor(1);
+    }
+    deploy(FIRST);
+    fill(1);
+    assertThat(read(TOTAL)).isEqualTo("[20002]");
+
+    deploy(FIRST, DOUBLE, index);
+    fill(1);
+    bench.restartHosts();
+    assertThat(read(TOTAL)).isEqualTo("[40005]");
+    assertThat(read("SELECT count(*) FROM goods INDEXED BY by_text WHERE text > '9'"))
+        .isEqualTo("[444]");
+    assertThat(bench.insist(OBJECT, "check", Map.of()).value().toStringUtf8())
+        .isEqualTo("[\"ok\"]");
+  }
+
+  private void deploy(String... scripts) {
+    bench.cluster.otherTypes =
+        Application.of(Environment.of(Map.of("migrations", String.join("\n", scripts))), Shop.class)
+            ::type;
+    bench.restartHosts();
+  }
+
+  private void fill(int rows) {
+    assertThat(bench.insist(OBJECT, "fill", Map.of("rows", rows)).value().toStringUtf8())
+        .isEqualTo("null");
+  }
+
+  private String read(String statement) {
+    return bench.insist(OBJECT, "read", Map.of("statement", statement)).value().toStringUtf8();
+  }
+
+  private String readAsOperator(String statement) {
+    return bench
+        .insist(OBJECT, Methods.QUERY_DATABASE, Map.of("sql", statement, "limit", 9))
+        .value()
+        .toStringUtf8();
+  }
+
+  private double commits() {
+    return bench.cluster.meters.counter("tenure.host.commits").count();
+  }
+}
