@@ -24,5 +24,12 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- The released tenure-junit has this inside. -->
+    <dependency>
+      <groupId>io.tenure</groupId>
+      <artifactId>tenure-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
