@@ -6,6 +6,7 @@ import io.tenure.runtime.Ticket;
 import io.tenure.runtime.Turns;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
