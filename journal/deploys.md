@@ -37,6 +37,14 @@ The first draft of the relay skipped shards that the map does not call founded. 
 An activation is released when its type changes, at its next call or by a sweep of 5,000 objects a second for each loop and shard. Changing its class in place would save a claim, but sockets' hooks, waiting calls, effects and locks all
 depend on the type, and a release already handles each of them. The measured waits in docs/deploying.md left no reason to try it.
 
+| Active objects, under 3,000 writes a second on three shared cores | The command took | The longest wait | Failed |
+|---|---|---|---|
+| 75,155, then 18,033 and 20,459 in the same run | 6.8 s, 5.0 s and 5.9 s | 647 ms | 0 |
+| 95,889 | 6.2 s | 492 ms | 0 |
+| 110,000, on a later build | 7.9 s | 374 ms | 0 |
+
+The first two runs were meant to have 100,000. Under torture's load on the same cores, with TLS and a node down, six deploys took 15 to 32 s each.
+
 ## Who may deploy
 
 A token is checked by an edge, so a host would have to take the edge's word. Hosts therefore check an Ed25519 signature themselves, on the bundle and on the deployment. The deployment names its number, the one that it replaces and its cluster,
