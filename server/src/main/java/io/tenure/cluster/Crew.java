@@ -2,6 +2,7 @@ package io.tenure.cluster;
 
 import static java.util.Comparator.comparing;
 
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Shares;
@@ -24,8 +25,12 @@ public final class Crew {
 
   private final String home;
 
+  /** Before {@link Formats#THIRD}, the hosts at home divide the names singly. */
+  private final boolean dividesHomeByShare;
+
   Crew(Layout layout, Group shard) {
     home = shard.getHome();
+    dividesHomeByShare = layout.hasFormat(Formats.THIRD);
     List<Hand> hands = new ArrayList<>();
     for (int i = 0; i < shard.getHostsCount(); i++) {
       String host = shard.getHosts(i);
@@ -53,10 +58,35 @@ public final class Crew {
    * They go a {@linkplain Shares share} at a time, so that each share has one heir.
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
-    long shareHash = Hashes.mix(Shares.of(object) + 1L);
+    long shareHash = hashOf(Shares.of(object));
+    return choose(dividesHomeByShare ? shareHash : Hashes.of(object), shareHash, isUsable);
+  }
+
+  /** The same for all names in a share. It holds from {@link Formats#THIRD} on. */
+  public Optional<String> chooseForShare(int share, Predicate<String> isUsable) {
+    return choose(hashOf(share), hashOf(share), isUsable);
+  }
+
+  /**
+   * Whether the share comes to this host once its owner is lost, or for a standby, once all hosts
+   * that are nearer to home are.
+   */
+  public boolean isNextInLine(String host, int share) {
+    int ring = ringOf(host);
+    String owner = chooseForShare(share, _ -> true).orElse("");
+    return chooseForShare(share, it -> !it.equals(owner) && (ring == 0 || ringOf(it) == ring))
+        .filter(host::equals)
+        .isPresent();
+  }
+
+  private static long hashOf(int share) {
+    return Hashes.mix(share + 1L);
+  }
+
+  private Optional<String> choose(long homeHash, long shareHash, Predicate<String> isUsable) {
     for (List<Hand> ring : rings) {
       boolean isHome = ring.getFirst().region.equals(home);
-      Hand chosen = byWeight(ring, isHome ? Hashes.of(object) : shareHash);
+      Hand chosen = byWeight(ring, isHome ? homeHash : shareHash);
       if (chosen == null || !isUsable.test(chosen.host)) {
         chosen = evenly(ring, Hashes.mix(shareHash), isUsable);
       }
@@ -77,7 +107,9 @@ public final class Crew {
   }
 
   public boolean choosesLike(Crew other) {
-    return rings.equals(other.rings) && home.equals(other.home);
+    return rings.equals(other.rings)
+        && home.equals(other.home)
+        && dividesHomeByShare == other.dividesHomeByShare;
   }
 
   private int ringOf(String host) {

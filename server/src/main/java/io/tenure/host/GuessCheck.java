@@ -41,8 +41,7 @@ final class GuessCheck {
   GuessCheck(HostContext shared, IntFunction<ShardClient> residences) {
     this.context = shared.context();
     this.homes = new Homes(context, shared.asker(), "host");
-    this.trials =
-        new Trials(context, homes, shared.turns(), shared.messaging()::typeNamed, this::found);
+    this.trials = new Trials(shared, homes, residences, this::found);
     this.residences = residences;
     this.known = context.meters().counter("tenure.host.guesses.known");
     this.givenUp = context.meters().counter("tenure.host.guesses.given.up");

@@ -39,6 +39,7 @@ import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
@@ -136,6 +137,13 @@ public final class Host implements Receiver {
         .every(EXPIRY_SWEEP, () -> residences.values().forEach(ShardClient::dropExpiredCalls));
     context.loop().after(LONGEST_START.toNanos(), () -> isStarting = false);
     context.loop().every(Duration.ofSeconds(TRAFFIC_SECONDS), this::measureTraffic);
+  }
+
+  /** Says which of a {@link HostDispatcher}'s hosts this is. Call it before the first tick. */
+  public void serveLoop(int number, int loops) {
+    for (int share = 0; share < Shares.COUNT; share++) {
+      shared.loopShares().set(share, Shares.loopOf(share, loops) == number);
+    }
   }
 
   /** Lets the host see how many messages wait for its loop. Call it on that loop. */

@@ -11,8 +11,17 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.Turns;
+import io.tenure.wire.Shares;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 
-/** What all of a host's tenancies and activations use. */
+/**
+ * What all of a host's tenancies and activations use.
+ *
+ * @param loopShares the shares whose calls come to this loop of the process
+ * @param namesOnTrial the unwritten names that this loop is reading, or waits to read
+ */
 public record HostContext(
     Context context,
     Turns turns,
@@ -25,6 +34,8 @@ public record HostContext(
     OverloadDetector overload,
     Messaging messaging,
     ClaimPolicy claimPolicy,
+    BitSet loopShares,
+    Set<String> namesOnTrial,
     Counter strikes,
     Counter claims,
     Counter inherited,
@@ -54,6 +65,8 @@ public record HostContext(
         new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
         messaging,
         new ClaimPolicy(),
+        Shares.all(),
+        new HashSet<>(),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.claims.inherited"),

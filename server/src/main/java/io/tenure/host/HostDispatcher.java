@@ -35,7 +35,6 @@ public record HostDispatcher(List<? extends Receiver> hosts) implements Receiver
   }
 
   private Receiver hostOf(String object) {
-    // A share goes to one loop as a whole, so that one tenancy can inherit it.
-    return hosts.get(Shares.of(object) % hosts.size());
+    return hosts.get(Shares.loopOf(Shares.of(object), hosts.size()));
   }
 }

@@ -103,6 +103,7 @@ final class HostRole {
                       lane,
                       EffectCarriers.OF_THIS_PROCESS));
       Mailbox mailbox = wiring.newMailbox(loop, host);
+      loop.execute(() -> host.serveLoop(number, threads));
       loop.execute(() -> host.watchMailbox(mailbox::length));
       if (options.has(Role.STORE)) {
         loop.execute(() -> host.watchNode(isCatchingUp));

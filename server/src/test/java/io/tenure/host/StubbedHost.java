@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -24,6 +25,7 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
@@ -34,8 +36,11 @@ import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Roster;
+import io.tenure.wire.Shares;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -55,6 +60,7 @@ public final class StubbedHost {
       new Layout(
           ClusterMap.newBuilder()
               .setVersion(1)
+              .setFormat(Formats.NEWEST)
               .addNodes(SELF)
               .addGroups(
                   Group.newBuilder()
@@ -101,16 +107,14 @@ public final class StubbedHost {
   /** For a shard whose commits take a longer way, and do not queue. */
   public Duration extraCommitTime = Duration.ZERO;
 
-  /** Claims are then answered at once, as an heir's are, and their batches commit as usual. */
+  /** The host then gets every share that it asks for, and each look finds its leases free. */
   public boolean inheritsEverything;
 
-  /** An early answer says how far the shard had got when the batch came, and takes this long. */
-  public Duration earlyAnswerDelay = Duration.ZERO;
+  public Duration lookTime = Duration.ZERO;
+  public final List<Question> looks = new ArrayList<>();
+  public final List<Batch> batches = new ArrayList<>();
 
-  /** Early answers then come from a deposed leader, which has applied none of our batches. */
-  public boolean answersEarlyFromStaleState;
-
-  /** Claims then lose in the log, whatever their early answers have said. */
+  /** Claims then lose in the log, whatever a look has said. */
   public boolean claimsLose;
 
   /** Batches then get no answer. */
@@ -120,7 +124,7 @@ public final class StubbedHost {
 
   private final List<Batch> unanswered = new ArrayList<>();
   private long linkFreeNanos;
-  private long lastAppliedBatch;
+  private final BitSet shares = new BitSet();
   private final Loop loop;
   private final Consumer<Reply> replies;
   private final Host host;
@@ -188,14 +192,15 @@ public final class StubbedHost {
       case ClaimAhead claim -> invited.add(claim.getObject());
       case Batch batch when isCutOff -> unanswered.add(batch);
       case Batch batch -> {
-        if (inheritsEverything) {
-          BatchResult early = inherited(batch);
-          loop.after(earlyAnswerDelay.toNanos(), () -> host.receive(to, early));
-        }
+        batches.add(batch);
         loop.after(commitNanos(batch), () -> host.receive(to, applied(batch)));
       }
       case Question question when question.hasFindKey() && foundKey == null ->
           keysLookedUp.add(question.getFindKey());
+      case Question question when question.hasLook() -> {
+        looks.add(question);
+        loop.after(lookTime.toNanos(), () -> host.receive(to, inherited(question)));
+      }
       case Question question when question.hasConfirmHome() -> confirmations.add(question);
       case Question question when question.hasLoad() && !loadTime.isZero() -> {
         Answer page = answer(question);
@@ -220,18 +225,36 @@ public final class StubbedHost {
     return nanos;
   }
 
-  private BatchResult inherited(Batch batch) {
-    return resultOf(batch).toBuilder()
-        .setVerdict(BatchResult.Verdict.INHERITED)
-        .setLastAppliedBatch(answersEarlyFromStaleState ? 0 : lastAppliedBatch)
-        .build();
+  private Answer inherited(Question question) {
+    Answer.Builder answer = Answer.newBuilder().setId(question.getId());
+    BatchResult.Builder result = answer.getLookBuilder();
+    question
+        .getLook()
+        .getObjectsList()
+        .forEach(
+            it ->
+                result
+                    .addClaimsBuilder()
+                    .setObject(it.getObject())
+                    .setLease(lease)
+                    .addAllKeys(
+                        Collections.nCopies(it.getKeysCount(), FoundKey.getDefaultInstance())));
+    return answer.build();
   }
 
   private BatchResult applied(Batch batch) {
     saidItIsFull = batch.getHostIsFull();
     gaveUpShares |= batch.getOperationsList().stream().anyMatch(Operation::hasGiveUpShares);
-    lastAppliedBatch = batch.getNumber();
-    BatchResult.Builder result = resultOf(batch).toBuilder();
+    for (Operation operation : batch.getOperationsList()) {
+      shares.or(Shares.decode(inheritsEverything ? operation.getTakeShares() : ByteString.EMPTY));
+      shares.andNot(Shares.decode(operation.getGiveUpShares()));
+    }
+    BitSet vacant = inheritsEverything ? Shares.all() : new BitSet();
+    vacant.andNot(shares);
+    BatchResult.Builder result =
+        resultOf(batch).toBuilder()
+            .setShares(Shares.encode(shares))
+            .setVacantShares(Shares.encode(vacant));
     if (claimsLose) {
       result.getClaimsBuilderList().forEach(it -> it.getLeaseBuilder().setTenancy(TENANCY + 1));
     }
@@ -244,7 +267,7 @@ public final class StubbedHost {
             .setShard(SHARD)
             .setTenancy(TENANCY)
             .setNumber(batch.getNumber())
-            .setHoldsShares(inheritsEverything)
+            .setIndex(batch.getNumber())
             .setVerdict(BatchResult.Verdict.APPLIED);
     for (Operation operation : batch.getOperationsList()) {
       if (operation.hasClaim()) {

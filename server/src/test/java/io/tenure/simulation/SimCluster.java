@@ -259,6 +259,7 @@ final class SimCluster {
     Address address = Address.host(node.id());
     List<Host> loops =
         IntStream.range(0, loopsPerHost).mapToObj(i -> newHost(node, address, i)).toList();
+    IntStream.range(0, loopsPerHost).forEach(i -> loops.get(i).serveLoop(i, loopsPerHost));
     node.mailboxes.put(address.mailbox(), new HostDispatcher(loops));
     if (node.id().equals(LEARNER)) {
       groups.getFirst().boot(node);

@@ -13,7 +13,6 @@ import io.tenure.wire.Hashes;
 import io.tenure.wire.Operation;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -33,7 +32,7 @@ public final class CommitStream {
   private static final long RESEND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RESEND_SOON_NANOS = Duration.ofMillis(150).toNanos();
 
-  private record Sent(Batch batch, SendTime firstSent, long lastAppliedBefore) {}
+  private record Sent(Batch batch, SendTime firstSent) {}
 
   private final HostContext shared;
   private final Context context;
@@ -129,14 +128,6 @@ public final class CommitStream {
     return open.getNumber() - inFlight.size() - 1;
   }
 
-  /** What {@link #lastApplied} was when this batch was first sent. Empty unless it is in flight. */
-  public OptionalLong lastAppliedBefore(long batch) {
-    return inFlight.stream()
-        .filter(sent -> sent.batch().getNumber() == batch)
-        .mapToLong(Sent::lastAppliedBefore)
-        .findFirst();
-  }
-
   public long unansweredNanos() {
     return inFlight.isEmpty() ? 0 : context.nanoTime() - lastProgressNanos;
   }
@@ -145,6 +136,7 @@ public final class CommitStream {
   public SendTime applied(long leaderNanos) {
     lastFullNanos = hasRoom() ? lastFullNanos : context.nanoTime();
     Sent sent = inFlight.remove();
+    assert sent.batch().getNumber() == lastApplied() : "the batches in flight have no gap";
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSent().nanos();
     window.answered(sent.batch().getSerializedSize(), tookNanos);
@@ -234,7 +226,7 @@ public final class CommitStream {
   }
 
   private void seal() {
-    long lastApplied = lastApplied();
+
     Batch batch = open.setHostIsFull(shared.isFull() || declinesClaims.getAsBoolean()).build();
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
@@ -245,7 +237,7 @@ public final class CommitStream {
       lastProgressNanos = lastSealedNanos;
     }
     var now = new SendTime(lastSealedNanos, context.loop().wallMillis());
-    inFlight.add(new Sent(batch, now, lastApplied));
+    inFlight.add(new Sent(batch, now));
     window.sent(batch.getSerializedSize());
     send(batch);
   }

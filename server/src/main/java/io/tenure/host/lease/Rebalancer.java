@@ -139,6 +139,7 @@ final class Rebalancer {
       releasesLeft--;
       releasedNanos = nowNanos;
       tenancy.shared.handovers().increment();
+      tenancy.makeWayFor(activation.object);
       activation.retire();
       // Hosts whose maps disagree would otherwise pass an idle object to and fro for ever.
       if (activation.isClosed() && activation.hasBeenCalled() && !crew.isStandby(self)) {

@@ -18,6 +18,7 @@ import io.tenure.wire.Generations;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import io.tenure.wire.Suspended;
 import io.tenure.wire.Timeouts;
@@ -122,6 +123,17 @@ public final class ShardClient {
     return tenancy == null ? 0 : tenancy.stream.extraDelayNanos();
   }
 
+  /** 0 while there is no tenancy. */
+  public long tenancyId() {
+    return tenancy == null ? 0 : tenancy.id();
+  }
+
+  /** Whether the object may be running here, even if the shard does not know that yet. */
+  public boolean runs(String object) {
+    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
+    return activation != null && activation.isGranted();
+  }
+
   /** A claim that is still on its way counts too. */
   public boolean holds(String object) {
     return tenancy != null && tenancy.activations.get(object) != null;
@@ -173,6 +185,7 @@ public final class ShardClient {
       request.reply(Status.SHARD_UNREACHABLE);
     } else if (activation != null) {
       activation.offer(request);
+      tenancy.claims.addKeyOf(request);
     } else if (departure != null
         || request.call.hasOrder()
         || !(request.call.getChosen() || shouldOwn(request.call.getObject()))) {
@@ -187,6 +200,7 @@ public final class ShardClient {
               .orElseGet(Replies.NO_MEMORY::toBuilder));
     } else {
       claim(request.call.getObject(), claimFor(request.call)).offer(request);
+      tenancy.claims.addKeyOf(request);
     }
   }
 
@@ -270,31 +284,38 @@ public final class ShardClient {
         new Tenancy(
             shared, shard, answer.getTenancy(), terms, hasLostTenancy, this::declinesClaims);
     hasLostTenancy = false;
+
     lateRenewals.tenancyOpened();
     sweep = new IdleSweep(tenancy);
     rebalancer = new Rebalancer(tenancy, crew());
     tenancy.nextBatch();
+    adjustShares();
     lastClaimNanos = nanoTime();
     List<Request> requests = List.copyOf(awaitingTenancy);
     awaitingTenancy.clear();
     requests.forEach(this::offer);
   }
 
+  /** Other hosts would have to wait for the shares of one that turns their objects away. */
+  private void adjustShares() {
+    tenancy.shares.adjust(departure == null && !declinesClaims());
+  }
+
   public void receive(BatchResult result) {
-    if (tenancy == null || result.getTenancy() != tenancy.id()) {
+    if (tenancy == null
+        || result.getTenancy() != tenancy.id()
+        || result.getVerdict() == BatchResult.Verdict.INHERITED) {
       return;
     }
     long next = tenancy.lastAppliedBatch() + 1;
-    if (result.getVerdict() != BatchResult.Verdict.INHERITED) {
-      commitNanos = Duration.ofMillis(result.getCommitMillis()).toNanos();
-      fit.heard(commitNanos, nanoTime());
-    }
+    commitNanos = Duration.ofMillis(result.getCommitMillis()).toNanos();
+    fit.heard(commitNanos, nanoTime());
     switch (result.getVerdict()) {
       case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
-      case INHERITED -> tenancy.inherited(result);
+
       case APPLIED -> {
         if (result.getNumber() == next && tenancy.hasLostEarlyClaim(result)) {
-          giveUp("has gone back on an early answer");
+          giveUp("has put off an inherited claim");
         } else if (result.getNumber() == next) {
           isReturning = false;
           hasSeenHomeLead = hasSeenHomeLead || !isHomeLedFromAfar();
@@ -324,6 +345,7 @@ public final class ShardClient {
     }
     ended.end();
     hasLostTenancy = true;
+
     boolean reopens = isAtFront() && departure == null;
     isReturning = reopens && ended.lapsedNanos() > stretchedTimeouts().shardUnreachableNanos();
     if (reopens) {
@@ -343,12 +365,15 @@ public final class ShardClient {
     Activation activation = tenancy.activations.get(contested.getObject());
     if (contested.getIsShare()) {
       shared.sharesContested().increment();
-      tenancy.inheritance.contest(contested.getObject());
+      tenancy.shares.makeWay(Shares.of(contested.getObject()));
     } else if (activation != null
         && activation.isGranted()
         && (contested.getIsMoving()
             || (contested.getInsists() && activation.hasServedFor(LEAST_TURN_NANOS))
             || isUncalled(activation))) {
+      if (!contested.getIsMoving()) {
+        tenancy.makeWayFor(activation.object);
+      }
       activation.retire();
     }
   }
@@ -401,6 +426,9 @@ public final class ShardClient {
     if (isUnreachable()) {
       turnAwayClaimants();
     }
+    if (tenancy != null) {
+      adjustShares();
+    }
     if (departure != null) {
       if (tenancy != null && departure.windDown(tenancy)) {
         Tenancy ended = tenancy;
@@ -423,8 +451,8 @@ public final class ShardClient {
     boolean isNeeded = keepsOne || !tenancy.isUnused() || nanoTime() - lastClaimNanos < STAY_NANOS;
     tenancy.stream.tick(isNeeded);
     if (!isNeeded && tenancy.stream.isEmpty()) {
-      // It holds no lease, so it can simply be left to run out.
-      tenancy = null;
+      // If it were left to run out, shares could pass to it that nobody would serve.
+      end();
     } else if (tenancy.isValid()) {
       sweep.tick();
       rebalancer.tick(crew());
@@ -445,13 +473,17 @@ public final class ShardClient {
     }
   }
 
-  /** It is dead here before the shard is told, since the shard will then wait for no clock. */
   private void giveUp(String why) {
     log.warn("Shard {} {}: giving up {} objects", shard, why, activationCount());
     shared.tenanciesLost().increment();
+    hasLostTenancy = true;
+    end();
+  }
+
+  /** It is dead here before the shard is told, since the shard will then wait for no clock. */
+  private void end() {
     Tenancy ended = tenancy;
     tenancy = null;
-    hasLostTenancy = true;
     ended.giveUp();
     shared.asker().ask(shard, Question.newBuilder().setEndTenancy(ended.id()), () -> true, _ -> {});
   }

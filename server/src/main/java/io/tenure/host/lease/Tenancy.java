@@ -21,6 +21,7 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Release;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -40,7 +41,8 @@ public final class Tenancy {
 
   public final HostContext shared;
   final CommitStream stream;
-  final Inheritance inheritance;
+  final HeldShares shares;
+  final Claims claims = new Claims(this);
   public final Loads loads;
   public final RecentKeys recentKeys = new RecentKeys();
   public final Activations activations;
@@ -73,7 +75,7 @@ public final class Tenancy {
     this.activations = new Activations(shared.context().random().nextLong());
     this.clock = new TenancyClock(terms.getLengthMillis(), shared.context().loop());
     this.stream = new CommitStream(shared, shard, id, declinesClaims);
-    this.inheritance = new Inheritance(stream, followsLostOne, declinesClaims);
+    this.shares = new HeldShares(shared, shard, stream, followsLostOne, claims::sharesGivenUp);
     this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
     this.loads = new Loads(this, shared.memory());
   }
@@ -129,17 +131,15 @@ public final class Tenancy {
   Activation claim(String object, Claim.Builder claim) {
     var activation = new Activation(this, object);
     activations.add(activation);
-    sendClaim(object, claim);
+    claims.begin(activation, claim);
     return activation;
   }
 
-  private void sendClaim(String object, Claim.Builder claim) {
-    shared.claims().increment();
-    stream.add(
-        Operation.newBuilder()
-            .setObject(object)
-            .setClaim(claim.setWantsShare(inheritance.wantsShareOf(object)))
-            .build());
+  /** Lets another host claim the object once it is released. */
+  void makeWayFor(String object) {
+    if (shares.holds(Shares.of(object))) {
+      shares.makeWay(Shares.of(object));
+    }
   }
 
   public void release(Activation activation) {
@@ -193,10 +193,12 @@ public final class Tenancy {
     shared.asker().ask(shard, question.setMinIndex(reachedIndex), wanted, then);
   }
 
-  /**
-   * Whether a claim that was answered early has not won after all, so that its object must not be
-   * heard.
-   */
+  /** What is read from now on must include this much of the log. */
+  void reach(long index) {
+    reachedIndex = Math.max(reachedIndex, index);
+  }
+
+  /** Whether a leader has put off an inherited claim, so that its object must not be heard. */
   boolean hasLostEarlyClaim(BatchResult result) {
     return result.getClaimsList().stream()
         .filter(claim -> claim.getLease().getTenancy() != id)
@@ -208,31 +210,17 @@ public final class Tenancy {
   void applied(BatchResult result) {
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
-    reachedIndex = Math.max(reachedIndex, result.getIndex());
-    inheritance.applied(result, nanoTime());
+    reach(result.getIndex());
+    shares.applied(result);
     gate.release();
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
+    claims.applied(result.getNumber());
     result.getClaimsList().forEach(this::decided);
     checkWindow();
     stalled.wake(this::mayRun);
     if (!isValid()) {
       // The answer took too long to be of use, so renew at once.
       stream.nextBatch();
-    }
-  }
-
-  /** These objects' turns need not wait for their claims, since a share has the leases already. */
-  void inherited(BatchResult early) {
-    if (!inheritance.accepts(early, nanoTime())) {
-      return;
-    }
-    reachedIndex = Math.max(reachedIndex, early.getIndex());
-    for (ClaimResult claim : early.getClaimsList()) {
-      Activation activation = activations.get(claim.getObject());
-      if (!activation.isGranted()) {
-        shared.inherited().increment();
-        activation.granted(claim, early.getNumber());
-      }
     }
   }
 
@@ -254,8 +242,8 @@ public final class Tenancy {
       activations.remove(activation);
       activation.close(NOT_HERE);
     } else if (claim.getHolder().isEmpty()) {
-      // The claim was put off, the lease has just become free, or a move is in its last moments.
-      sendClaim(claim.getObject(), Claim.newBuilder());
+      // The claim was put off, an heir has yet to make way, or a move is in its last moments.
+      claims.send(claim.getObject(), Claim.newBuilder());
     } else {
       activations.remove(activation);
       activation.close(
@@ -284,6 +272,7 @@ public final class Tenancy {
   void end() {
     gate.abandon();
     loads.end();
+    claims.end();
     activations.removeAll().forEach(activation -> activation.close(NOT_HERE));
   }
 }

@@ -55,7 +55,7 @@ final class Trial {
 
   private void take() {
     Timeouts timeouts = trials.timeouts();
-    held = new HeldName(trials.context, trials.homes, object, timeouts);
+    held = new HeldName(trials.context, trials.homes, object, trials.tenancyFor(object), timeouts);
     patienceNanos = Math.max(PATIENCE_NANOS, timeouts.tenancyNanos());
     askedNanos = trials.context.nanoTime();
     confirmed = waiting.size();

@@ -3,8 +3,10 @@ package io.tenure.host.object;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
+import io.tenure.host.HostContext;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
+import io.tenure.host.lease.ShardClient;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
@@ -17,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -38,6 +42,8 @@ public final class Trials {
   final Function<String, ObjectType> types;
   final ObjIntConsumer<Request> found;
 
+  private final IntFunction<ShardClient> shards;
+  private final Set<String> namesOnTrial;
   private final Map<String, Trial> byName = new LinkedHashMap<>();
 
   /** Such a name has no stored lease to keep its strikes in, so only this host knows of them. */
@@ -47,15 +53,16 @@ public final class Trials {
 
   /** {@code found} takes back a read whose name turns out to have a home, with that shard. */
   public Trials(
-      Context context,
+      HostContext shared,
       Homes homes,
-      Turns turns,
-      Function<String, ObjectType> types,
+      IntFunction<ShardClient> shards,
       ObjIntConsumer<Request> found) {
-    this.context = context;
+    this.context = shared.context();
     this.homes = homes;
-    this.turns = turns;
-    this.types = types;
+    this.turns = shared.turns();
+    this.types = shared.messaging()::typeNamed;
+    this.namesOnTrial = shared.namesOnTrial();
+    this.shards = shards;
     this.found = found;
     this.longLeasesUntilNanos = context.nanoTime();
   }
@@ -72,8 +79,29 @@ public final class Trials {
     } else if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);
     } else {
-      byName.computeIfAbsent(request.call.getObject(), it -> new Trial(this, it)).offer(request);
+      read(request);
     }
+  }
+
+  /**
+   * A generated name may run here as an inherited object while its shard still takes it for unused.
+   * So it is this loop that keeps its own trial of a name apart from its own start of it.
+   */
+  private void read(Request request) {
+    String object = request.call.getObject();
+    int home = context.layout().generatedHome(object);
+    if (home != 0 && shards.apply(home).runs(object)) {
+      found.accept(request, home);
+    } else {
+      namesOnTrial.add(object);
+      byName.computeIfAbsent(object, it -> new Trial(this, it)).offer(request);
+    }
+  }
+
+  /** This loop's tenancy on the shard of a generated name, or else 0. */
+  long tenancyFor(String object) {
+    int home = context.layout().generatedHome(object);
+    return home == 0 ? 0 : shards.apply(home).tenancyId();
   }
 
   /** Binding them may run the user's code, so it takes a turn, which returns nothing. */
@@ -114,6 +142,7 @@ public final class Trials {
 
   void ended(String object) {
     byName.remove(object);
+    namesOnTrial.remove(object);
   }
 
   Optional<Outcome> quarantineRefusal(String object) {

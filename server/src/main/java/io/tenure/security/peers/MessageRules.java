@@ -136,6 +136,7 @@ public final class MessageRules {
     allow(Question.KindCase.OPEN_TENANCY, HOST);
     allow(Question.KindCase.END_TENANCY, HOST);
     allow(Question.KindCase.LOAD, HOST);
+    allow(Question.KindCase.LOOK, HOST);
     allow(Question.KindCase.FIND_KEY, HOST);
     allow(Question.KindCase.READ_EVENTS, EDGE);
     allow(Question.KindCase.DESCRIBE, EDGE);

@@ -69,7 +69,8 @@ public final class Partition implements Machine {
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
     this.lookups = new Lookups(parts, leadership, this::homeOf);
     this.snapshots = new HeldSnapshots(parts, leadership, HomeExporter::read);
-    this.trials = new TrialLeases(parts, leadership, this::proposeTrial, this::answerTrial);
+    this.trials =
+        new TrialLeases(parts, leadership, this::proposeTrial, this::answerTrial, _ -> true);
   }
 
   @Override

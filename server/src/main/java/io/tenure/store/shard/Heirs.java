@@ -1,72 +1,206 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
+import io.tenure.raft.api.Records;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.HeirTable;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Leases by share: who holds the leases that a lost host left behind.
+ * Leases by share: which tenancy may take the free leases in each {@linkplain Shares share}.
  *
- * <p>A lease is an <em>orphan</em> if its tenancy ended without releasing it. The first tenancy to
- * win an orphan becomes the heir to that name's {@linkplain Shares share}, and so holds every
- * orphan in it. Nobody else can win one of those until the heir gives the share up or ends. The
- * heir's own claims of them are therefore certain to win, and it need not wait for their commit. A
- * share never covers a lease that is held or was released, so the two kinds of grant cannot
- * overlap. {@code testing/models/shares.pml} checks this.
+ * <p>The log gives a share to at most one living tenancy, its <em>heir</em>. Until the heir gives
+ * the share up or ends, nobody else can win a free lease in it, and no move can freeze or replace
+ * one. What the heir has seen of a free lease therefore stays true until the heir itself acts, so
+ * it may run the object before its claim is logged. A share never covers a lease that a living
+ * tenancy holds. {@code testing/models/standing.pml} checks these rules.
+ *
+ * <p>Hosts before 0.3.0 ask for a weaker kind of share, which covers only <em>orphans</em>: leases
+ * whose tenancy ended without releasing them. Those shares are kept in the tenancy's own record. A
+ * share has an heir of one kind or the other, and never both.
  */
-record Heirs(Tenancies tenancies) {
+final class Heirs {
+  private static final class Heir {
+    final BitSet shares = new BitSet();
+    BitSet succeedsTo = new BitSet();
+
+    // Every result of a batch carries these two, so they are encoded only when they change.
+    ByteString encodedShares = ByteString.EMPTY;
+    ByteString encodedClosed = ByteString.EMPTY;
+  }
+
+  private final Table table;
+  private final Tenancies tenancies;
+
+  /** Oldest tenancy first. */
+  private final Map<Long, Heir> byTenancy = new TreeMap<>();
+
+  private final long[] tenancyByShare = new long[Shares.COUNT];
+  private BitSet open = Shares.all();
+  private BitSet vacant;
+  private ByteString encodedVacant;
+  private boolean isChanged;
+
+  Heirs(Table table, Tenancies tenancies) {
+    this.table = table;
+    this.tenancies = tenancies;
+    for (var stored : Records.parse(HeirTable.parser(), table.get(Rows.heirs())).getHeirsList()) {
+      Heir heir = recordOf(stored.getTenancy());
+      heir.shares.or(Shares.decode(stored.getShares()));
+      heir.succeedsTo = Shares.decode(stored.getSucceedsTo());
+    }
+    reindex();
+  }
+
+  /** Only these shares are granted or looked at. The heirs to others are told to give them up. */
+  void setOpen(BitSet shares) {
+    open = (BitSet) shares.clone();
+    reindex();
+  }
+
+  /** Returns null if the share has no heir of either kind. */
+  TenancyRecord heirOf(int share) {
+    return tenancies.find(tenancyByShare[share]);
+  }
+
+  /** The tenancy that alone may take this lease. Null if it is held, or if anybody may take it. */
+  TenancyRecord heirTo(String object, Lease lease) {
+    int share = Shares.of(object);
+    TenancyRecord heir = heirOf(share);
+    boolean isCovered =
+        heir != null && (lease.getTenancy() == 0 ? has(heir.getId(), share) : isOrphan(lease));
+    return isCovered ? heir : null;
+  }
+
+  /** Whether the tenancy may be told of this object's lease in a look, if that is free. */
+  boolean mayLookAt(String object, long tenancy) {
+    int share = Shares.of(object);
+    return open.get(share) && has(tenancy, share);
+  }
+
+  private boolean has(long tenancy, int share) {
+    Heir heir = byTenancy.get(tenancy);
+    return heir != null && heir.shares.get(share);
+  }
+
   boolean isOrphan(Lease lease) {
     return lease.getTenancy() != 0 && tenancies.find(lease.getTenancy()) == null;
   }
 
-  /** The same question as of now, for another thread to ask later. */
-  Predicate<Lease> orphansAsOfNow() {
-    var alive = tenancies.alive().stream().map(TenancyRecord::getId).collect(Collectors.toSet());
-    long last = tenancies.last();
-    return lease ->
-        lease.getTenancy() != 0
-            && lease.getTenancy() <= last
-            && !alive.contains(lease.getTenancy());
-  }
-
-  /** Returns null if the name's share has no heir. */
-  TenancyRecord heirTo(String object) {
-    for (TenancyRecord tenancy : tenancies.alive()) {
-      if (inherits(tenancy, object)) {
-        return tenancy;
-      }
+  /** Gives the tenancy those of the shares that are vacant. */
+  void take(long tenancy, ByteString wanted) {
+    BitSet granted = Shares.decode(wanted);
+    granted.and(vacant);
+    if (!granted.isEmpty()) {
+      recordOf(tenancy).shares.or(granted);
+      isChanged = true;
+      reindex();
     }
-    return null;
   }
 
-  static boolean inherits(TenancyRecord tenancy, String object) {
-    ByteString bits = tenancy.getShares();
-    int share = Shares.of(object);
-    return share / Byte.SIZE < bits.size()
-        && (bits.byteAt(share / Byte.SIZE) >> (share % Byte.SIZE) & 1) != 0;
+  void succeedTo(long tenancy, ByteString shares) {
+    recordOf(tenancy).succeedsTo = Shares.decode(shares);
+    isChanged = true;
   }
 
-  void grant(long tenancy, String object) {
-    BitSet shares = sharesOf(tenancy);
-    shares.set(Shares.of(object));
-    save(tenancy, shares);
+  /** For a host before 0.3.0, which has won an orphan in a share that has no heir. */
+  void takeOrphans(long tenancy, String object) {
+    if (vacant.get(Shares.of(object))) {
+      BitSet shares = Shares.decode(tenancies.find(tenancy).getShares());
+      shares.set(Shares.of(object));
+      tenancies.setShares(tenancy, Shares.encode(shares));
+      reindex();
+    }
   }
 
   void giveUp(long tenancy, ByteString bits) {
-    BitSet shares = sharesOf(tenancy);
-    shares.andNot(BitSet.valueOf(bits.asReadOnlyByteBuffer()));
-    save(tenancy, shares);
+    BitSet shares = Shares.decode(bits);
+    BitSet ofOrphans = Shares.decode(tenancies.find(tenancy).getShares());
+    ofOrphans.andNot(shares);
+    tenancies.setShares(tenancy, Shares.encode(ofOrphans));
+    Heir heir = byTenancy.get(tenancy);
+    if (heir != null) {
+      heir.shares.andNot(shares);
+      isChanged = true;
+    }
+    reindex();
   }
 
-  private BitSet sharesOf(long tenancy) {
-    return BitSet.valueOf(tenancies.find(tenancy).getShares().asReadOnlyByteBuffer());
+  /** Passes each share of a tenancy that has just ended to the oldest that is next in line. */
+  void ended(long tenancy) {
+    Heir late = byTenancy.remove(tenancy);
+    if (late != null) {
+      late.shares.and(open);
+      for (Heir successor : byTenancy.values()) {
+        var passed = (BitSet) late.shares.clone();
+        passed.and(successor.succeedsTo);
+        successor.shares.or(passed);
+        late.shares.andNot(passed);
+      }
+      isChanged = true;
+    }
+    reindex();
   }
 
-  private void save(long tenancy, BitSet shares) {
-    tenancies.setShares(tenancy, ByteString.copyFrom(shares.toByteArray()));
+  /** Tells a tenancy which shares it has, could take, and must give up. */
+  void describe(long tenancy, BatchResult.Builder result) {
+    result.setVacantShares(encodedVacant);
+    Heir heir = byTenancy.get(tenancy);
+    if (heir != null) {
+      result.setShares(heir.encodedShares).setClosedShares(heir.encodedClosed);
+    }
+  }
+
+  /** To be called just before the table commits. */
+  void stage() {
+    if (isChanged) {
+      isChanged = false;
+      HeirTable.Builder all = HeirTable.newBuilder();
+      byTenancy.forEach(
+          (tenancy, heir) ->
+              all.addHeirsBuilder()
+                  .setTenancy(tenancy)
+                  .setShares(heir.encodedShares)
+                  .setSucceedsTo(Shares.encode(heir.succeedsTo)));
+      table.put(Rows.heirs(), all.build().toByteArray());
+    }
+  }
+
+  private Heir recordOf(long tenancy) {
+    assert tenancies.find(tenancy) != null : "only a living tenancy is an heir";
+    return byTenancy.computeIfAbsent(tenancy, _ -> new Heir());
+  }
+
+  /** Works out again all that follows from the tenancies' sets of shares. */
+  private void reindex() {
+    Arrays.fill(tenancyByShare, 0);
+    vacant = (BitSet) open.clone();
+    for (TenancyRecord tenancy : tenancies.alive()) {
+      index(tenancy.getId(), Shares.decode(tenancy.getShares()));
+    }
+    byTenancy.forEach(
+        (tenancy, heir) -> {
+          index(tenancy, heir.shares);
+          var closed = (BitSet) heir.shares.clone();
+          closed.andNot(open);
+          heir.encodedShares = Shares.encode(heir.shares);
+          heir.encodedClosed = Shares.encode(closed);
+        });
+    encodedVacant = Shares.encode(vacant);
+  }
+
+  private void index(long tenancy, BitSet shares) {
+    for (int share = shares.nextSetBit(0); share >= 0; share = shares.nextSetBit(share + 1)) {
+      assert tenancyByShare[share] == 0 : "a share has one heir at most";
+      tenancyByShare[share] = tenancy;
+    }
+    vacant.andNot(shares);
   }
 }

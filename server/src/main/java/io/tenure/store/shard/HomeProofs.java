@@ -54,6 +54,11 @@ final class HomeProofs {
     return areRequired;
   }
 
+  /** Whether every leader admits a claim of this name, even if it has never been written. */
+  boolean needsNoProof(String object) {
+    return !areRequired || groups.generatedHome(object) == shard;
+  }
+
   /** Whether a claim of this name may be logged. If not, this sets about finding out. */
   boolean admitsClaim(String object) {
     if (!areRequired) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -50,6 +51,17 @@ final class Leases {
   /** As of the last commit. */
   Lease committed(String object) {
     return read(Rows.lease(object));
+  }
+
+  /** The same, for a lease that an entry will soon need. */
+  Lease keepCommitted(String object) {
+    byte[] row = Rows.lease(object);
+    byte[] value = cache.get(row);
+    if (value == null) {
+      value = Objects.requireNonNullElse(table.get(row), new byte[0]);
+      cache.put(row, value);
+    }
+    return Records.parse(Lease.parser(), value);
   }
 
   /** Reading a row leaves it in the table's own cache. */

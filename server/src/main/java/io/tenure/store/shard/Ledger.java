@@ -16,8 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * The rules by which a shard takes or refuses a batch. This is the fence: whatever a host believes,
@@ -36,12 +34,12 @@ final class Ledger {
   final MoveRules moves;
   private final Table table;
   final Leases leases;
-  private final Heirs heirs;
+  final Heirs heirs;
 
   Ledger(Table table, int eventsKept, LongSupplier leaseCacheBytes) {
     this.table = table;
     this.tenancies = new Tenancies(table);
-    this.heirs = new Heirs(tenancies);
+    this.heirs = new Heirs(table, tenancies);
     this.contents = new Contents(table, eventsKept);
     this.keys = new KeyRecords(table);
     this.alarms = new AlarmIndex(table);
@@ -81,7 +79,7 @@ final class Ledger {
       return Verdict.FENCED;
     }
     leases.openAll(batch.getOperationsList());
-    if (!passesFence(batch)) {
+    if (!passesFence(batch, tenancy)) {
       return Verdict.FENCED;
     }
     tenancies.renew(tenancy, batch.getNumber());
@@ -92,32 +90,62 @@ final class Ledger {
         case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
         case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
+        case TAKE_SHARES -> heirs.take(batch.getTenancy(), operation.getTakeShares());
+        case SUCCEED_TO_SHARES ->
+            heirs.succeedTo(batch.getTenancy(), operation.getSucceedToShares());
         case KIND_NOT_SET -> throw new IllegalStateException("an operation of a later version");
       }
     }
     return Verdict.APPLIED;
   }
 
-  private boolean passesFence(Batch batch) {
-    // The sequence that each object has reached within the batch; -1 once its lease has changed.
-    Map<String, Long> reached = HashMap.newHashMap(batch.getOperationsCount());
+  /** Where an object's commits have got to within one batch. */
+  private record Position(long epoch, long sequence) {
+    /** The tenancy does not hold the lease, or cannot know that it does. */
+    static final Position NOWHERE = new Position(-1, -1);
+
+    boolean isFollowedBy(Commit commit) {
+      return !equals(NOWHERE) && commit.getEpoch() == epoch && commit.getSequence() == sequence + 1;
+    }
+  }
+
+  private boolean passesFence(Batch batch, TenancyRecord tenancy) {
+    Map<String, Position> reached = HashMap.newHashMap(batch.getOperationsCount());
     for (Operation operation : batch.getOperationsList()) {
       String object = operation.getObject();
-      if (!operation.hasCommit()) {
-        reached.put(object, -1L);
-        continue;
+      long inheritedEpoch = operation.getClaim().getInheritedEpoch();
+      Position position = reached.get(object);
+      if (operation.hasCommit()) {
+        Commit commit = operation.getCommit();
+        if (!(position != null ? position : positionOf(object, tenancy)).isFollowedBy(commit)) {
+          return false;
+        }
+        reached.put(object, new Position(commit.getEpoch(), commit.getSequence()));
+      } else if (inheritedEpoch != 0) {
+        Lease lease = leases.of(object);
+        if (position != null
+            || !inherits(tenancy, object, lease)
+            || inheritedEpoch != nextEpoch(lease, tenancy)) {
+          return false;
+        }
+        reached.put(object, new Position(inheritedEpoch, lease.getSequence()));
+      } else {
+        reached.put(object, Position.NOWHERE);
       }
-      Commit commit = operation.getCommit();
-      Lease lease = leases.of(object);
-      long sequence = reached.getOrDefault(object, lease.getSequence());
-      if (!holds(lease, batch.getTenancy(), commit.getEpoch())
-          || sequence < 0
-          || commit.getSequence() != sequence + 1) {
-        return false;
-      }
-      reached.put(object, commit.getSequence());
     }
     return true;
+  }
+
+  private Position positionOf(String object, TenancyRecord tenancy) {
+    Lease lease = leases.of(object);
+    return lease.getTenancy() == tenancy.getId()
+        ? new Position(lease.getEpoch(), lease.getSequence())
+        : Position.NOWHERE;
+  }
+
+  private boolean inherits(TenancyRecord tenancy, String object, Lease lease) {
+    TenancyRecord heir = heirs.heirTo(object, lease);
+    return heir != null && heir.getId() == tenancy.getId() && !MoveRules.isBlocked(lease);
   }
 
   private static boolean holds(Lease lease, long tenancy, long epoch) {
@@ -126,24 +154,33 @@ final class Ledger {
 
   private void claim(String object, long claimant, Claim claim) {
     Lease lease = leases.of(object);
-    if (MoveRules.isBlocked(lease)) {
+    TenancyRecord heir = heirs.heirTo(object, lease);
+    boolean isOrphan = heirs.isOrphan(lease);
+    boolean isAnothers = lease.getTenancy() != 0 && lease.getTenancy() != claimant && !isOrphan;
+    if (MoveRules.isBlocked(lease) || isAnothers || (heir != null && heir.getId() != claimant)) {
+      assert claim.getInheritedEpoch() == 0 : "the fence passes only an inherited claim that wins";
       return;
-    } else if (heirs.isOrphan(lease)) {
-      TenancyRecord heir = heirs.heirTo(object);
-      if (heir != null && heir.getId() != claimant) {
-        return;
-      } else if (heir == null && claim.getWantsShare()) {
-        heirs.grant(claimant, object);
-      }
-    } else if (lease.getTenancy() != 0 && lease.getTenancy() != claimant) {
-      return;
+    }
+    if (isOrphan && claim.getWantsShare()) {
+      heirs.takeOrphans(claimant, object);
     }
     leases.put(object, claimed(lease, tenancies.find(claimant)).build());
   }
 
   private static Lease.Builder claimed(Lease lease, TenancyRecord claimant) {
-    long lastEpoch = Math.max(lease.getEpoch(), claimant.getTerms().getEpochFloor());
-    return lease.toBuilder().setTenancy(claimant.getId()).setEpoch(lastEpoch + 1);
+    return lease.toBuilder().setTenancy(claimant.getId()).setEpoch(nextEpoch(lease, claimant));
+  }
+
+  private static long nextEpoch(Lease lease, TenancyRecord claimant) {
+    return Math.max(lease.getEpoch(), claimant.getTerms().getEpochFloor()) + 1;
+  }
+
+  /** Frees a tenancy's leases and passes on its shares, unless a later batch has renewed it. */
+  void end(long tenancy, long lastBatch) {
+    tenancies.end(tenancy, lastBatch);
+    if (tenancies.find(tenancy) == null) {
+      heirs.ended(tenancy);
+    }
   }
 
   private void release(String object, long tenancy, long epoch) {
@@ -177,6 +214,7 @@ final class Ledger {
   /** Ends a log entry, and makes what it did readable. */
   void commit(long index) {
     tenancies.stage();
+    heirs.stage();
     leases.stage();
     table.commit(index);
   }
@@ -185,8 +223,7 @@ final class Ledger {
   ClaimResult.Builder describe(String object) {
     Lease lease = leases.committed(object);
     TenancyRecord holder = tenancies.find(lease.getTenancy());
-    TenancyRecord heir =
-        heirs.isOrphan(lease) && !MoveRules.isBlocked(lease) ? heirs.heirTo(object) : null;
+    TenancyRecord heir = MoveRules.isBlocked(lease) ? null : heirs.heirTo(object, lease);
     return ClaimResult.newBuilder()
         .setHeir(heir == null ? "" : heir.getHost())
         .setObject(object)
@@ -198,42 +235,25 @@ final class Ledger {
     return leases.committed(object);
   }
 
-  /**
-   * Has the leases that a batch claims fetched from disk while it goes through the log. Those that
-   * its tenancy has inherited are passed on, from another thread, as the claims will leave them.
-   * The batch must not be {@linkplain #settled settled}.
-   */
-  void prepare(Batch batch, Consumer<List<ClaimResult>> onInherited) {
-    TenancyRecord claimant = tenancies.find(batch.getTenancy());
-    List<String> inShares = new ArrayList<>();
-    List<String> others = new ArrayList<>();
+  /** Has the leases that a batch claims fetched from disk while it goes through the log. */
+  void prepare(Batch batch) {
+    List<String> claimed = new ArrayList<>(0);
     for (Operation operation : batch.getOperationsList()) {
-      if (operation.hasClaim()) {
-        String object = operation.getObject();
-        (claimant != null && Heirs.inherits(claimant, object) ? inShares : others).add(object);
+      if (operation.hasClaim() && operation.getClaim().getInheritedEpoch() == 0) {
+        claimed.add(operation.getObject());
       }
     }
-    leases.fetchAhead(others);
-    if (!inShares.isEmpty()) {
-      // Only the heir can change an orphan, so one that is read later is still as it is now.
-      Predicate<Lease> isOrphan = heirs.orphansAsOfNow().and(lease -> !MoveRules.isBlocked(lease));
-      leases.readAside(
-          inShares,
-          found ->
-              onInherited.accept(
-                  IntStream.range(0, found.size())
-                      .filter(i -> isOrphan.test(found.get(i)))
-                      .mapToObj(i -> inherited(inShares.get(i), found.get(i), claimant))
-                      .toList()));
-    }
+    leases.fetchAhead(claimed);
   }
 
-  private static ClaimResult inherited(String object, Lease lease, TenancyRecord heir) {
-    return ClaimResult.newBuilder()
-        .setObject(object)
-        .setLease(claimed(lease, heir).clearSmallState())
-        .setState(StateRows.inLease(lease))
-        .build();
+  /** The lease as the tenancy's claim will leave it. Empty unless that claim is certain to win. */
+  Optional<ClaimResult.Builder> inheritance(String object, Lease lease, TenancyRecord tenancy) {
+    return heirs.mayLookAt(object, tenancy.getId()) && inherits(tenancy, object, lease)
+        ? Optional.of(
+            ClaimResult.newBuilder()
+                .setObject(object)
+                .setLease(claimed(lease, tenancy).clearSmallState()))
+        : Optional.empty();
   }
 
   /** Says on another thread whether the name has ever had a lease here. It may also never say. */

@@ -162,7 +162,7 @@ final class MoveRules {
 
   /** An heir may be running the object although the log does not show that yet. */
   private boolean hasHeir(String object, Lease lease) {
-    return heirs.isOrphan(lease) && heirs.heirTo(object) != null;
+    return heirs.heirTo(object, lease) != null && (heirs.isOrphan(lease) || !isBlocked(lease));
   }
 
   private void save(MoveRecord.Builder builder) {

@@ -83,6 +83,7 @@ final class OutgoingMove {
   /** To be called right after the entry that began the move. */
   void beginCopy(int target) {
     phase = Phase.SENDING_ROWS;
+    moves.askHeirToLetGo(id.object());
     Lease lease = moves.ledger.lease(id.object());
     MovePiece.Builder first = MovePiece.newBuilder().setLease(lease.toByteString());
     if (ObjectReader.hasRows(lease)) {

@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -40,7 +41,7 @@ final class Reservations {
   }
 
   /**
-   * An heir's claim is never put off, since some leader may have told it early that it will win.
+   * Whether the lease is being kept for another host.
    *
    * @param claimant null if that tenancy has ended
    */
@@ -49,6 +50,8 @@ final class Reservations {
     return reservation != null
         && claimant != null
         && !reservation.host().equals(claimant.getHost())
-        && !Heirs.inherits(claimant, object);
+
+        // A leader before 0.3.0 may have told this claimant that it will win.
+        && !Shares.decode(claimant.getShares()).get(Shares.of(object));
   }
 }

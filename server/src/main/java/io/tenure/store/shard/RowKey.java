@@ -37,7 +37,7 @@ sealed interface RowKey {
   record Unknown() implements RowKey {}
 
   static RowKey of(byte[] key) {
-    if (Arrays.equals(key, Rows.tenancies())
+    if (startsWith(key, Rows.tenancies())
         || Arrays.equals(key, Rows.keyClock())
         || startsWith(key, Rows.alarms())
         || startsWith(key, Rows.deadLetters())

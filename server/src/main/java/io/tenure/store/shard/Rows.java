@@ -24,6 +24,10 @@ final class Rows {
     return new byte[] {'t'};
   }
 
+  static byte[] heirs() {
+    return new byte[] {'t', 'h'};
+  }
+
   static byte[] keyClock() {
     return new byte[] {'c'};
   }

@@ -34,7 +34,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -58,6 +57,7 @@ public final class Shard implements Machine {
   private final Moves moves;
   private final HomeProofs homes;
   private final UnusedNames unused;
+  private final Looks looks;
   private final TenancyAdmission admission;
   private long lastTickNanos;
 
@@ -96,6 +96,7 @@ public final class Shard implements Machine {
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
+    this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.queries =
         new Queries(
@@ -170,30 +171,30 @@ public final class Shard implements Machine {
     } else {
       Command.Builder command = unused.commandFor(host.node(), batch, reservations);
       switch (batcher.offer(command, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
-        // Only a claim that is in the log is certain to win, and may be answered early.
-        case LOGGED -> ledger.prepare(command.getBatch(), earlyAnswerTo(host, batch));
+        case LOGGED -> ledger.prepare(command.getBatch());
         case LOGGED_BEFORE -> {}
         case FOLLOWS_GAP -> report(host.node(), batch, Verdict.GAP);
       }
     }
   }
 
-  /** Says how far this replica has got now, since the host must judge whether that is enough. */
-  private Consumer<List<ClaimResult>> earlyAnswerTo(Address host, Batch batch) {
-    long index = parts.table().appliedIndex();
-    long lastAppliedBatch = ledger.tenancies.lastBatchOf(batch.getTenancy());
-    // The claim of a name that was never written may have been put off, and is not certain to win.
-    boolean needsCommit = homes.areRequired();
-    return inherited -> {
-      List<ClaimResult> claims =
-          inherited.stream().filter(it -> !needsCommit || it.getLease().getSequence() > 0).toList();
-      if (!claims.isEmpty()) {
-        BatchResult.Builder early = resultOf(batch, Verdict.INHERITED).addAllClaims(claims);
-        parts
-            .outbox()
-            .send(host, early.setIndex(index).setLastAppliedBatch(lastAppliedBatch).build());
-      }
-    };
+  /** The asker names the index of all that it knows to be applied, so no answer misses that. */
+  private void look(Address host, Question question) {
+    long tenancy = question.getLook().getTenancy();
+    if (parts.table().appliedIndex() < question.getMinIndex()) {
+      leadership.decline(host, question);
+    } else if (Looks.isSound(question.getLook()) && !isAnothers(tenancy, host)) {
+      looks.answer(
+          host,
+          question,
+          inherited -> {
+            BatchResult.Builder result =
+                resultOf(Batch.newBuilder().setTenancy(tenancy).build(), Verdict.INHERITED)
+                    .setIndex(parts.table().appliedIndex())
+                    .addAllClaims(inherited);
+            answer(host, question, Answer.newBuilder().setLook(result).build());
+          });
+    }
   }
 
   private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
@@ -219,6 +220,8 @@ public final class Shard implements Machine {
     } else if (!leadership.leads() && !question.hasReadEvents()) {
       // Events never change, so any replica that has them may hand them out.
       leadership.decline(asker, question);
+    } else if (question.hasLook()) {
+      look(asker, question);
     } else if (question.hasConfirmHome()) {
       batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
     } else if (question.hasOpenTenancy()
@@ -306,7 +309,7 @@ public final class Shard implements Machine {
           answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
         }
         case END -> {
-          ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+          ledger.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
           batcher.tenanciesEnded(id -> ledger.tenancies.find(id) == null);
           mayHaveEnded = true;
         }
@@ -355,6 +358,7 @@ public final class Shard implements Machine {
             .setKeyClock(ledger.keys.clock())
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
             .setLeaderNanos(loop.nanoTime());
+    ledger.heirs.describe(batch.getTenancy(), result);
     for (Operation operation : batch.getOperationsList()) {
       if (verdict == Verdict.APPLIED && operation.hasClaim()) {
         result.addClaims(outcomeOf(operation, host, batch.getTenancy()));

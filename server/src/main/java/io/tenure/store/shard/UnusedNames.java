@@ -7,7 +7,12 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Command;
+import io.tenure.wire.Contested;
+import io.tenure.wire.Lease;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Outbox;
+import io.tenure.wire.TenancyRecord;
+import io.tenure.wire.TrialLease;
 
 /**
  * For a generated name, a shard does what the directory would for another. It says whether the name
@@ -20,6 +25,7 @@ final class UnusedNames {
   private final Leadership leadership;
   private final Ledger ledger;
   private final HomeProofs homes;
+  private final Outbox outbox;
 
   UnusedNames(
       Machine.Parts parts,
@@ -28,6 +34,7 @@ final class UnusedNames {
       ProposalBatcher batcher,
       HomeProofs homes) {
     this.homes = homes;
+    this.outbox = parts.outbox();
     this.shard = parts.group();
     this.leadership = leadership;
     this.ledger = ledger;
@@ -36,7 +43,30 @@ final class UnusedNames {
             parts,
             leadership,
             batcher::add,
-            it -> sayWhetherInUse(it.getObject(), Address.host(it.getHost()), it.getQuestion()));
+            it -> sayWhetherInUse(it.getObject(), Address.host(it.getHost()), it.getQuestion()),
+            this::makesWayFor);
+  }
+
+  /**
+   * An heir may start an unused name without the log's knowledge. It keeps its own trials apart
+   * from that, but anybody else's has to wait until it has given the share up.
+   */
+  private boolean makesWayFor(TrialLease trial) {
+    String object = trial.getObject();
+    Lease lease = ledger.lease(object);
+    TenancyRecord heir = ledger.heirs.heirTo(object, lease);
+    if (heir == null || heir.getId() == trial.getTenancy() || Ledger.isInUse(lease)) {
+      return true;
+    }
+    outbox.send(
+        Address.host(heir.getHost()),
+        Contested.newBuilder().setShard(shard).setObject(object).setIsShare(true).build());
+    return false;
+  }
+
+  /** Whether a claim of this name would be logged at once, so that its heir may count on it. */
+  boolean admitsLook(String object, Lease lease) {
+    return lease.getSequence() > 0 || (!mustWait(object) && homes.needsNoProof(object));
   }
 
   void sayWhetherInUse(String object, Address asker, long question) {
@@ -60,10 +90,15 @@ final class UnusedNames {
     Batch.Builder rest = batch.toBuilder().clearOperations();
     for (Operation operation : batch.getOperationsList()) {
       String object = operation.getObject();
-      if (operation.hasClaim()
-          && (reservations.holdsBack(object, ledger.tenancies.find(batch.getTenancy()))
-              || mustWait(object)
-              || !homes.admitsClaim(object))) {
+      boolean isPutOff =
+          operation.getClaim().getInheritedEpoch() != 0
+              // No honest heir's claim is, since its look has passed the same check.
+              ? !homes.admitsClaim(object)
+              : operation.hasClaim()
+                  && (reservations.holdsBack(object, ledger.tenancies.find(batch.getTenancy()))
+                      || mustWait(object)
+                      || !homes.admitsClaim(object));
+      if (isPutOff) {
         command.addDeferredClaims(object);
       } else {
         rest.addOperations(operation);

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Keeps a read of a name that was never written from running beside any other turn of that name.
@@ -56,6 +57,7 @@ public final class TrialLeases {
   private final Leadership leadership;
   private final Consumer<TrialLease> propose;
   private final Consumer<TrialLease> sayWhetherInUse;
+  private final Predicate<TrialLease> mayBegin;
   private final long unknownUntilNanos;
 
   /** The one that was touched last comes last. */
@@ -64,12 +66,15 @@ public final class TrialLeases {
   /**
    * @param propose adds a record to the next log entry, behind all that has been proposed so far
    * @param sayWhetherInUse answers the question of a record whose entry has been applied
+   * @param mayBegin whether nothing else keeps this lease from being granted now
    */
   public TrialLeases(
       Machine.Parts parts,
       Leadership leadership,
       Consumer<TrialLease> propose,
-      Consumer<TrialLease> sayWhetherInUse) {
+      Consumer<TrialLease> sayWhetherInUse,
+      Predicate<TrialLease> mayBegin) {
+    this.mayBegin = mayBegin;
     this.loop = parts.loop();
     this.leadership = leadership;
     this.propose = propose;
@@ -84,6 +89,7 @@ public final class TrialLeases {
         TrialLease.newBuilder()
             .setId(question.getTrialLease().getId())
             .setLengthMillis(question.getTrialLease().getLengthMillis())
+            .setTenancy(question.getTrialLease().getTenancy())
             .setObject(question.getObject())
             .setHost(asker.node())
             .setQuestion(question.getId())
@@ -131,7 +137,8 @@ public final class TrialLeases {
     if (!name.waiters.isEmpty()
         && !isHeld(name)
         && !isAhead(name.writerWaitsUntilNanos)
-        && !isAhead(unknownUntilNanos)) {
+        && !isAhead(unknownUntilNanos)
+        && mayBegin.test(name.waiters.firstEntry().getValue().wanted())) {
       log(name, name.waiters.pollFirstEntry().getValue().wanted());
     }
   }

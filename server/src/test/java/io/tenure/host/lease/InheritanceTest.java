@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.StubbedHost;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
+import io.tenure.wire.Contested;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -28,25 +29,66 @@ class InheritanceTest {
           replies::add);
 
   @Test
-  void resultsOfEarlierBatchesOvertakeTheEarlyAnswers_theyAreStillBelieved() {
-    host.earlyAnswerDelay = Duration.ofMillis(10);
+  void resultsOfBatchesOvertakeTheAnswersToLooks_theyAreStillBelieved() {
+    host.lookTime = Duration.ofMillis(10);
 
     assertThat(orphansStartedEarly()).isEqualTo(ORPHANS);
   }
 
   @Test
-  void earlyAnswersComeFromALeaderThatIsBehind_noneIsBelieved() {
-    host.answersEarlyFromStaleState = true;
+  void heirLooks_itDemandsAReplicaWithAllThatItKnowsToBeApplied() {
+    becomeHeir();
+    long sent = host.batches.getLast().getNumber();
+    loop.runFor(40);
 
-    assertThat(orphansStartedEarly()).isZero();
+    add("counter/x", "");
+    loop.runFor(1);
+
+    // The stub gives each result its batch's number as the index.
+    assertThat(host.looks.getFirst().getMinIndex()).isGreaterThanOrEqualTo(sent);
   }
 
   @Test
-  void claimLosesAfterItsEarlyAnswer_itsCallIsNotServed() {
-    host.claimsLose = true;
+  void shareIsGivenUpWhileALookIsOut_theAnswerIsVoid_evenOnceTheShareIsBack() {
+    becomeHeir();
+    host.lookTime = Duration.ofSeconds(10);
+    add("counter/x", "");
+    loop.runFor(1);
 
-    loop.runFor(1000);
-    host.inheritsEverything = true;
+    host.hear(
+        Contested.newBuilder()
+            .setShard(StubbedHost.SHARD)
+            .setObject("counter/x")
+            .setIsShare(true)
+            .build());
+    loop.runFor(11_000);
+
+    assertThat(host.meters.counter("tenure.host.claims").count()).isOne();
+    assertThat(host.meters.counter("tenure.host.claims.inherited").count()).isZero();
+  }
+
+  @Test
+  void manyResentCallsComeAtOnce_theyShareOneLook_andAreAnsweredAfterOneCommit() {
+    becomeHeir();
+    host.lease.setHasOpaqueKeys(true);
+
+    for (int i = 0; i < ORPHANS; i++) {
+      add("counter/" + i, "key");
+    }
+    add("counter/7", "other");
+    loop.runFor(40);
+
+    assertThat(host.looks).hasSize(1);
+    assertThat(host.looks.getFirst().getLook().getObjects(0).getKeysList())
+        .containsExactly("key", "other");
+    assertThat(host.keysLookedUp).isEmpty();
+    assertThat(replies).map(Reply::getStatus).hasSize(ORPHANS + 1).containsOnly(Status.OK);
+  }
+
+  @Test
+  void claimLosesAfterItsLook_itsCallIsNotServed() {
+    host.claimsLose = true;
+    becomeHeir();
     Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true);
 
     host.take(call.setObject("counter/x").setMethod("get").build());
@@ -58,6 +100,7 @@ class InheritanceTest {
 
   @Test
   void heirHasMuchToCommit_itDoesNotWaitForItsWindowToOpen() {
+    host.standInFor("b-1");
     loop.runFor(1000);
 
     assertThat(commitsInOneRoundTrip()).isEqualTo(LARGE_POSTS);
@@ -65,6 +108,8 @@ class InheritanceTest {
 
   @Test
   void hostInheritsFromItsOwnLostTenancy_itsWindowStartsSmall() {
+    host.standInFor("b-1");
+    add("counter/first", "");
     loop.runFor(1000);
     host.endTenancy();
     loop.runFor(1000);
@@ -85,7 +130,9 @@ class InheritanceTest {
 
   private double commitsInOneRoundTrip() {
     host.inheritsEverything = true;
+    add("counter/x", "");
     loop.runFor(500);
+    double before = host.meters.counter("tenure.host.commits").count();
     String arguments = "{\"text\":\"%s\"}".formatted("x".repeat(1500));
     for (int i = 0; i < LARGE_POSTS; i++) {
       Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true);
@@ -93,12 +140,25 @@ class InheritanceTest {
       host.take(call.setObject("chat/" + i).build());
     }
     loop.runFor(25);
-    return host.meters.counter("tenure.host.commits").count();
+    return host.meters.counter("tenure.host.commits").count() - before;
+  }
+
+  private void becomeHeir() {
+    host.inheritsEverything = true;
+    loop.runFor(1000);
+  }
+
+  private void add(String object, String key) {
+    Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true).setKey(key);
+    host.take(
+        call.setObject(object)
+            .setMethod("add")
+            .setArguments(ByteString.copyFromUtf8("{\"by\":1}"))
+            .build());
   }
 
   private double orphansStartedEarly() {
-    loop.runFor(1000);
-    host.inheritsEverything = true;
+    becomeHeir();
     for (int i = 0; i < ORPHANS; i++) {
       Call.Builder call = Call.newBuilder().setShard(StubbedHost.SHARD).setChosen(true);
       host.take(call.setObject("counter/" + i).setMethod("get").build());

@@ -5,19 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Batch;
+import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Release;
 import io.tenure.wire.Shares;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A host is lost with four objects of one share, and the heir has won the first of them. */
+/** A host is lost with objects of one share, and the heir was next in line for that share. */
 class HeirsTest {
   private static final List<String> NAMES =
       Stream.iterate(0, i -> i + 1)
@@ -36,79 +37,115 @@ class HeirsTest {
 
   HeirsTest() {
     long lost = open("lost");
-    apply(lost, claim(NAMES.getFirst()), claim(ORPHAN), claim(RELEASED));
+    apply(rival, claim(HELD));
+    apply(lost, take(), claim(NAMES.getFirst()), claim(ORPHAN), claim(RELEASED));
     Release release = Release.newBuilder().setEpoch(1).build();
     apply(lost, Operation.newBuilder().setObject(RELEASED).setRelease(release).build());
-    apply(rival, claim(HELD));
-    ledger.tenancies.end(lost, 2);
-    apply(heir, claim(NAMES.getFirst()));
+    apply(heir, Operation.newBuilder().setSucceedToShares(share()).build());
+    end(lost);
   }
 
   @Test
-  void heirClaims_onlyTheOrphanIsGrantedEarly_andAsTheLogWillGrantIt() {
-    List<ClaimResult> early = grantedEarly(heir, claim(ORPHAN), claim(RELEASED), claim(HELD));
-    apply(heir, claim(ORPHAN));
+  void heirLooks_itInheritsTheFreeLeases_asTheLogWillGrantThem() {
+    List<ClaimResult> seen = inherited(heir, ORPHAN, RELEASED, HELD);
 
-    assertThat(early).extracting(ClaimResult::getObject).containsExactly(ORPHAN);
-    assertThat(early.getFirst().getLease()).isEqualTo(ledger.describe(ORPHAN).getLease());
+    apply(heir, inherit(ORPHAN, 2), inherit(RELEASED, 2));
+
+    assertThat(seen)
+        .extracting(ClaimResult::getLease)
+        .containsExactly(ledger.lease(ORPHAN), ledger.lease(RELEASED));
   }
 
   @Test
-  void rivalClaims_itGetsNoOrphan_evenAfterARestart_butWhatWasReleased() {
+  void rivalClaims_itGetsNoFreeLeaseAndNoShare_evenAfterARestart() {
     ledger = new Ledger(table, Contents.EVENTS_KEPT, () -> 1 << 20);
 
-    assertThat(grantedEarly(rival, claim(ORPHAN))).isEmpty();
-    apply(rival, claim(ORPHAN), claim(RELEASED));
+    apply(rival, take(), claim(ORPHAN), claim(RELEASED));
 
-    assertThat(ledger.describe(ORPHAN).getHolder()).isEmpty();
-    assertThat(ledger.describe(ORPHAN).getHeir()).isEqualTo("heir");
-    assertThat(ledger.describe(RELEASED).getHolder()).isEqualTo("rival");
+    assertThat(inherited(rival, ORPHAN, RELEASED)).isEmpty();
+    assertThat(Stream.of(ORPHAN, RELEASED).map(ledger::describe))
+        .allMatch(it -> it.getHolder().isEmpty() && it.getHeir().equals("heir"));
   }
 
   @Test
-  void aThirdHostInsistsOnTheOrphan_theRivalsClaimIsPutOffButNotTheHeirs() {
-    var reservations = new Reservations();
+  void commitFollowsItsInheritedClaimInOneBatch_itIsApplied() {
+    assertThat(apply(heir, inherit(ORPHAN, 2), commit(ORPHAN, 2))).isEqualTo(Verdict.APPLIED);
+    assertThat(ledger.lease(ORPHAN).getSequence()).isOne();
+  }
 
-    reservations.reserve(ORPHAN, "third", 0);
-
-    assertThat(reservations.holdsBack(ORPHAN, ledger.tenancies.find(rival))).isTrue();
-    assertThat(reservations.holdsBack(ORPHAN, ledger.tenancies.find(heir))).isFalse();
+  @Test
+  void inheritedClaimIsNotCertainToWin_itsBatchIsFenced() {
+    assertThat(
+            List.of(
+                apply(rival, inherit(ORPHAN, 2)),
+                apply(heir, inherit(HELD, 2)),
+                apply(heir, inherit(ORPHAN, 1)),
+                apply(heir, inherit(ORPHAN, 2), inherit(ORPHAN, 2)),
+                apply(heir, inherit(ORPHAN, 2), commit(ORPHAN, 1)),
+                apply(heir, claim(ORPHAN), commit(ORPHAN, 2))))
+        .containsOnly(Verdict.FENCED);
+    assertThat(ledger.lease(ORPHAN).getEpoch()).isOne();
   }
 
   @Test
   void heirGivesTheShareUp_theRivalWins() {
-    var share = new BitSet();
-    share.set(Shares.of(ORPHAN));
-    ByteString bits = ByteString.copyFrom(share.toByteArray());
-    apply(heir, Operation.newBuilder().setGiveUpShares(bits).build());
+    apply(heir, giveUp());
+    assertThat(inherited(heir, ORPHAN)).isEmpty();
 
-    assertThat(grantedEarly(heir, claim(ORPHAN))).isEmpty();
     apply(rival, claim(ORPHAN));
+
     assertThat(ledger.describe(ORPHAN).getHolder()).isEqualTo("rival");
   }
 
   @Test
   void heirIsLostInItsTurn_theRivalInheritsFromBoth() {
-    ledger.tenancies.end(heir, 1);
-    apply(rival, claim(ORPHAN));
+    apply(heir, inherit(RELEASED, 2));
+    end(heir);
 
-    assertThat(grantedEarly(rival, claim(NAMES.getFirst())).getFirst().getLease().getEpoch())
-        .isEqualTo(3);
+    apply(rival, take());
+
+    assertThat(inherited(rival, ORPHAN, RELEASED))
+        .extracting(it -> it.getLease().getEpoch())
+        .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void hostOfAnEarlierReleaseWinsAnOrphan_itsShareCoversOnlyOrphans_andNobodyCanTakeIt() {
+    apply(heir, giveUp());
+    Claim.Builder claim = Claim.newBuilder().setWantsShare(true);
+    apply(rival, Operation.newBuilder().setObject(NAMES.getFirst()).setClaim(claim).build());
+    var reservations = new Reservations();
+    reservations.reserve(ORPHAN, "third", 0);
+
+    apply(heir, take(), claim(ORPHAN), claim(RELEASED));
+
+    assertThat(ledger.describe(ORPHAN).getHeir()).isEqualTo("rival");
+    assertThat(ledger.describe(RELEASED).getHolder()).isEqualTo("heir");
+    assertThat(reservations.holdsBack(ORPHAN, ledger.tenancies.find(heir))).isTrue();
+    assertThat(reservations.holdsBack(ORPHAN, ledger.tenancies.find(rival))).isFalse();
   }
 
   private long open(String host) {
     return ledger.tenancies.open(host, OpenTenancy.getDefaultInstance());
   }
 
-  private List<ClaimResult> grantedEarly(long tenancy, Operation... operations) {
-    List<ClaimResult> granted = new ArrayList<>();
-    ledger.prepare(nextBatch(tenancy, operations), granted::addAll);
-    return granted;
+  private void end(long tenancy) {
+    ledger.end(tenancy, ledger.tenancies.lastBatchOf(tenancy));
+    ledger.commit(table.appliedIndex() + 1);
   }
 
-  private void apply(long tenancy, Operation... operations) {
-    ledger.apply(nextBatch(tenancy, operations));
+  private List<ClaimResult> inherited(long tenancy, String... objects) {
+    return Stream.of(objects)
+        .flatMap(
+            it -> ledger.inheritance(it, ledger.lease(it), ledger.tenancies.find(tenancy)).stream())
+        .map(ClaimResult.Builder::build)
+        .toList();
+  }
+
+  private Verdict apply(long tenancy, Operation... operations) {
+    Verdict verdict = ledger.apply(nextBatch(tenancy, operations));
     ledger.commit(table.appliedIndex() + 1);
+    return verdict;
   }
 
   private Batch nextBatch(long tenancy, Operation... operations) {
@@ -119,8 +156,31 @@ class HeirsTest {
         .build();
   }
 
+  private static ByteString share() {
+    var share = new BitSet();
+    share.set(Shares.of(ORPHAN));
+    return Shares.encode(share);
+  }
+
+  private static Operation take() {
+    return Operation.newBuilder().setTakeShares(share()).build();
+  }
+
+  private static Operation giveUp() {
+    return Operation.newBuilder().setGiveUpShares(share()).build();
+  }
+
+  private static Operation commit(String object, long epoch) {
+    Commit.Builder commit = Commit.newBuilder().setEpoch(epoch).setSequence(1);
+    return Operation.newBuilder().setObject(object).setCommit(commit).build();
+  }
+
   private static Operation claim(String object) {
-    Claim claim = Claim.newBuilder().setWantsShare(true).build();
+    return inherit(object, 0);
+  }
+
+  private static Operation inherit(String object, long epoch) {
+    Claim claim = Claim.newBuilder().setInheritedEpoch(epoch).build();
     return Operation.newBuilder().setObject(object).setClaim(claim).build();
   }
 }
