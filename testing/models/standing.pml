@@ -1,7 +1,6 @@
 /*
  * A standing heir: how the host that has a share may run any free object in it after one look at
- * the shard, with no wait for the log. This is a design that the server does not have yet.
- * journal/shares-as-the-unit.md explains it.
+ * the shard, with no wait for the log. journal/standing-heirs.md explains it.
  *
  * Two hosts compete for one object, and for the share that covers it. The log gives a share that
  * nobody has to either host, unasked, as it would at a failover. A host may look at the object in
@@ -11,8 +10,10 @@
  * of the object, which also changes a free lease, needs the same and is not modelled apart.
  *
  * By default the heir logs a claim ahead of its first commit, and shows its epoch only once that is
- * applied. With NO_CLAIMS it logs neither a claim nor a release, and takes its epochs from a block
- * that it has reserved in the log, so that a read needs no log entry at all.
+ * applied. This is what the server does. A look then need not come after the host's commits and its
+ * release, since the lease is held until those are applied. The server hands an object on by giving
+ * up its share. With NO_CLAIMS, which is not built, the heir logs neither a claim nor a release, and
+ * takes its epochs from a block that it has reserved in the log, so that a read needs no log entry.
  *
  * A batch holds one operation. A tenancy ends at its host and in the log in one step, since
  * leases.pml covers the clocks.
@@ -58,6 +59,12 @@ inline send(operation) {
 inline change(operation) {
   send(operation); changedAt[h] = sent[h]
 }
+
+#ifdef NO_CLAIMS
+#define sendUnderLease change
+#else
+#define sendUnderLease send
+#endif
 
 inline answer() {
   promise(EPOCHS_RISE, epoch[h] > highestShown); highestShown = epoch[h]
@@ -140,8 +147,8 @@ proctype Host(byte h) {
        :: else -> stop()
        fi
      }
-  :: d_step { maySend && state[h] == running -> change(commit) }
-  :: d_step { maySend && state[h] == running && hasOwnLease[h] -> stop(); change(release) }
+  :: d_step { maySend && state[h] == running -> sendUnderLease(commit) }
+  :: d_step { maySend && state[h] == running && hasOwnLease[h] -> stop(); sendUnderLease(release) }
 #ifdef HAND_ON_WHILE_READING
   :: d_step { maySend && now.heir == h && state[h] != claiming -> change(handOn) }
 #else

@@ -60,7 +60,6 @@ public final class StubbedHost {
       new Layout(
           ClusterMap.newBuilder()
               .setVersion(1)
-              .setFormat(Formats.NEWEST)
               .addNodes(SELF)
               .addGroups(
                   Group.newBuilder()
@@ -107,8 +106,7 @@ public final class StubbedHost {
   /** For a shard whose commits take a longer way, and do not queue. */
   public Duration extraCommitTime = Duration.ZERO;
 
-  /** The host then gets every share that it asks for, and each look finds its leases free. */
-  public boolean inheritsEverything;
+  private boolean inheritsEverything;
 
   public Duration lookTime = Duration.ZERO;
   public final List<Question> looks = new ArrayList<>();
@@ -176,6 +174,12 @@ public final class StubbedHost {
     map.addDistancesBuilder().setFromRegion("a").setToRegion("b").setRoundTripMillis(30);
     map.getGroupsBuilder(0).setHome("b").addHosts(other).addAllWeights(List.of(0, 1));
     layout = new Layout(map.build());
+  }
+
+  /** The host then gets every share that it asks for, and each look finds its leases free. */
+  public void inheritEverything() {
+    inheritsEverything = true;
+    layout = new Layout(layout.map().toBuilder().setFormat(Formats.THIRD).build());
   }
 
   /** Gives a neighbour half of the shard. */
@@ -270,7 +274,7 @@ public final class StubbedHost {
             .setIndex(batch.getNumber())
             .setVerdict(BatchResult.Verdict.APPLIED);
     for (Operation operation : batch.getOperationsList()) {
-      if (operation.hasClaim()) {
+      if (operation.hasClaim() && (claimsLose || operation.getClaim().getInheritedEpoch() == 0)) {
         result.addClaims(ClaimResult.newBuilder().setObject(operation.getObject()).setLease(lease));
       }
     }

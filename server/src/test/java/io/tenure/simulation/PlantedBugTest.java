@@ -97,6 +97,26 @@ class PlantedBugTest {
     assertBreaks(Simulation.class, PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", first, 1500, scratch);
   }
 
+  @ParameterizedTest
+  @CsvSource({"LOOK_OUTLIVES_SHARE", "SHARE_COVERS_HELD_LEASE"})
+  void ifAnHeirStartsWhatIsNotItsOwn_someSeedRunsTwoCopies(PlantedBug bug, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(Simulation.class, bug, "P0", Simulation.FIRST_SEED_WITH_BURSTS, 1500, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TRIAL_IGNORES_HEIR", "TRIAL_BESIDE_OWN_OBJECT"})
+  void ifATrialOverlooksAnInheritedObject_someSeedRunsTwoCopies(
+      PlantedBug bug, @TempDir Path scratch) throws Exception {
+    assertBreaks(FirstWriteRace.class, bug, "P0", 1, scratch);
+  }
+
+  @Test
+  void withNoBug_noReadRunsBesideAFirstWrite() {
+    assertThat(LongStream.rangeClosed(1, 50).mapToDouble(FirstWriteRace::run).sum())
+        .isGreaterThan(100);
+  }
+
   @Test
   void withNoBug_theRaceForSharesRunsNoTwoCopies() {
     assertThat(LongStream.rangeClosed(1, 50).mapToDouble(ShareRace::run).sum()).isPositive();

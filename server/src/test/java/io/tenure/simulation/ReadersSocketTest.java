@@ -41,7 +41,8 @@ class ReadersSocketTest {
     bench.world.runFor(5000);
     bench.cluster.network.tap =
         message -> {
-          if ((message instanceof Batch batch && batch.getOperationsCount() > 0)
+          if ((message instanceof Batch batch
+                  && batch.getOperationsList().stream().anyMatch(it -> !it.getObject().isEmpty()))
               || (message instanceof Question question && question.hasCreateHome())) {
             stored.add(message);
           }

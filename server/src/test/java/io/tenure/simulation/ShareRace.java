@@ -25,8 +25,8 @@ public final class ShareRace {
   }
 
   /**
-   * Returns how many claims were answered early. Throws an AssertionError that starts with "P0" if
-   * a host acts without its lease.
+   * Returns how many objects were inherited. Throws an AssertionError that starts with "P0" if a
+   * host acts without its lease.
    */
   public static double run(long seed) {
     return new ShareRace(seed).play();

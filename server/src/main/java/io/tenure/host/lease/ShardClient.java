@@ -296,9 +296,12 @@ public final class ShardClient {
     requests.forEach(this::offer);
   }
 
-  /** Other hosts would have to wait for the shares of one that turns their objects away. */
+  /**
+   * A host that needs a lease in another's share waits for a further commit. So a host that turns
+   * objects away has no shares, and no host has any while commits are slow.
+   */
   private void adjustShares() {
-    tenancy.shares.adjust(departure == null && !declinesClaims());
+    tenancy.shares.adjust(departure == null && !declinesClaims() && !fit.areCommitsSlow());
   }
 
   public void receive(BatchResult result) {

@@ -50,6 +50,12 @@ final class TenancyFit {
         && (areAnswersLate || commitNanos > ClockRates.leastOwnNanos(granted.tenancyNanos()));
   }
 
+  /** Whether the shard has lengthened this tenancy, or would lengthen a new one. */
+  boolean areCommitsSlow() {
+    return Math.max(granted.tenancyNanos(), asked.stretchedFor(commitNanos).tenancyNanos())
+        > asked.tenancyNanos();
+  }
+
   /** Whether it would delay a failover for no reason. */
   boolean isTooLong() {
     return isTooLong;

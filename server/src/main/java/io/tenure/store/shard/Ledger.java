@@ -8,14 +8,19 @@ import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The rules by which a shard takes or refuses a batch. This is the fence: whatever a host believes,
@@ -235,15 +240,39 @@ final class Ledger {
     return leases.committed(object);
   }
 
-  /** Has the leases that a batch claims fetched from disk while it goes through the log. */
-  void prepare(Batch batch) {
+  /**
+   * Has the leases that a batch claims fetched from disk while it goes through the log.
+   *
+   * @param onAnothers takes each claimed object that another heir must give up first, and that
+   *     heir's host. It is called on any thread, or never
+   */
+  void prepare(Batch batch, BiConsumer<String, String> onAnothers) {
     List<String> claimed = new ArrayList<>(0);
+    List<String> inOthersShares = new ArrayList<>(0);
     for (Operation operation : batch.getOperationsList()) {
       if (operation.hasClaim() && operation.getClaim().getInheritedEpoch() == 0) {
-        claimed.add(operation.getObject());
+        TenancyRecord heir = heirs.heirOf(Shares.of(operation.getObject()));
+        boolean isAnothers = heir != null && heir.getId() != batch.getTenancy();
+        (isAnothers ? inOthersShares : claimed).add(operation.getObject());
       }
     }
     leases.fetchAhead(claimed);
+    if (!inOthersShares.isEmpty()) {
+      findFree(inOthersShares, onAnothers);
+    }
+  }
+
+  private void findFree(List<String> objects, BiConsumer<String, String> onFree) {
+    Set<Long> alive =
+        tenancies.alive().stream().map(TenancyRecord::getId).collect(Collectors.toSet());
+    List<String> hosts = objects.stream().map(it -> heirs.heirOf(Shares.of(it)).getHost()).toList();
+    leases.readAside(
+        objects,
+        found ->
+            IntStream.range(0, found.size())
+                .filter(i -> !alive.contains(found.get(i).getTenancy()))
+                .filter(i -> !MoveRules.isBlocked(found.get(i)))
+                .forEach(i -> onFree.accept(objects.get(i), hosts.get(i))));
   }
 
   /** The lease as the tenancy's claim will leave it. Empty unless that claim is certain to win. */

@@ -171,7 +171,8 @@ public final class Shard implements Machine {
     } else {
       Command.Builder command = unused.commandFor(host.node(), batch, reservations);
       switch (batcher.offer(command, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
-        case LOGGED -> ledger.prepare(command.getBatch());
+        // An heir that is asked now has made way by the time that the claim is repeated.
+        case LOGGED -> ledger.prepare(command.getBatch(), this::askHeirToMakeWay);
         case LOGGED_BEFORE -> {}
         case FOLLOWS_GAP -> report(host.node(), batch, Verdict.GAP);
       }
@@ -360,7 +361,9 @@ public final class Shard implements Machine {
             .setLeaderNanos(loop.nanoTime());
     ledger.heirs.describe(batch.getTenancy(), result);
     for (Operation operation : batch.getOperationsList()) {
-      if (verdict == Verdict.APPLIED && operation.hasClaim()) {
+      if (verdict == Verdict.APPLIED
+          && operation.hasClaim()
+          && operation.getClaim().getInheritedEpoch() == 0) {
         result.addClaims(outcomeOf(operation, host, batch.getTenancy()));
       }
     }
@@ -381,9 +384,14 @@ public final class Shard implements Machine {
       }
       contest(outcome.getHolder(), Contested.newBuilder().setObject(object).setInsists(insists));
     } else if (!outcome.getHeir().isEmpty()) {
-      contest(outcome.getHeir(), Contested.newBuilder().setObject(object).setIsShare(true));
+      askHeirToMakeWay(object, outcome.getHeir());
     }
     return outcome;
+  }
+
+  /** Any thread may call this. */
+  private void askHeirToMakeWay(String object, String heir) {
+    contest(heir, Contested.newBuilder().setObject(object).setIsShare(true));
   }
 
   private void contest(String host, Contested.Builder contested) {

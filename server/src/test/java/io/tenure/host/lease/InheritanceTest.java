@@ -129,7 +129,7 @@ class InheritanceTest {
   }
 
   private double commitsInOneRoundTrip() {
-    host.inheritsEverything = true;
+    host.inheritEverything();
     add("counter/x", "");
     loop.runFor(500);
     double before = host.meters.counter("tenure.host.commits").count();
@@ -144,7 +144,7 @@ class InheritanceTest {
   }
 
   private void becomeHeir() {
-    host.inheritsEverything = true;
+    host.inheritEverything();
     loop.runFor(1000);
   }
 

@@ -80,6 +80,14 @@ public enum PlantedBug {
   SHARE_NOT_EXCLUSIVE(
       "store/shard/Ledger.java", "heir != null && heir.getId() != claimant", "false"),
 
+  /** An heir starts an object on the answer to a look, although it has given up the share since. */
+  LOOK_OUTLIVES_SHARE("host/lease/Claims.java", "!look.voidShares.get(wanted.share())", "true"),
+  /** A share also covers the leases that living hosts hold. */
+  SHARE_COVERS_HELD_LEASE("store/shard/Heirs.java", ": isOrphan(lease))", ": true)"),
+  /** Any host may read a generated name as unwritten, while its heir may be starting it. */
+  TRIAL_IGNORES_HEIR("store/shard/UnusedNames.java", "heir.getId() == trial.getTenancy()", "true"),
+  /** An heir reads a generated name as unwritten, although it has just started that object. */
+  TRIAL_BESIDE_OWN_OBJECT("host/object/Trials.java", "shards.apply(home).runs(object)", "false"),
   /** A receiver takes a copy of a message for a new one. */
   MESSAGE_APPLIED_AGAIN(
       "host/outbox/IncomingMessage.java",
