@@ -38,6 +38,7 @@ class ChangedArgumentsTest {
 
   @BeforeEach
   void collectFive() {
+    bench.cluster.makeEffectsBrief();
     add(PART, 5);
     bench.home = "c";
     add(TOTAL, 0);

@@ -84,7 +84,8 @@ class ReadersSocketTest {
       }
       bench.world.runFor(2);
     }
-    bench.world.runFor(5000);
+    // The reads run one after another, and an edge fails a call after ten seconds.
+    bench.world.runFor(10_000);
 
     assertThat(answers).extracting(Result::code).containsOnly(Code.OK);
     List<Integer> lengths = Stream.of(answers).map(it -> it.value().size()).toList();

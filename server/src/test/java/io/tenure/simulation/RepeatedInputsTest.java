@@ -46,12 +46,7 @@ class RepeatedInputsTest {
   @BeforeEach
   void placeTheObjects() {
     isAnotherProcess = false;
-    // An effect of random length might not have ended by the time that the fault is injected.
-    bench.cluster.effectThreads =
-        task -> {
-          bench.world.after(bench.world.nanosBetween(0, 50), task);
-          return () -> {};
-        };
+    bench.cluster.makeEffectsBrief();
     network.tap =
         message -> {
           if (message instanceof Batch batch) {

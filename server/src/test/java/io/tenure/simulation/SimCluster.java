@@ -98,6 +98,7 @@ final class SimCluster {
   private final Map<Address, Machine> unwrapped = new HashMap<>();
   private final int loopsPerHost;
   private int lanesPerEdge = 1;
+  private boolean areEffectsBrief;
 
   SimCluster(World world, Weather weather) {
     this(world, weather, 1);
@@ -292,7 +293,10 @@ final class SimCluster {
           if (effectThreads != null) {
             return effectThreads.start(task);
           }
-          context.loop().after(world.nanosBetween(0, world.chance(0.2) ? 5000 : 50), task);
+          context
+              .loop()
+              .after(
+                  world.nanosBetween(0, world.chance(0.2) && !areEffectsBrief ? 5000 : 50), task);
           return () -> {};
         };
     return new Host(
@@ -308,6 +312,11 @@ final class SimCluster {
         new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
         newHostLane(node, number, context),
         threads);
+  }
+
+  /** For a test whose fault has to come after an effect has ended. */
+  void makeEffectsBrief() {
+    areEffectsBrief = true;
   }
 
   private ObjectType watch(ObjectType type, SimNode host) {

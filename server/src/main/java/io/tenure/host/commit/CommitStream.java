@@ -154,6 +154,11 @@ public final class CommitStream {
     return context.nanoTime() - lastFullNanos < DOUBT_NANOS ? delay.extraNanos() : 0;
   }
 
+  /** Sends no further batch, since one would renew the tenancy that is being ended. */
+  public void close() {
+    openIsAwaited = false;
+  }
+
   /** A batch or its answer has probably gone missing. */
   public void suspectLoss() {
     lossSuspected = true;

@@ -429,6 +429,9 @@ public final class ShardClient {
     if (isUnreachable()) {
       turnAwayClaimants();
     }
+    if (tenancy != null && departure == null) {
+      giveUpIfUnfit();
+    }
     if (tenancy != null) {
       adjustShares();
     }
@@ -439,9 +442,6 @@ public final class ShardClient {
         departure.end(ended);
       }
       return;
-    }
-    if (tenancy != null) {
-      giveUpIfUnfit();
     }
     // An empty tenancy is how a late host finds out that its answers are timely again.
     boolean keepsOne = isAtFront() || lateRenewals.arePersistent();

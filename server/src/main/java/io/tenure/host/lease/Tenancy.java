@@ -274,5 +274,6 @@ public final class Tenancy {
     loads.end();
     claims.end();
     activations.removeAll().forEach(activation -> activation.close(NOT_HERE));
+    stream.close();
   }
 }

@@ -35,6 +35,13 @@ final class Moves {
   /** For the commits that objects make while their rows are being copied. */
   private static final long MOST_COMMIT_BYTES = 32 << 20;
 
+  /**
+   * A first piece may be large, so it waits for an heir to make way instead of being sent again.
+   */
+  private static final int MOST_ENTRIES_FOR_HEIR = 4;
+
+  private static final int MOST_AWAITING_HEIRS = 32;
+
   final Ledger ledger;
   final GroupLocator groups;
   final PeerClient peers;
@@ -47,6 +54,9 @@ final class Moves {
 
   /** The latest moves that were given up because their objects wrote too fast. */
   private final SequencedSet<MoveRules.Id> tooBusy = new LinkedHashSet<>();
+
+  /** The objects whose first pieces wait for an heir. */
+  private final Set<String> awaitingHeirs = new LinkedHashSet<>();
 
   /** The names that the directory is being asked about. */
   private final Set<String> unproved = new LinkedHashSet<>();
@@ -76,6 +86,10 @@ final class Moves {
   }
 
   void consider(Address asker, Question question) {
+    consider(asker, question, MOST_ENTRIES_FOR_HEIR);
+  }
+
+  private void consider(Address asker, Question question, int entriesToWait) {
     if (!leadership.leads()) {
       leadership.decline(asker, question);
       return;
@@ -84,6 +98,17 @@ final class Moves {
     if (question.hasMovePiece()) {
       if (question.getMovePiece().getNumber() == 1) {
         makeWayFor(question);
+        if (entriesToWait > 0
+            && !ledger.describe(question.getObject()).getHeir().isEmpty()
+            && awaitingHeirs.size() < MOST_AWAITING_HEIRS
+            && awaitingHeirs.add(question.getObject())) {
+          batcher.afterNextEntry(
+              () -> {
+                awaitingHeirs.remove(question.getObject());
+                consider(asker, question, entriesToWait - 1);
+              });
+          return;
+        }
       }
       propose(command.setPiece(question.getMovePiece()));
     } else if (question.hasMoveVerdict()) {
@@ -196,6 +221,7 @@ final class Moves {
     outgoing.values().forEach(OutgoingMove::stopCopying);
     outgoing.clear();
     unproved.clear();
+    awaitingHeirs.clear();
     peers.startTerm(leadership.term());
     if (leadership.leads()) {
       for (MoveRecord record : ledger.moves.outgoing()) {

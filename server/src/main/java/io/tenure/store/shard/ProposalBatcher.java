@@ -140,6 +140,12 @@ final class ProposalBatcher {
     return latency.sustainedNanos();
   }
 
+  /** The tenancy's last batch that is on its way through the log, or 0 if none is. */
+  long lastLogged(long tenancy) {
+    Logged latest = latestByTenancy.get(tenancy);
+    return latest == null ? 0 : latest.batch();
+  }
+
   /** The tenancy's batches that are still in the log will all be refused. */
   void forget(long tenancy) {
     latestByTenancy.remove(tenancy);

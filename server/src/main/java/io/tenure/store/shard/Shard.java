@@ -273,14 +273,15 @@ public final class Shard implements Machine {
         fits ? answer.toBuilder() : Answer.newBuilder().setDeclined(Leader.getDefaultInstance()));
   }
 
-  /** A batch that is still on its way voids this end, and the host then asks again. */
+  /** A batch that has yet to arrive voids this end, and the host then asks again. */
   private void endEarly(Address host, Question question) {
     TenancyRecord tenancy = ledger.tenancies.find(question.getEndTenancy());
     if (tenancy == null) {
       leadership.answer(host, question.getId(), Answer.newBuilder());
     } else if (!isAnothers(tenancy.getId(), host)) {
+      long lastBatch = Math.max(tenancy.getLastBatch(), batcher.lastLogged(tenancy.getId()));
       Command.End.Builder end =
-          Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(tenancy.getLastBatch());
+          Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(lastBatch);
       batcher.add(Command.newBuilder().setEnd(end));
       leadership.decline(host, question);
     }

@@ -48,9 +48,9 @@ class MemoryTest {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void fullOfInheritedObjectsWhoseClaimsAreNotCommitted_refusesMoreUntilTheyAre() {
+    host.inheritEverything();
     call("counter/first");
     loop.runFor(1000);
-    host.inheritsEverything = true;
 
     for (int i = 0; i < 200; i++) {
       call("counter/orphan-" + i);
