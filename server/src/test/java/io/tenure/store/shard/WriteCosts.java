@@ -1,5 +1,8 @@
 package io.tenure.store.shard;
 
+import io.tenure.raft.api.Records;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import com.google.protobuf.ByteString;
 import io.tenure.store.kv.Folders;
 import io.tenure.store.kv.Rocks;
@@ -36,6 +39,8 @@ final class WriteCosts {
   private static final long CHECKPOINT_BYTES = 128 << 20;
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final int LOOKUPS = 20_000;
+private static final int REPORT_SECONDS = 30;
+private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final byte[] filler = new byte[1 << 24];
@@ -50,6 +55,8 @@ final class WriteCosts {
   private long entries;
   private long loggedBytes;
   private long checkpoints;
+private long applyNanos;
+private long applyGarbageBytes;
 
   private WriteCosts(Path folder, long windowMillis, double skewedShare) {
     this.folder = folder;
@@ -80,7 +87,7 @@ final class WriteCosts {
     }
     for (int second = 1; second <= seconds; second++) {
       writeForOneSecond();
-      if (second % 30 == 0) {
+      if (second % REPORT_SECONDS == 0) {
         report(second);
       }
     }
@@ -164,11 +171,16 @@ final class WriteCosts {
   }
 
   private void apply(Batch.Builder operations) throws IOException, InterruptedException {
-    Batch batch = operations.setTenancy(tenancy).setNumber(++entries).build();
+    ByteString logged = operations.setTenancy(tenancy).setNumber(++entries).build().toByteString();
+applyNanos -= THREADS.getCurrentThreadCpuTime();
+applyGarbageBytes -= THREADS.getCurrentThreadAllocatedBytes();
+Batch batch = Records.parse(Batch.parser(), logged);
     if (ledger.apply(batch) != Verdict.APPLIED) {
       throw new IllegalStateException("batch " + entries + " was refused");
     }
     ledger.commit(entries);
+applyNanos += THREADS.getCurrentThreadCpuTime();
+applyGarbageBytes += THREADS.getCurrentThreadAllocatedBytes();
     loggedBytes += batch.getSerializedSize();
     if (loggedBytes / CHECKPOINT_BYTES > checkpoints) {
       table.checkpoint(folder.resolve("checkpoint-" + ++checkpoints));
@@ -194,6 +206,10 @@ final class WriteCosts {
         writtenBytes() / writes,
         loggedBytes / writes,
         backgroundCpuNanos() / 1e3 / writes);
+double lateWrites = REPORT_SECONDS * WRITES_PER_SECOND;
+System.out.printf(Locale.ROOT, "        lately %.2f us and %.0f B of garbage to decode and apply one%n", applyNanos / 1e3 / lateWrites, applyGarbageBytes / lateWrites);
+applyNanos = 0;
+applyGarbageBytes = 0;
   }
 
   /** Keys that were never written, which is what nearly every lookup is for. */
