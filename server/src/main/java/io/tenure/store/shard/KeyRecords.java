@@ -40,6 +40,10 @@ final class KeyRecords {
 
   private final Table table;
   private final HashedKeys hashed;
+
+  /** It is used again for each record, since a builder is larger than most records are. */
+  private final KeyRecord.Builder stored = KeyRecord.newBuilder();
+
   private KeyClock clock;
   private boolean mayHash;
 
@@ -145,7 +149,9 @@ final class KeyRecords {
     if (millis >= clock.getHorizonMillis()) {
       put.accept(
           row,
-          record.toBuilder()
+          stored
+              .clear()
+              .mergeFrom(record)
               .clearKey()
               .clearMarkerKey()
               .clearRecordedMillis()

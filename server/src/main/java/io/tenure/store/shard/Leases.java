@@ -1,8 +1,10 @@
 package io.tenure.store.shard;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Lease;
+import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.Operation;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,7 +19,7 @@ final class Leases {
   /** A lease that the entry which is being applied has looked at. */
   private static final class Open {
     byte[] row;
-    Lease lease;
+    Lease.Builder lease;
     boolean isChanged;
   }
 
@@ -32,7 +34,19 @@ final class Leases {
 
   /** As the entry that is being applied has left it so far. */
   Lease of(String object) {
+    return open(object).lease.build();
+  }
+
+  /** The same without a copy, so it follows later edits. */
+  LeaseOrBuilder view(String object) {
     return open(object).lease;
+  }
+
+  /** Changes to the result are changes to the lease, until the entry ends. */
+  Lease.Builder edit(String object) {
+    Open held = open(object);
+    held.isChanged = true;
+    return held.lease;
   }
 
   /** Looks at the leases that a batch will need, which is quicker for all together. */
@@ -85,7 +99,7 @@ final class Leases {
 
   void put(String object, Lease lease) {
     Open held = open(object);
-    held.lease = lease;
+    held.lease = lease.toBuilder();
     held.isChanged = true;
   }
 
@@ -93,7 +107,7 @@ final class Leases {
   void stage() {
     for (Open held : open.values()) {
       if (held.isChanged) {
-        byte[] value = held.lease.toByteArray();
+        byte[] value = held.lease.build().toByteArray();
         table.put(held.row, value);
         cache.put(held.row, value);
       }
@@ -110,13 +124,25 @@ final class Leases {
   private Open open(String object, byte[] row) {
     var held = new Open();
     held.row = row;
-    held.lease = read(row);
+    held.lease = Lease.newBuilder();
+    byte[] stored = find(row);
+    if (stored != null) {
+      try {
+        held.lease.mergeFrom(stored);
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException("a stored record is unreadable", e);
+      }
+    }
     open.put(object, held);
     return held;
   }
 
   private Lease read(byte[] row) {
+    return Records.parse(Lease.parser(), find(row));
+  }
+
+  private byte[] find(byte[] row) {
     byte[] cached = cache.get(row);
-    return Records.parse(Lease.parser(), cached != null ? cached : table.get(row));
+    return cached != null ? cached : table.get(row);
   }
 }

@@ -7,6 +7,7 @@ import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
+import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
@@ -91,7 +92,7 @@ final class Ledger {
     for (Operation operation : batch.getOperationsList()) {
       String object = operation.getObject();
       switch (operation.getKindCase()) {
-        case COMMIT -> write(object, operation.getCommit(), leases.of(object));
+        case COMMIT -> write(object, operation.getCommit());
         case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
         case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
@@ -110,7 +111,7 @@ final class Ledger {
     static final Position NOWHERE = new Position(-1, -1);
 
     boolean isFollowedBy(Commit commit) {
-      return !equals(NOWHERE) && commit.getEpoch() == epoch && commit.getSequence() == sequence + 1;
+      return sequence >= 0 && commit.getEpoch() == epoch && commit.getSequence() == sequence + 1;
     }
   }
 
@@ -142,7 +143,7 @@ final class Ledger {
   }
 
   private Position positionOf(String object, TenancyRecord tenancy) {
-    Lease lease = leases.of(object);
+    LeaseOrBuilder lease = leases.view(object);
     return lease.getTenancy() == tenancy.getId()
         ? new Position(lease.getEpoch(), lease.getSequence())
         : Position.NOWHERE;
@@ -198,8 +199,8 @@ final class Ledger {
     }
   }
 
-  private void write(String object, Commit commit, Lease lease) {
-    Lease.Builder next = lease.toBuilder().setSequence(commit.getSequence());
+  private void write(String object, Commit commit) {
+    Lease.Builder next = leases.edit(object).setSequence(commit.getSequence());
     contents.write(object, commit, next);
     alarms.update(object, commit, next);
     names.update(object, commit, next);
@@ -210,9 +211,8 @@ final class Ledger {
     if (commit.hasStrikes()) {
       next.setStrikes(commit.getStrikes());
     }
-    leases.put(object, next.build());
-    if (lease.getLeavingTo() != 0) {
-      moves.note(object, lease, commit);
+    if (next.getLeavingTo() != 0) {
+      moves.note(object, next, commit);
     }
   }
 

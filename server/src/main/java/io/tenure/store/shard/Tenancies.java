@@ -6,6 +6,7 @@ import io.tenure.store.kv.Table;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.TenancyTable;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,27 +15,32 @@ import java.util.TreeMap;
 final class Tenancies {
   private final Table table;
   private final Map<Long, TenancyRecord> alive = new TreeMap<>();
+
+  /** Each tenancy's part of the stored row, so that an entry encodes only those that it changes. */
+  private final Map<Long, ByteString> encoded = new TreeMap<>();
+
   private long last;
+  private boolean isChanged;
 
   Tenancies(Table table) {
     this.table = table;
     TenancyTable stored = Records.parse(TenancyTable.parser(), table.get(Rows.tenancies()));
-    stored.getAliveList().forEach(tenancy -> alive.put(tenancy.getId(), tenancy));
+    stored.getAliveList().forEach(this::put);
     last = stored.getLastTenancy();
   }
 
   long open(String host, OpenTenancy terms) {
     last++;
-    alive.put(last, TenancyRecord.newBuilder().setId(last).setHost(host).setTerms(terms).build());
+    put(TenancyRecord.newBuilder().setId(last).setHost(host).setTerms(terms).build());
     return last;
   }
 
   void renew(TenancyRecord tenancy, long batch) {
-    alive.put(tenancy.getId(), tenancy.toBuilder().setLastBatch(batch).build());
+    put(tenancy.toBuilder().setLastBatch(batch).build());
   }
 
   void setShares(long id, ByteString shares) {
-    alive.put(id, alive.get(id).toBuilder().setShares(shares).build());
+    put(alive.get(id).toBuilder().setShares(shares).build());
   }
 
   /** Frees all of a tenancy's leases at once, unless a batch after this one has renewed it. */
@@ -42,6 +48,8 @@ final class Tenancies {
     TenancyRecord tenancy = alive.get(id);
     if (tenancy != null && tenancy.getLastBatch() == lastBatch) {
       alive.remove(id);
+      encoded.remove(id);
+      isChanged = true;
     }
   }
 
@@ -63,8 +71,26 @@ final class Tenancies {
   }
 
   void stage() {
-    TenancyTable all =
-        TenancyTable.newBuilder().setLastTenancy(last).addAllAlive(alive.values()).build();
-    table.put(Rows.tenancies(), all.toByteArray());
+    if (!isChanged) {
+      return;
+    }
+    isChanged = false;
+    // Encoded messages that are joined decode as one, with the elements of all their lists.
+    ByteString head = TenancyTable.newBuilder().setLastTenancy(last).build().toByteString();
+    int bytes = head.size();
+    for (ByteString part : encoded.values()) {
+      bytes += part.size();
+    }
+    ByteBuffer row = ByteBuffer.allocate(bytes);
+    head.copyTo(row);
+    encoded.values().forEach(part -> part.copyTo(row));
+    table.put(Rows.tenancies(), row.array());
+  }
+
+  private void put(TenancyRecord tenancy) {
+    alive.put(tenancy.getId(), tenancy);
+    encoded.put(
+        tenancy.getId(), TenancyTable.newBuilder().addAlive(tenancy).build().toByteString());
+    isChanged = true;
   }
 }

@@ -20,7 +20,7 @@ public enum PlantedBug {
       """
       if (tenancy == null) {
         for (Operation late : batch.getOperationsList()) {
-          if (late.hasCommit()) write(late.getObject(), late.getCommit(), leases.of(late.getObject()));
+          if (late.hasCommit()) write(late.getObject(), late.getCommit());
         }
         return Verdict.TENANCY_ENDED;""",
       "store/shard/ProposalBatcher.java",
