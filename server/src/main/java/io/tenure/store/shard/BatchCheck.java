@@ -82,9 +82,9 @@ final class BatchCheck {
    * batch that no earlier version could apply. It passes one with an operation of a later version,
    * which has to stop the replica, because other replicas may have applied it.
    */
-  static boolean canBeApplied(Batch batch) {
-    return all(batch.getOperationsList(), BatchCheck::canBeApplied)
-        || batch.getOperationsList().stream().anyMatch(BatchCheck::isOfALaterVersion);
+  static boolean canBeApplied(LoggedBatch batch) {
+    return all(batch.steps(), BatchCheck::canBeApplied)
+        || batch.outline().getOperationsList().stream().anyMatch(BatchCheck::isOfALaterVersion);
   }
 
   private static boolean isOfALaterVersion(Operation operation) {
@@ -95,26 +95,26 @@ final class BatchCheck {
     return operation.getKindCase() == Operation.KindCase.KIND_NOT_SET;
   }
 
-  private static boolean canBeApplied(Operation operation) {
-    return !hasNoKind(operation)
-        && all(operation.getCommit().getWritesList(), BatchCheck::canBeIndexed);
+  private static boolean canBeApplied(LoggedBatch.Step step) {
+    return step.commit() == null
+        ? !hasNoKind(step.other())
+        : all(step.commit().writes(), it -> canBeIndexed(it.key(), it.hasValue(), it.value()));
   }
 
-  /** The {@link AlarmIndex} reads these two rows. */
-  private static boolean canBeIndexed(Entry write) {
-    if (write.getKey().equals(StateKeys.ALARMS)) {
-      return !write.hasValue() || write.getValue().size() >= Long.BYTES;
+  /** The {@link AlarmIndex} and the {@link DeadLetterIndex} read these rows. */
+  private static boolean canBeIndexed(ByteString key, boolean hasValue, ByteString value) {
+    if (key.equals(StateKeys.ALARMS)) {
+      return !hasValue || value.size() >= Long.BYTES;
     }
-    if (write.getKey().equals(StateKeys.DEAD_LETTER_HEAD)) {
-      return holds(write.getValue(), DeadLetterHead.parser(), _ -> true);
+    if (key.equals(StateKeys.DEAD_LETTER_HEAD)) {
+      return holds(value, DeadLetterHead.parser(), _ -> true);
     }
-    return !write.getKey().equals(StateKeys.OUTBOX_HEAD)
-        || holds(write.getValue(), OutboxHead.parser(), _ -> true);
+    return !key.equals(StateKeys.OUTBOX_HEAD) || holds(value, OutboxHead.parser(), _ -> true);
   }
 
   private static boolean mayBeLogged(Operation operation) {
     Commit commit = operation.getCommit();
-    return canBeApplied(operation)
+    return !hasNoKind(operation)
         && Lengths.fits(operation.getObject())
         && commit.getStrikes().getSerializedSize() <= LARGEST_STRIKES_BYTES
         && all(commit.getWritesList(), BatchCheck::mayBeLogged)
@@ -125,7 +125,9 @@ final class BatchCheck {
   /** The object's next host reads the lasting rows on its loop, and not in a turn. */
   private static boolean mayBeLogged(Entry write) {
     ByteString key = write.getKey();
-    if (!Lengths.fits(key) || key.startsWith(StateKeys.END)) {
+    if (!Lengths.fits(key)
+        || key.startsWith(StateKeys.END)
+        || !canBeIndexed(key, write.hasValue(), write.getValue())) {
       return false;
     }
     return switch (key.isEmpty() ? 0 : key.byteAt(0)) {

@@ -3,9 +3,9 @@ package io.tenure.store.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.store.kv.Table;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
+import io.tenure.wire.KeyRange;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
@@ -30,19 +30,19 @@ final class Contents {
   }
 
   /** Notes on the lease what it has to know of the object's state and events. */
-  void write(String object, Commit commit, Lease.Builder lease) {
-    if (commit.getDeletesObject()) {
+  void write(String object, LoggedCommit commit, Lease.Builder lease) {
+    if (commit.deletesObject()) {
       delete(object, lease);
     }
-    for (int i = 0; i < commit.getClearsCount(); i++) {
-      state.clear(object, commit.getClears(i).getFrom(), commit.getClears(i).getTo(), lease);
+    for (KeyRange keys : commit.rest().getClearsList()) {
+      state.clear(object, keys.getFrom(), keys.getTo(), lease);
     }
-    state.write(object, commit.getWritesList(), lease);
+    state.write(object, commit.writes(), lease);
     long number = lease.getLastEvent();
-    lease.setLastEvent(number + commit.getEventsCount());
-    for (ByteString event : commit.getEventsList()) {
+    lease.setLastEvent(number + commit.events().size());
+    for (byte[] event : commit.events()) {
       byte[] events = Rows.events(object);
-      table.putIn(events, Rows.event(++number), event.toByteArray());
+      table.putIn(events, Rows.event(++number), event);
       if (number > eventsKept) {
         table.putIn(events, Rows.event(number - eventsKept), null);
       }

@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
-import io.tenure.wire.Commit;
 import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.DeadLetterHead;
-import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.StateKeys;
@@ -39,14 +37,13 @@ final class DeadLetterIndex {
   }
 
   /** Follows the writes of one commit, once they are in the object's state. */
-  void update(String object, Commit commit, Lease.Builder lease) {
+  void update(String object, LoggedCommit commit, Lease.Builder lease) {
     if (!lease.getHasLastingRows()) {
       return;
     }
-    for (int i = 0; i < commit.getWritesCount(); i++) {
-      Entry write = commit.getWrites(i);
-      if (write.getKey().equals(StateKeys.DEAD_LETTER_HEAD)) {
-        DeadLetterHead head = Records.parse(DeadLetterHead.parser(), write.getValue());
+    for (LoggedWrite write : commit.writes()) {
+      if (write.key().equals(StateKeys.DEAD_LETTER_HEAD)) {
+        DeadLetterHead head = Records.parse(DeadLetterHead.parser(), write.value());
         remove(object, lease);
         lease.setDeadLetters(head.getLetters()).setAreDeadLettersFull(head.getIsFull());
         change(object, lease, 1);

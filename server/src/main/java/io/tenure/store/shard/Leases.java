@@ -5,7 +5,6 @@ import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
-import io.tenure.wire.Operation;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -50,13 +49,13 @@ final class Leases {
   }
 
   /** Looks at the leases that a batch will need, which is quicker for all together. */
-  void openAll(List<Operation> operations) {
+  void openAll(List<LoggedBatch.Step> operations) {
     byte[][] rows = new byte[operations.size()][];
-    Arrays.setAll(rows, i -> Rows.lease(operations.get(i).getObject()));
+    Arrays.setAll(rows, i -> Rows.lease(operations.get(i).object()));
     cache.prefetch(rows);
     for (int i = 0; i < rows.length; i++) {
-      String object = operations.get(i).getObject();
-      if (operations.get(i).hasCommit() && !open.containsKey(object)) {
+      String object = operations.get(i).object();
+      if (operations.get(i).commit() != null && !open.containsKey(object)) {
         open(object, rows[i]);
       }
     }

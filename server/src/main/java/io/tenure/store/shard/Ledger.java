@@ -5,7 +5,6 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.Operation;
@@ -70,7 +69,8 @@ final class Ledger {
   }
 
   /** Takes all of a batch or none of it. A resend changes nothing, and renews nothing. */
-  Verdict apply(Batch batch) {
+  Verdict apply(LoggedBatch logged) {
+    Batch batch = logged.outline();
     TenancyRecord tenancy = tenancies.find(batch.getTenancy());
     if (tenancy == null) {
       return Verdict.TENANCY_ENDED;
@@ -81,18 +81,19 @@ final class Ledger {
     if (batch.getNumber() > tenancy.getLastBatch() + 1) {
       return Verdict.GAP;
     }
-    if (!BatchCheck.canBeApplied(batch)) {
+    if (!BatchCheck.canBeApplied(logged)) {
       return Verdict.FENCED;
     }
-    leases.openAll(batch.getOperationsList());
-    if (!passesFence(batch, tenancy)) {
+    leases.openAll(logged.steps());
+    if (!passesFence(logged.steps(), tenancy)) {
       return Verdict.FENCED;
     }
     tenancies.renew(tenancy, batch.getNumber());
-    for (Operation operation : batch.getOperationsList()) {
-      String object = operation.getObject();
-      switch (operation.getKindCase()) {
-        case COMMIT -> write(object, operation.getCommit());
+    for (LoggedBatch.Step step : logged.steps()) {
+      String object = step.object();
+      Operation operation = step.other();
+      switch (step.commit() != null ? Operation.KindCase.COMMIT : operation.getKindCase()) {
+        case COMMIT -> write(object, step.commit());
         case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
         case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
@@ -110,23 +111,23 @@ final class Ledger {
     /** The tenancy does not hold the lease, or cannot know that it does. */
     static final Position NOWHERE = new Position(-1, -1);
 
-    boolean isFollowedBy(Commit commit) {
-      return sequence >= 0 && commit.getEpoch() == epoch && commit.getSequence() == sequence + 1;
+    boolean isFollowedBy(LoggedCommit commit) {
+      return sequence >= 0 && commit.epoch() == epoch && commit.sequence() == sequence + 1;
     }
   }
 
-  private boolean passesFence(Batch batch, TenancyRecord tenancy) {
-    Map<String, Position> reached = HashMap.newHashMap(batch.getOperationsCount());
-    for (Operation operation : batch.getOperationsList()) {
-      String object = operation.getObject();
-      long inheritedEpoch = operation.getClaim().getInheritedEpoch();
+  private boolean passesFence(List<LoggedBatch.Step> steps, TenancyRecord tenancy) {
+    Map<String, Position> reached = HashMap.newHashMap(steps.size());
+    for (LoggedBatch.Step step : steps) {
+      String object = step.object();
+      long inheritedEpoch = step.other().getClaim().getInheritedEpoch();
       Position position = reached.get(object);
-      if (operation.hasCommit()) {
-        Commit commit = operation.getCommit();
+      LoggedCommit commit = step.commit();
+      if (commit != null) {
         if (!(position != null ? position : positionOf(object, tenancy)).isFollowedBy(commit)) {
           return false;
         }
-        reached.put(object, new Position(commit.getEpoch(), commit.getSequence()));
+        reached.put(object, new Position(commit.epoch(), commit.sequence()));
       } else if (inheritedEpoch != 0) {
         Lease lease = leases.of(object);
         if (position != null
@@ -199,20 +200,20 @@ final class Ledger {
     }
   }
 
-  private void write(String object, Commit commit) {
-    Lease.Builder next = leases.edit(object).setSequence(commit.getSequence());
+  private void write(String object, LoggedCommit commit) {
+    Lease.Builder next = leases.edit(object).setSequence(commit.sequence());
     contents.write(object, commit, next);
     alarms.update(object, commit, next);
     names.update(object, commit, next);
     deadLetters.update(object, commit, next);
     if (commit.hasKey()) {
-      keys.add(object, commit.getKey(), next);
+      keys.add(object, commit.key(), next);
     }
-    if (commit.hasStrikes()) {
-      next.setStrikes(commit.getStrikes());
+    if (commit.rest().hasStrikes()) {
+      next.setStrikes(commit.rest().getStrikes());
     }
     if (next.getLeavingTo() != 0) {
-      moves.note(object, next, commit);
+      moves.note(object, next, commit.toMessage());
     }
   }
 

@@ -200,10 +200,10 @@ final class MoveRules {
     ledger.keys.adoptMarks(object, piece.getKeyHashes());
     piece.getKeysList().forEach(key -> ledger.keys.adopt(object, key));
     for (ByteString bytes : piece.getCommitsList()) {
-      Commit commit = Records.parse(Commit.parser(), bytes);
+      LoggedCommit commit = LoggedCommit.of(bytes);
       ledger.contents.write(object, commit, next);
       if (commit.hasKey()) {
-        ledger.keys.add(object, commit.getKey(), next);
+        ledger.keys.add(object, commit.key(), next);
       }
     }
     if (piece.getNumber() > 1 && piece.hasLease()) {

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Scans;
 import io.tenure.store.kv.Table;
-import io.tenure.wire.Commit;
-import io.tenure.wire.Entry;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
@@ -31,28 +29,26 @@ record NameIndex(Table table) {
   private static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
   /** An object is listed from its first write or event until it is deleted. */
-  void update(String object, Commit commit, Lease.Builder lease) {
+  void update(String object, LoggedCommit commit, Lease.Builder lease) {
     if (lease.getHasLastingRows()) {
       updatePrepared(object, commit, lease);
     }
-    if (lease.getIsListed() && !commit.getDeletesObject()) {
+    if (lease.getIsListed() && !commit.deletesObject()) {
       return;
     }
     boolean exists =
-        commit.getWritesList().stream()
-                .anyMatch(it -> it.hasValue() && !StateKeys.isLasting(it.getKey()))
-            || (commit.getEventsCount() > 0 && !commit.getDeletesObject());
+        commit.writes().stream().anyMatch(it -> it.hasValue() && !StateKeys.isLasting(it.key()))
+            || (!commit.events().isEmpty() && !commit.deletesObject());
     if (exists != lease.getIsListed()) {
       table.putIn(Rows.names(), object.getBytes(UTF_8), exists ? NO_VALUE : null);
       lease.setIsListed(exists);
     }
   }
 
-  private void updatePrepared(String object, Commit commit, Lease.Builder lease) {
-    for (int i = 0; i < commit.getWritesCount(); i++) {
-      Entry write = commit.getWrites(i);
-      if (!write.getKey().isEmpty() && write.getKey().byteAt(0) == StateKeys.PREPARED) {
-        lease.setPreparedSequence(write.hasValue() ? commit.getSequence() : 0);
+  private void updatePrepared(String object, LoggedCommit commit, Lease.Builder lease) {
+    for (LoggedWrite write : commit.writes()) {
+      if (!write.key().isEmpty() && write.key().byteAt(0) == StateKeys.PREPARED) {
+        lease.setPreparedSequence(write.hasValue() ? commit.sequence() : 0);
         putPrepared(object, lease.getPreparedSequence());
         return;
       }

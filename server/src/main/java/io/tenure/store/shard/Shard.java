@@ -7,7 +7,6 @@ import com.google.protobuf.Message;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Records;
 import io.tenure.raft.api.Scans;
 import io.tenure.raft.api.Watchers;
 import io.tenure.wire.Address;
@@ -32,6 +31,7 @@ import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -289,7 +289,9 @@ public final class Shard implements Machine {
 
   @Override
   public void apply(long index, ByteString bytes) {
-    ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
+    LoggedEntry logged = LoggedEntry.of(bytes);
+    ShardEntry entry = logged.outline();
+    Iterator<LoggedBatch> batches = logged.batches().iterator();
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
     ledger.keys.useFormat(entry.getFormat());
@@ -297,7 +299,7 @@ public final class Shard implements Machine {
       String host = command.getHost();
       switch (command.getKindCase()) {
         case BATCH -> {
-          Verdict verdict = ledger.apply(command.getBatch());
+          Verdict verdict = ledger.apply(batches.next());
           if (verdict == Verdict.GAP) {
             batcher.forget(command.getBatch().getTenancy());
           }

@@ -1,11 +1,12 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Page;
-import java.nio.ByteBuffer;
+import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -23,10 +24,10 @@ final class SmallState {
   private SmallState() {}
 
   /** The page after this write, or null if that would be too large. */
-  static ByteString after(ByteString page, Entry write) {
+  static ByteString after(ByteString page, LoggedWrite write) {
     byte[] old = page.toByteArray();
-    byte[] key = write.getKey().toByteArray();
-    int totalBytes = write.hasValue() ? write.getSerializedSize() : 0;
+    byte[] key = write.keyBytes;
+    int totalBytes = write.hasValue() ? write.encodedBytes() : 0;
     int endOfLower = 0;
     int startOfHigher = 0;
     for (int at = 0; at < old.length; ) {
@@ -43,20 +44,25 @@ final class SmallState {
     return totalBytes > MOST_BYTES ? null : splice(old, endOfLower, write, startOfHigher);
   }
 
-  private static ByteString splice(byte[] old, int endOfLower, Entry write, int startOfHigher) {
-    byte[] entry = write.hasValue() ? write.toByteArray() : new byte[0];
-    int writtenBytes = write.hasValue() ? headerBytes(entry.length) + entry.length : 0;
+  private static ByteString splice(
+      byte[] old, int endOfLower, LoggedWrite write, int startOfHigher) {
+    int entryBytes = write.encodedBytes();
+    int writtenBytes = write.hasValue() ? headerBytes(entryBytes) + entryBytes : 0;
     int higherBytes = old.length - startOfHigher;
-    ByteBuffer page = ByteBuffer.allocate(endOfLower + writtenBytes + higherBytes);
-    page.put(old, 0, endOfLower);
-    if (write.hasValue()) {
-      page.put(ENTRY_TAG).put((byte) entry.length);
-      if (entry.length == MOST_BYTES) {
-        page.put((byte) 1);
+    byte[] page = new byte[endOfLower + writtenBytes + higherBytes];
+    CodedOutputStream output = CodedOutputStream.newInstance(page);
+    try {
+      output.writeRawBytes(old, 0, endOfLower);
+      if (write.hasValue()) {
+        output.writeRawByte(ENTRY_TAG);
+        output.writeUInt32NoTag(entryBytes);
+        write.encodeTo(output);
       }
-      page.put(entry);
+      output.writeRawBytes(old, startOfHigher, higherBytes);
+    } catch (IOException e) {
+      throw new AssertionError("the page has room for all of it", e);
     }
-    return UnsafeByteOperations.unsafeWrap(page.put(old, startOfHigher, higherBytes).array());
+    return UnsafeByteOperations.unsafeWrap(page);
   }
 
   /** A tag and a length. As a varint, 128 is the bytes 128 and 1. */

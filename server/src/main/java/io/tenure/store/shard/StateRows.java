@@ -22,11 +22,11 @@ record StateRows(Table table) {
   private static final Comparator<ByteString> ORDER =
       ByteString.unsignedLexicographicalComparator();
 
-  void write(String object, List<Entry> writes, Lease.Builder lease) {
-    for (Entry write : writes) {
-      if (!isEager(write.getKey())) {
+  void write(String object, List<LoggedWrite> writes, Lease.Builder lease) {
+    for (LoggedWrite write : writes) {
+      if (!isEager(write.key())) {
         lease.setHasLazyRows(true);
-        lease.setHasLastingRows(lease.getHasLastingRows() || StateKeys.isLasting(write.getKey()));
+        lease.setHasLastingRows(lease.getHasLastingRows() || StateKeys.isLasting(write.key()));
         put(object, write);
       } else if (lease.getHasEagerRows()) {
         put(object, write);
@@ -36,13 +36,13 @@ record StateRows(Table table) {
     }
   }
 
-  private void writeInLease(String object, Entry write, Lease.Builder lease) {
+  private void writeInLease(String object, LoggedWrite write, Lease.Builder lease) {
     ByteString small = SmallState.after(lease.getSmallState(), write);
     if (small != null) {
       lease.setSmallState(small);
       return;
     }
-    entriesIn(lease.getSmallState()).forEach(entry -> put(object, entry));
+    entriesIn(lease.getSmallState()).forEach(entry -> put(object, LoggedWrite.of(entry)));
     put(object, write);
     lease.clearSmallState().setHasEagerRows(true);
   }
@@ -133,9 +133,8 @@ record StateRows(Table table) {
     return true;
   }
 
-  private void put(String object, Entry write) {
-    byte[] value = write.hasValue() ? write.getValue().toByteArray() : null;
-    table.putIn(Rows.state(object), write.getKey().toByteArray(), value);
+  private void put(String object, LoggedWrite write) {
+    table.putIn(Rows.state(object), write.keyBytes, write.valueBytes);
   }
 
   private static List<Entry> entriesIn(ByteString smallState) {

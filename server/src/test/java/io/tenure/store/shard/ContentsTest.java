@@ -125,7 +125,7 @@ class ContentsTest {
   }
 
   private Lease write(Commit.Builder commit) {
-    contents.write(OBJECT, commit.build(), lease);
+    contents.write(OBJECT, LoggedCommit.of(commit.build().toByteString()), lease);
     table.commit(table.appliedIndex() + 1);
     return lease.build();
   }

@@ -143,7 +143,7 @@ class HeirsTest {
   }
 
   private Verdict apply(long tenancy, Operation... operations) {
-    Verdict verdict = ledger.apply(nextBatch(tenancy, operations));
+    Verdict verdict = ledger.apply(LoggedBatch.of(nextBatch(tenancy, operations).toByteString()));
     ledger.commit(table.appliedIndex() + 1);
     return verdict;
   }

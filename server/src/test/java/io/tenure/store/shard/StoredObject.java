@@ -15,7 +15,7 @@ public final class StoredObject {
   private final Lease.Builder lease = Lease.newBuilder();
 
   public void write(Commit commit) {
-    contents.write(OBJECT, commit, lease);
+    contents.write(OBJECT, LoggedCommit.of(commit.toByteString()), lease);
     table.commit(table.appliedIndex() + 1);
   }
 

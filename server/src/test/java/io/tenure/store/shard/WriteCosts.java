@@ -1,9 +1,7 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Records;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.tenure.store.kv.Folders;
 import io.tenure.store.kv.Rocks;
 import io.tenure.store.kv.RocksTable;
@@ -17,6 +15,7 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,8 +38,8 @@ final class WriteCosts {
   private static final long CHECKPOINT_BYTES = 128 << 20;
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final int LOOKUPS = 20_000;
-private static final int REPORT_SECONDS = 30;
-private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final int REPORT_SECONDS = 30;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final byte[] filler = new byte[1 << 24];
@@ -55,8 +54,8 @@ private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.get
   private long entries;
   private long loggedBytes;
   private long checkpoints;
-private long applyNanos;
-private long applyGarbageBytes;
+  private long applyNanos;
+  private long applyGarbageBytes;
 
   private WriteCosts(Path folder, long windowMillis, double skewedShare) {
     this.folder = folder;
@@ -172,16 +171,16 @@ private long applyGarbageBytes;
 
   private void apply(Batch.Builder operations) throws IOException, InterruptedException {
     ByteString logged = operations.setTenancy(tenancy).setNumber(++entries).build().toByteString();
-applyNanos -= THREADS.getCurrentThreadCpuTime();
-applyGarbageBytes -= THREADS.getCurrentThreadAllocatedBytes();
-Batch batch = Records.parse(Batch.parser(), logged);
-    if (ledger.apply(batch) != Verdict.APPLIED) {
+    applyNanos -= THREADS.getCurrentThreadCpuTime();
+    applyGarbageBytes -= THREADS.getCurrentThreadAllocatedBytes();
+
+    if (ledger.apply(LoggedBatch.of(logged)) != Verdict.APPLIED) {
       throw new IllegalStateException("batch " + entries + " was refused");
     }
     ledger.commit(entries);
-applyNanos += THREADS.getCurrentThreadCpuTime();
-applyGarbageBytes += THREADS.getCurrentThreadAllocatedBytes();
-    loggedBytes += batch.getSerializedSize();
+    applyNanos += THREADS.getCurrentThreadCpuTime();
+    applyGarbageBytes += THREADS.getCurrentThreadAllocatedBytes();
+    loggedBytes += logged.size();
     if (loggedBytes / CHECKPOINT_BYTES > checkpoints) {
       table.checkpoint(folder.resolve("checkpoint-" + ++checkpoints));
       Folders.delete(folder.resolve("checkpoint-" + (checkpoints - 1)));
@@ -206,10 +205,14 @@ applyGarbageBytes += THREADS.getCurrentThreadAllocatedBytes();
         writtenBytes() / writes,
         loggedBytes / writes,
         backgroundCpuNanos() / 1e3 / writes);
-double lateWrites = REPORT_SECONDS * WRITES_PER_SECOND;
-System.out.printf(Locale.ROOT, "        lately %.2f us and %.0f B of garbage to decode and apply one%n", applyNanos / 1e3 / lateWrites, applyGarbageBytes / lateWrites);
-applyNanos = 0;
-applyGarbageBytes = 0;
+    double lateWrites = REPORT_SECONDS * WRITES_PER_SECOND;
+    System.out.printf(
+        Locale.ROOT,
+        "        lately %.2f us and %.0f B of garbage to decode and apply one%n",
+        applyNanos / 1e3 / lateWrites,
+        applyGarbageBytes / lateWrites);
+    applyNanos = 0;
+    applyGarbageBytes = 0;
   }
 
   /** Keys that were never written, which is what nearly every lookup is for. */

@@ -19,8 +19,8 @@ public enum PlantedBug {
       "if (tenancy == null) {\n      return Verdict.TENANCY_ENDED;",
       """
       if (tenancy == null) {
-        for (Operation late : batch.getOperationsList()) {
-          if (late.hasCommit()) write(late.getObject(), late.getCommit());
+        for (var late : logged.steps()) {
+          if (late.commit() != null) write(late.object(), late.commit());
         }
         return Verdict.TENANCY_ENDED;""",
       "store/shard/ProposalBatcher.java",
