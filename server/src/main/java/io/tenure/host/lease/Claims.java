@@ -1,11 +1,12 @@
 package io.tenure.host.lease;
 
 import io.tenure.host.Request;
-import io.tenure.host.idempotency.KeysInLook;
+import io.tenure.host.idempotency.WaitingKeys;
 import io.tenure.host.object.Activation;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Look;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +36,7 @@ import java.util.Set;
  * was given up after the asking.
  */
 final class Claims {
-  private record Wanted(Activation activation, Claim.Builder claim, KeysInLook keys) {
+  private record Wanted(Activation activation, Claim.Builder claim, WaitingKeys keys) {
     int share() {
       return Shares.of(activation.object);
     }
@@ -52,6 +54,8 @@ final class Claims {
   private final Tenancy tenancy;
   private final Set<OpenLook> openLooks = new LinkedHashSet<>();
 
+  private final Map<String, WaitingKeys> keysOfClaims = new HashMap<>();
+
   /** The objects that run although their claims are not applied yet, oldest first. */
   private final ArrayDeque<Inherited> uncommitted = new ArrayDeque<>();
 
@@ -63,19 +67,14 @@ final class Claims {
   }
 
   void begin(Activation activation, Claim.Builder claim) {
-    int share = Shares.of(activation.object);
-    tenancy.shares.noteUse(share);
-    if (!tenancy.shares.holds(share) && !tenancy.shares.awaitsFirstShares()) {
-      send(activation.object, claim);
-      return;
-    }
+    tenancy.shares.noteUse(Shares.of(activation.object));
     if (gathered.isEmpty()) {
-      tenancy.shared.context().loop().execute(this::lookAtGathered);
+      tenancy.shared.context().loop().execute(this::askForGathered);
     }
-    gathered.put(activation.object, new Wanted(activation, claim, new KeysInLook()));
+    gathered.put(activation.object, new Wanted(activation, claim, new WaitingKeys()));
   }
 
-  /** If the call's object has yet to be looked at, the call's key is looked up with it. */
+  /** If the call's object has yet to be asked for, the call's key is looked up with it. */
   void addKeyOf(Request request) {
     Wanted wanted = gathered.get(request.call.getObject());
     if (wanted != null) {
@@ -90,8 +89,8 @@ final class Claims {
   }
 
   /** The objects with the most calls waiting go first. */
-  private void lookAtGathered() {
-    if (gathered.isEmpty() || tenancy.shares.awaitsFirstShares()) {
+  private void askForGathered() {
+    if (gathered.isEmpty()) {
       return;
     }
     List<Wanted> all = new ArrayList<>(gathered.values());
@@ -100,7 +99,7 @@ final class Claims {
     var look = new OpenLook();
     for (Wanted wanted : all) {
       if (!tenancy.shares.holds(wanted.share())) {
-        send(wanted.activation().object, wanted.claim());
+        claimInLog(wanted);
         continue;
       }
       int names = 1 + wanted.keys().all().size();
@@ -113,6 +112,26 @@ final class Claims {
     }
     if (!look.objects.isEmpty()) {
       ask(look);
+    }
+  }
+
+  /**
+   * The shard looks a claim's keys up on its loop, and an opaque key might have to come from disk.
+   */
+  private void claimInLog(Wanted wanted) {
+    List<String> keys = wanted.keys().all();
+    if (!keys.isEmpty() && keys.stream().allMatch(key -> Keys.timeOf(key) != Keys.NO_TIME)) {
+      wanted.claim().addAllKeys(keys);
+      keysOfClaims.put(wanted.activation().object, wanted.keys());
+    }
+    send(wanted.activation().object, wanted.claim());
+  }
+
+  /** To be called with the outcome of each claim, before its object starts. */
+  void decided(ClaimResult outcome) {
+    WaitingKeys keys = keysOfClaims.remove(outcome.getObject());
+    if (keys != null) {
+      keys.found(outcome.getKeysList(), tenancy.lastAppliedBatch());
     }
   }
 
@@ -144,7 +163,7 @@ final class Claims {
       if (isListed && !look.voidShares.get(wanted.share()) && mayStartAtOnce(activation)) {
         start(wanted, grant);
       } else {
-        send(activation.object, wanted.claim());
+        claimInLog(wanted);
       }
     }
     openLooks.remove(look);
@@ -178,7 +197,6 @@ final class Claims {
     while (!uncommitted.isEmpty() && uncommitted.element().batch() <= batch) {
       uncommitted.remove().activation().claimWon(ClaimResult.getDefaultInstance());
     }
-    lookAtGathered();
   }
 
   void end() {

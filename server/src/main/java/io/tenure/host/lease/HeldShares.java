@@ -94,13 +94,6 @@ final class HeldShares {
     return held.get(share);
   }
 
-  /**
-   * Whether the tenancy is new, and has yet to hear which of the shares that it asked for it got.
-   */
-  boolean awaitsFirstShares() {
-    return lastTakeBatch > 0 && stream.lastApplied() == 0;
-  }
-
   /** An object in this share is being started here. */
   void noteUse(int share) {
     used.note(share);

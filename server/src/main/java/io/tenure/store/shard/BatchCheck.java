@@ -10,6 +10,7 @@ import io.tenure.wire.DeadLetterHead;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Operation;
 import io.tenure.wire.OutboxHead;
@@ -38,6 +39,9 @@ final class BatchCheck {
   /** The answer, which describes each claimed lease, has to fit into a frame too. */
   private static final int MOST_OPERATIONS = 8 << 10;
 
+  /** The answer has the result under each. An honest batch is full before it has so many. */
+  private static final int MOST_KEYS_OF_CLAIMS = 8 << 10;
+
   /** They stay in the lease, and so are part of the answer to each claim. */
   private static final int LARGEST_STRIKES_BYTES = 4 << 10;
 
@@ -58,7 +62,20 @@ final class BatchCheck {
     return batch.getOperationsCount() <= MOST_OPERATIONS
         && batch.getSerializedSize() <= LARGEST_BATCH_BYTES
         && all(batch.getOperationsList(), BatchCheck::mayBeLogged)
-        && clearsFewRanges(batch);
+        && clearsFewRanges(batch)
+        && claimsNameFewKeys(batch);
+  }
+
+  private static boolean claimsNameFewKeys(Batch batch) {
+    int count = 0;
+    for (Operation operation : batch.getOperationsList()) {
+      List<String> keys = operation.getClaim().getKeysList();
+      count += keys.size();
+      if (count > MOST_KEYS_OF_CLAIMS || !all(keys, key -> Keys.timeOf(key) != Keys.NO_TIME)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean clearsFewRanges(Batch batch) {

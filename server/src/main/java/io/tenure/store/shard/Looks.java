@@ -96,7 +96,11 @@ record Looks(Ledger ledger, UnusedNames unused, Reservations reservations, Scans
           && unused.admitsLook(object, lease)) {
         ledger
             .inheritance(object, lease, heir)
-            .map(it -> it.setState(state).addAllKeys(findKeys(wanted, lease)).build())
+            .map(
+                it ->
+                    it.setState(state)
+                        .addAllKeys(findKeys(object, wanted.getKeysList(), lease))
+                        .build())
             .ifPresent(inherited::add);
       }
     }
@@ -104,16 +108,16 @@ record Looks(Ledger ledger, UnusedNames unused, Reservations reservations, Scans
   }
 
   /** Empty if the host has to ask for each key by itself, here and in the earlier homes. */
-  private List<FoundKey> findKeys(Look.Wanted wanted, Lease lease) {
+  List<FoundKey> findKeys(String object, List<String> keys, Lease lease) {
     if (lease.getEarlierHomesCount() > 0 || lease.getLargestResultBytes() > 0) {
       return List.of();
     }
-    List<FoundKey> found = new ArrayList<>(wanted.getKeysCount());
-    for (String key : wanted.getKeysList()) {
+    List<FoundKey> found = new ArrayList<>(keys.size());
+    for (String key : keys) {
       long millis = Keys.timeOf(key);
       boolean isNew =
           millis == Keys.NO_TIME ? !lease.getHasOpaqueKeys() : millis > lease.getNewestKeyMillis();
-      found.add(isNew ? FoundKey.getDefaultInstance() : ledger.keys.find(wanted.getObject(), key));
+      found.add(isNew ? FoundKey.getDefaultInstance() : ledger.keys.find(object, key));
       if (found.getLast().getSerializedSize() > MOST_BYTES_PER_PART) {
         return List.of();
       }

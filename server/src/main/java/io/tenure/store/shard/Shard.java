@@ -380,6 +380,8 @@ public final class Shard implements Machine {
     homes.explain(outcome, won);
     if (won && outcome.getLease().getSequence() > 0) {
       outcome.setState(StateRows.inLease(ledger.lease(object)));
+      outcome.addAllKeys(
+          looks.findKeys(object, claim.getClaim().getKeysList(), outcome.getLease()));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
       boolean insists = claim.getClaim().getInsists();
       if (insists) {

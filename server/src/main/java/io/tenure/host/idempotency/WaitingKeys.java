@@ -10,7 +10,7 @@ import java.util.List;
  * The keys that are looked up together with one object's lease. After a failover most calls are
  * resent ones, and each would otherwise need a question of its own once the object had started.
  */
-public final class KeysInLook {
+public final class WaitingKeys {
   private static final int MOST_CALLS = 64;
 
   private final List<Request> calls = new ArrayList<>(1);

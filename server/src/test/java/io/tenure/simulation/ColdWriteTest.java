@@ -1,0 +1,98 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.edge.Client;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Result;
+import io.tenure.host.Host;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a write costs when its object is not running. Work is free here, so only waits count. */
+class ColdWriteTest {
+  /** From region a to the nearest other. */
+  private static final int ROUND_TRIP_MILLIS = SimNetwork.roundTripMillis("a", "b");
+
+  private static final List<String> NAMES =
+      IntStream.range(0, 41).mapToObj(i -> "till/" + i).toList();
+
+  private final Workbench bench = new Workbench(1, Till.class);
+  private final SimCluster cluster = bench.cluster;
+
+  ColdWriteTest() {
+    cluster.fixedTurnNanos = 1;
+    bench.world.runFor(1000);
+    for (SimGroup group : cluster.groups.subList(0, 2)) {
+      while (!group.leader().equals(cluster.stores.getFirst())) {
+        group.elect();
+      }
+    }
+    bench.world.runFor(10_000);
+  }
+
+  @Test
+  void objectIsDormant_itsWriteTakesNoFurtherRoundTrip() {
+    NAMES.forEach(name -> write(name, ""));
+    cluster.hosts.forEach(host -> SimCluster.loopsOf(host).forEach(Host::releaseObjects));
+    bench.world.runFor(1000);
+
+    assertThat(medianExcessMillis(NAMES)).isLessThan(ROUND_TRIP_MILLIS / 3);
+  }
+
+  @Test
+  void nameIsGenerated_itsFirstWriteTakesNoFurtherRoundTrip() {
+    List<String> names =
+        NAMES.stream()
+            .map(it -> it + cluster.layout.generateName("a", bench.world.random))
+            .toList();
+
+    assertThat(medianExcessMillis(names)).isLessThan(ROUND_TRIP_MILLIS / 3);
+  }
+
+  /** One host's shares pass to its neighbour. When both are lost, a standby has to claim first. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void hostsAreLostAndCallsAreResent_theirResultsComeWithTheLeases(int lostHosts) {
+    String key = new UUID(bench.nowMillis() << 16 | 0x7000, Long.MIN_VALUE).toString();
+    NAMES.forEach(name -> write(name, key));
+    cluster.hosts.subList(0, lostHosts).forEach(SimNode::kill);
+    bench.world.runFor(2000);
+
+    assertThat(NAMES.stream().map(name -> write(name, key))).containsOnly("1");
+    assertThat(cluster.meters.counter("tenure.host.key.lookups").count()).isZero();
+  }
+
+  /** How much longer a first write takes than one that follows it at once. */
+  private long medianExcessMillis(List<String> names) {
+    return names.stream()
+        .map(it -> writeMillis(it) - writeMillis(it))
+        .sorted()
+        .toList()
+        .get(names.size() / 2);
+  }
+
+  private long writeMillis(String object) {
+    long startedMillis = bench.nowMillis();
+    write(object, "");
+    return bench.nowMillis() - startedMillis;
+  }
+
+  private String write(String object, String key) {
+    List<Result> results = new ArrayList<>();
+    var add = new Invocation(object, "add", ByteString.copyFromUtf8("{}"), false, key, "", false);
+    cluster.laneOf(cluster.edges.getFirst()).call(new Client(), add, results::add);
+    while (results.isEmpty()) {
+      bench.world.runFor(1);
+    }
+    assertThat(results.getFirst().code()).isEqualTo(Code.OK);
+    return results.getFirst().value().toStringUtf8();
+  }
+}
