@@ -77,15 +77,19 @@ final class Candidates {
                 && !hosts.isFlapping(host);
     return crew.choose(object, host -> isUsable(shard, host) && isWilling.test(host))
         .map(host -> new Candidate(host, true))
-        .or(() -> lastResort(object, shard).map(host -> new Candidate(host, false)))
+        .or(() -> lastResort(object, shard, decliners).map(host -> new Candidate(host, false)))
         .filter(candidate -> !hosts.isDown(candidate.host()));
   }
 
-  private Optional<String> lastResort(String object, int shard) {
+  private Optional<String> lastResort(String object, int shard, List<String> decliners) {
     long leastLagMillis =
         context.layout().group(shard).getHostsList().stream()
             .filter(host -> isUsable(shard, host))
-            .filter(host -> declines.containsKey(new Seat(shard, host)) || hosts.isFlapping(host))
+            .filter(
+                host ->
+                    declines.containsKey(new Seat(shard, host))
+                        || decliners.contains(host)
+                        || hosts.isFlapping(host))
             .mapToLong(host -> lagMillisOf(shard, host))
             .min()
             .orElse(0);

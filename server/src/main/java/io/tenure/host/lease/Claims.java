@@ -174,8 +174,7 @@ final class Claims {
    * replaced is to be released as soon as it is claimed, without running.
    */
   private boolean mayStartAtOnce(Activation activation) {
-    return !tenancy.shared.namesOnTrial().contains(activation.object)
-        && !activation.hasOutdatedType();
+    return !tenancy.shared.namesOnTrial().contains(activation.object) && !activation.isRetiring();
   }
 
   private void start(Wanted wanted, ClaimResult grant) {

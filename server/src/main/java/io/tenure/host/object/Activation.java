@@ -141,6 +141,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
         || (hostPresence != null && hostPresence.isAwaited()));
   }
 
+  public boolean isRetiring() {
+    return retiring;
+  }
+
   public boolean isClosed() {
     return closed;
   }
