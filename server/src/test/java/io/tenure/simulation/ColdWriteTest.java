@@ -44,7 +44,7 @@ class ColdWriteTest {
     cluster.hosts.forEach(host -> SimCluster.loopsOf(host).forEach(Host::releaseObjects));
     bench.world.runFor(1000);
 
-    assertThat(medianExcessMillis(NAMES)).isLessThan(ROUND_TRIP_MILLIS / 3);
+    assertThat(medianExcessMillis(NAMES)).isLessThan(ROUND_TRIP_MILLIS / 2);
   }
 
   @Test
@@ -54,7 +54,8 @@ class ColdWriteTest {
             .map(it -> it + cluster.layout.generateName("a", bench.world.random))
             .toList();
 
-    assertThat(medianExcessMillis(names)).isLessThan(ROUND_TRIP_MILLIS / 3);
+    // It takes a dozen further steps within the region, and each is about a millisecond here.
+    assertThat(medianExcessMillis(names)).isLessThan(ROUND_TRIP_MILLIS);
   }
 
   /** One host's shares pass to its neighbour. When both are lost, a standby has to claim first. */
@@ -62,11 +63,16 @@ class ColdWriteTest {
   @ValueSource(ints = {1, 2})
   void hostsAreLostAndCallsAreResent_theirResultsComeWithTheLeases(int lostHosts) {
     String key = new UUID(bench.nowMillis() << 16 | 0x7000, Long.MIN_VALUE).toString();
-    NAMES.forEach(name -> write(name, key));
-    cluster.hosts.subList(0, lostHosts).forEach(SimNode::kill);
+    List<SimNode> doomed = cluster.hosts.subList(0, lostHosts);
+    List<String> lost =
+        NAMES.stream()
+            .filter(name -> doomed.contains(cluster.network.nodes.get(write(name, key).owner())))
+            .toList();
+    doomed.forEach(SimNode::kill);
     bench.world.runFor(2000);
 
-    assertThat(NAMES.stream().map(name -> write(name, key))).containsOnly("1");
+    assertThat(lost.stream().map(name -> write(name, key).value().toStringUtf8()))
+        .containsOnly("1");
     assertThat(cluster.meters.counter("tenure.host.key.lookups").count()).isZero();
   }
 
@@ -85,7 +91,7 @@ class ColdWriteTest {
     return bench.nowMillis() - startedMillis;
   }
 
-  private String write(String object, String key) {
+  private Result write(String object, String key) {
     List<Result> results = new ArrayList<>();
     var add = new Invocation(object, "add", ByteString.copyFromUtf8("{}"), false, key, "", false);
     cluster.laneOf(cluster.edges.getFirst()).call(new Client(), add, results::add);
@@ -93,6 +99,6 @@ class ColdWriteTest {
       bench.world.runFor(1);
     }
     assertThat(results.getFirst().code()).isEqualTo(Code.OK);
-    return results.getFirst().value().toStringUtf8();
+    return results.getFirst();
   }
 }

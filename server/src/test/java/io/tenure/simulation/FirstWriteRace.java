@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
+import io.tenure.wire.Batch;
+import io.tenure.wire.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,7 @@ import java.util.Map;
  * heir starts such an object before its shard knows, while the reads run under trial leases.
  */
 public final class FirstWriteRace {
-  private static final int NAMES = 10;
+  private static final int NAMES = 5;
   private static final int TURN_MILLIS = 100;
 
   /** A host's clock may be a twentieth fast, and its turn so much shorter. */
@@ -49,6 +51,12 @@ public final class FirstWriteRace {
     var bench = new Workbench(seed, Draft.class);
     World world = bench.world;
     world.runFor(5000);
+    // While a lost claim waits to be sent again, the shard still takes its name for unused.
+    bench.cluster.network.loses =
+        it ->
+            it instanceof Batch batch
+                && batch.getOperationsList().stream().anyMatch(Operation::hasClaim)
+                && world.chance(0.3);
     for (int i = 0; i < NAMES; i++) {
       String object = "draft/" + bench.cluster.generateName();
       List<Long> starts = STARTS_MILLIS.get();
@@ -59,7 +67,7 @@ public final class FirstWriteRace {
       world.after(
           world.nanosBetween(TURN_MILLIS / 2, TURN_MILLIS * 3 / 2),
           () -> bench.send(object, "read", Map.of(), "", _ -> {}));
-      world.runFor(4000);
+      world.runFor(11_000);
       for (int turn = 1; turn < starts.size(); turn++) {
         if (starts.get(turn) - starts.get(turn - 1) < LEAST_TURN_MILLIS) {
           throw new AssertionError("P0: turns of %s began at %s".formatted(object, starts));

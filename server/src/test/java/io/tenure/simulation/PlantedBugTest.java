@@ -114,7 +114,7 @@ class PlantedBugTest {
   @Test
   void withNoBug_noReadRunsBesideAFirstWrite() {
     assertThat(LongStream.rangeClosed(1, 50).mapToDouble(FirstWriteRace::run).sum())
-        .isGreaterThan(100);
+        .isGreaterThan(50);
   }
 
   @Test
