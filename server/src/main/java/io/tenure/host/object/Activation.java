@@ -141,15 +141,11 @@ public final class Activation extends IntrusiveList.Member<Activation> {
         || (hostPresence != null && hostPresence.isAwaited()));
   }
 
-  public boolean isRetiring() {
-    return retiring;
-  }
-
   public boolean isClosed() {
     return closed;
   }
 
-  boolean isRetiring() {
+  public boolean isRetiring() {
     return retiring;
   }
 
