@@ -1,5 +1,7 @@
 # Leases by share
 
+[Standing heirs](standing-heirs.md) have replaced this design.
+
 ## The problem
 
 When a host is lost, one log entry ends its tenancy and frees all of its leases. Each object then needed two commits before its first

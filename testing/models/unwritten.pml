@@ -4,6 +4,7 @@
  *
  * Host 0 may become the heir, and both hosts may read. The shard's answers take any time to arrive.
  * The leader's memory of trial leases is one variable, since a new leader rebuilds it from the log.
+ * A renewal counts as a new grant, since a deposed leader that answers a look has not heard of it.
  */
 
 #define NOBODY 2

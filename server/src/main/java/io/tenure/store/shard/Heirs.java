@@ -99,9 +99,11 @@ final class Heirs {
     BitSet granted = Shares.decode(wanted);
     granted.and(vacant);
     if (!granted.isEmpty()) {
-      recordOf(tenancy).shares.or(granted);
+      Heir heir = recordOf(tenancy);
+      heir.shares.or(granted);
+      encode(heir);
+      index(tenancy, granted);
       isChanged = true;
-      reindex();
     }
   }
 
@@ -122,15 +124,23 @@ final class Heirs {
 
   void giveUp(long tenancy, ByteString bits) {
     BitSet shares = Shares.decode(bits);
+    shares.stream()
+        .filter(share -> tenancyByShare[share] == tenancy)
+        .forEach(
+            share -> {
+              tenancyByShare[share] = 0;
+              vacant.set(share, open.get(share));
+            });
+    encodedVacant = Shares.encode(vacant);
     BitSet ofOrphans = Shares.decode(tenancies.find(tenancy).getShares());
     ofOrphans.andNot(shares);
     tenancies.setShares(tenancy, Shares.encode(ofOrphans));
     Heir heir = byTenancy.get(tenancy);
     if (heir != null) {
       heir.shares.andNot(shares);
+      encode(heir);
       isChanged = true;
     }
-    reindex();
   }
 
   /** Passes each share of a tenancy that has just ended to the oldest that is next in line. */
@@ -182,18 +192,22 @@ final class Heirs {
   private void reindex() {
     Arrays.fill(tenancyByShare, 0);
     vacant = (BitSet) open.clone();
+    encodedVacant = Shares.encode(vacant);
     for (TenancyRecord tenancy : tenancies.alive()) {
       index(tenancy.getId(), Shares.decode(tenancy.getShares()));
     }
     byTenancy.forEach(
         (tenancy, heir) -> {
           index(tenancy, heir.shares);
-          var closed = (BitSet) heir.shares.clone();
-          closed.andNot(open);
-          heir.encodedShares = Shares.encode(heir.shares);
-          heir.encodedClosed = Shares.encode(closed);
+          encode(heir);
         });
-    encodedVacant = Shares.encode(vacant);
+  }
+
+  private void encode(Heir heir) {
+    var closed = (BitSet) heir.shares.clone();
+    closed.andNot(open);
+    heir.encodedShares = Shares.encode(heir.shares);
+    heir.encodedClosed = Shares.encode(closed);
   }
 
   private void index(long tenancy, BitSet shares) {
@@ -202,5 +216,6 @@ final class Heirs {
       tenancyByShare[share] = tenancy;
     }
     vacant.andNot(shares);
+    encodedVacant = Shares.encode(vacant);
   }
 }

@@ -57,7 +57,7 @@ public final class TrialLeases {
   private final Leadership leadership;
   private final Consumer<TrialLease> propose;
   private final Consumer<TrialLease> sayWhetherInUse;
-  private final Predicate<TrialLease> mayBegin;
+  private final Predicate<TrialLease> mayGrant;
   private final long unknownUntilNanos;
 
   /** The one that was touched last comes last. */
@@ -66,15 +66,15 @@ public final class TrialLeases {
   /**
    * @param propose adds a record to the next log entry, behind all that has been proposed so far
    * @param sayWhetherInUse answers the question of a record whose entry has been applied
-   * @param mayBegin whether nothing else keeps this lease from being granted now
+   * @param mayGrant whether nothing else keeps this lease from being granted or renewed now
    */
   public TrialLeases(
       Machine.Parts parts,
       Leadership leadership,
       Consumer<TrialLease> propose,
       Consumer<TrialLease> sayWhetherInUse,
-      Predicate<TrialLease> mayBegin) {
-    this.mayBegin = mayBegin;
+      Predicate<TrialLease> mayGrant) {
+    this.mayGrant = mayGrant;
     this.loop = parts.loop();
     this.leadership = leadership;
     this.propose = propose;
@@ -111,6 +111,11 @@ public final class TrialLeases {
     }
     Name name = touch(wanted.getObject());
     if (isHeld(name) && isSame(name.lease, wanted)) {
+      if (!mayGrant.test(wanted)) {
+        // Its host may not rely on this renewal, but its read is still running.
+        note(name, wanted);
+        return false;
+      }
       log(name, wanted);
     } else {
       name.waiters.put(wanted.getHost(), new Waiter(wanted, loop.nanoTime() + PLACE_KEPT_NANOS));
@@ -138,7 +143,7 @@ public final class TrialLeases {
         && !isHeld(name)
         && !isAhead(name.writerWaitsUntilNanos)
         && !isAhead(unknownUntilNanos)
-        && mayBegin.test(name.waiters.firstEntry().getValue().wanted())) {
+        && mayGrant.test(name.waiters.firstEntry().getValue().wanted())) {
       log(name, name.waiters.pollFirstEntry().getValue().wanted());
     }
   }
