@@ -5,10 +5,12 @@ import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
 import io.tenure.admin.RemoveCommand;
+import io.tenure.admin.SqlCommand;
 import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
 import io.tenure.backup.BackupCommand;
 import io.tenure.backup.RestoreCommand;
+import io.tenure.code.command.DeployCommand;
 import io.tenure.dev.DevCommand;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.security.certificates.CertCommand;
@@ -26,10 +28,12 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       ClusterIdCommand.class,
       StatusCommand.class,
+      DeployCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
       VouchCommand.class,
       DeadLettersCommand.class,
+      SqlCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       CertCommand.class,

@@ -208,6 +208,7 @@ public final class Tenancy {
 
   /** The shard has applied the oldest batch in flight. */
   void applied(BatchResult result) {
+    stream.keepPace(result.getPace());
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
     reach(result.getIndex());

@@ -60,7 +60,7 @@ public final class Trials {
     this.context = shared.context();
     this.homes = homes;
     this.turns = shared.turns();
-    this.types = shared.messaging()::typeNamed;
+    this.types = shared.messaging()::typeOf;
     this.namesOnTrial = shared.namesOnTrial();
     this.shards = shards;
     this.found = found;

@@ -28,6 +28,10 @@ final class Rows {
     return new byte[] {'t', 'h'};
   }
 
+  static byte[] deploymentMark() {
+    return new byte[] {'c', 'd'};
+  }
+
   static byte[] keyClock() {
     return new byte[] {'c'};
   }

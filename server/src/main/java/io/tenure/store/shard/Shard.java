@@ -59,6 +59,7 @@ public final class Shard implements Machine {
   private final UnusedNames unused;
   private final Looks looks;
   private final TenancyAdmission admission;
+  private final DeploymentMark mark;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms, and moves none. */
@@ -98,6 +99,7 @@ public final class Shard implements Machine {
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
+    this.mark = new DeploymentMark(parts.table(), leadership, batcher, ledger.tenancies);
     this.queries =
         new Queries(
             parts.table(),
@@ -130,6 +132,7 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question when !Lengths.fits(question.getObject()) -> {}
+      case Question question when mark.takes(question) -> mark.consider(from, question);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
       case Question question when question.hasTrialLease() ->
@@ -199,7 +202,7 @@ public final class Shard implements Machine {
   }
 
   private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
-    return BatchResult.newBuilder()
+    return mark.newResult()
         .setShard(parts.group())
         .setTenancy(batch.getTenancy())
         .setNumber(batch.getNumber())
@@ -318,6 +321,7 @@ public final class Shard implements Machine {
           mayHaveEnded = true;
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
+        case RAISE_MARK -> mark.raise(command.getRaiseMark());
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
         case MOVE -> ledger.moves.apply(command.getMove());
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
@@ -361,6 +365,7 @@ public final class Shard implements Machine {
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
+            .setPace(batcher.pace())
             .setLeaderNanos(loop.nanoTime());
     ledger.heirs.describe(batch.getTenancy(), result);
     for (Operation operation : batch.getOperationsList()) {
