@@ -163,7 +163,8 @@ final class HeldShares {
     String self = shared.context().self().getId();
     for (int share : shared.loopShares().stream().toArray()) {
       own.set(share, crew.chooseForShare(share, _ -> true).filter(self::equals).isPresent());
-      nextInLine.set(share, crew.isNextInLine(self, share));
+      // An earlier tenancy of this host may still have its own shares.
+      nextInLine.set(share, own.get(share) || crew.isNextInLine(self, share));
     }
     if (isFirst && crew.isStandby(self)) {
       // A standby opens a tenancy only when it is called on, and that is mostly because home is

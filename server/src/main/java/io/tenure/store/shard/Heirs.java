@@ -8,8 +8,11 @@ import io.tenure.wire.HeirTable;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -143,12 +146,19 @@ final class Heirs {
     }
   }
 
-  /** Passes each share of a tenancy that has just ended to the oldest that is next in line. */
-  void ended(long tenancy) {
-    Heir late = byTenancy.remove(tenancy);
+  /**
+   * Passes each share of a tenancy that has just ended to one that is next in line for it. A
+   * tenancy of the same host goes first, since that host has come back. Otherwise the oldest does.
+   */
+  void ended(TenancyRecord tenancy) {
+    Heir late = byTenancy.remove(tenancy.getId());
     if (late != null) {
       late.shares.and(open);
-      for (Heir successor : byTenancy.values()) {
+      List<Long> line = new ArrayList<>(byTenancy.keySet());
+      line.sort(
+          Comparator.comparing(id -> !tenancies.find(id).getHost().equals(tenancy.getHost())));
+      for (long id : line) {
+        Heir successor = byTenancy.get(id);
         var passed = (BitSet) late.shares.clone();
         passed.and(successor.succeedsTo);
         successor.shares.or(passed);

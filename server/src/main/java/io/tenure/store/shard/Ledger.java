@@ -184,9 +184,10 @@ final class Ledger {
 
   /** Frees a tenancy's leases and passes on its shares, unless a later batch has renewed it. */
   void end(long tenancy, long lastBatch) {
+    TenancyRecord before = tenancies.find(tenancy);
     tenancies.end(tenancy, lastBatch);
-    if (tenancies.find(tenancy) == null) {
-      heirs.ended(tenancy);
+    if (before != null && tenancies.find(tenancy) == null) {
+      heirs.ended(before);
     }
   }
 

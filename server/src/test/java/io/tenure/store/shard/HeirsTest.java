@@ -88,6 +88,18 @@ class HeirsTest {
   }
 
   @Test
+  void heirRestartsBeforeItsTenancyEnds_itsNewTenancyGoesBeforeTheRival() {
+    long restarted = open("heir");
+    for (long tenancy : List.of(rival, restarted)) {
+      apply(tenancy, Operation.newBuilder().setSucceedToShares(share()).build());
+    }
+
+    end(heir);
+
+    assertThat(inherited(restarted, ORPHAN)).hasSize(1);
+  }
+
+  @Test
   void heirGivesTheShareUp_theRivalWins() {
     apply(heir, giveUp());
     assertThat(inherited(heir, ORPHAN)).isEmpty();
