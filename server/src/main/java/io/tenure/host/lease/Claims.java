@@ -67,6 +67,7 @@ final class Claims {
   }
 
   void begin(Activation activation, Claim.Builder claim) {
+    tenancy.shared.claims().increment();
     tenancy.shares.noteUse(Shares.of(activation.object));
     if (gathered.isEmpty()) {
       tenancy.shared.context().loop().execute(this::askForGathered);
@@ -84,7 +85,7 @@ final class Claims {
 
   /** Logs a claim, and returns the number of its batch. */
   long send(String object, Claim.Builder claim) {
-    tenancy.shared.claims().increment();
+
     return tenancy.stream.add(Operation.newBuilder().setObject(object).setClaim(claim).build());
   }
 

@@ -245,6 +245,7 @@ public final class Tenancy {
       activation.close(NOT_HERE);
     } else if (claim.getHolder().isEmpty()) {
       // The claim was put off, an heir has yet to make way, or a move is in its last moments.
+      shared.claims().increment();
       claims.send(claim.getObject(), Claim.newBuilder());
     } else {
       activations.remove(activation);
