@@ -18,7 +18,8 @@ final class BackupReader {
 
   @FunctionalInterface
   interface Visitor {
-    void visit(Source source, ExportPage page) throws BackupException, InterruptedException;
+    void visit(Source source, ExportPage page)
+        throws BackupException, IOException, InterruptedException;
   }
 
   private record File(Source source, Chunk chunk) {}

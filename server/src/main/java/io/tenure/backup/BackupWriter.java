@@ -3,7 +3,6 @@ package io.tenure.backup;
 import static java.time.ZoneOffset.UTC;
 import static java.time.temporal.ChronoUnit.SECONDS;
 
-import com.google.protobuf.ByteString;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ExportPage;
@@ -16,6 +15,7 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,6 +25,10 @@ import java.util.stream.Stream;
 /** One attempt to copy a cluster to a backup's storage. */
 final class BackupWriter {
   private static final int GROUPS_AT_ONCE = 4;
+
+  /** For each group. Compressing a file takes longer than reading its pages. */
+  private static final int FILES_AT_ONCE = 4;
+
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(UTC);
 
@@ -68,7 +72,8 @@ final class BackupWriter {
         progress.accept("%s lacks a snapshot, so the backup depends on its peers.".formatted(node));
       }
       progress.accept("Took snapshots of %d groups.".formatted(groups.size()));
-      sources = Parallel.map(groups, GROUPS_AT_ONCE, group -> copy(group, snapshot));
+      boolean mayReadRanges = afterSnapshots.hasFormat(Formats.THIRD);
+      sources = Parallel.map(groups, GROUPS_AT_ONCE, it -> copy(it, snapshot, mayReadRanges));
     } catch (BackupException | IOException e) {
       deleteWritten(e);
       throw e;
@@ -90,24 +95,29 @@ final class BackupWriter {
     return manifest;
   }
 
-  private Manifest.Source copy(Group group, ClusterSnapshot snapshot)
+  private Manifest.Source copy(Group group, ClusterSnapshot snapshot, boolean mayReadRanges)
       throws BackupException, IOException, InterruptedException {
     List<Manifest.Chunk> chunks = new ArrayList<>();
-    // Protobuf reads messages that follow each other as one, with their lists joined.
-    ByteString gathered = ByteString.EMPTY;
-    ByteString next = ByteString.EMPTY;
     long objects = 0;
-    do {
-      ExportPage page = snapshot.read(group.getId(), next);
-      throttle.take(page.getSerializedSize());
-      objects += objectsIn(page);
-      next = page.getNext();
-      gathered = gathered.concat(page.toBuilder().clearNext().build().toByteString());
-      if (gathered.size() >= Chunks.CHUNK_BYTES || next.isEmpty()) {
-        chunks.add(store(group, chunks.size() + 1, gathered));
-        gathered = ByteString.EMPTY;
+    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, mayReadRanges);
+        var files = new Pipeline<Manifest.Chunk>(FILES_AT_ONCE)) {
+      Optional<ExportPage> page = pages.next();
+      for (int number = 1; page.isPresent(); number++) {
+        List<ExportPage> gathered = new ArrayList<>();
+        for (long bytes = 0; page.isPresent() && bytes < Chunks.CHUNK_BYTES; page = pages.next()) {
+          gathered.add(page.get());
+          bytes += page.get().getSerializedSize();
+          objects += objectsIn(page.get());
+        }
+        if (files.isFull()) {
+          chunks.add(files.take());
+        }
+        files.start(number, it -> store(group, it, gathered));
       }
-    } while (!next.isEmpty());
+      while (!files.isEmpty()) {
+        chunks.add(files.take());
+      }
+    }
     snapshot.release(group.getId());
     boolean isShard = group.getKind() == Group.Kind.SHARD;
     if (isShard) {
@@ -126,11 +136,14 @@ final class BackupWriter {
     return layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).toList();
   }
 
-  private Manifest.Chunk store(Group group, int number, ByteString pages) throws IOException {
+  private Manifest.Chunk store(Group group, int number, List<ExportPage> pages) throws IOException {
     String name = Manifest.fileOf(id, group.getId(), number);
-    byte[] file = Chunks.compress(pages.toByteArray());
-    storage.write(name, file);
+    ExportPage.Builder joined = ExportPage.newBuilder();
+    pages.forEach(joined::mergeFrom);
+    byte[] file = Chunks.compress(joined.clearNext().build().toByteArray());
+    // A write that is interrupted may still have made the file.
     written.add(name);
+    storage.write(name, file);
     return Chunks.describe(number, file);
   }
 

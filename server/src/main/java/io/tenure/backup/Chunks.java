@@ -13,6 +13,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -23,11 +24,19 @@ public final class Chunks {
 
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** The default level would set the pace of a backup: see journal/pipelined-transfer.md. */
+  private static final class FastGzip extends GZIPOutputStream {
+    FastGzip(OutputStream file) throws IOException {
+      super(file, BUFFER_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+  }
+
   private Chunks() {}
 
   public static byte[] compress(byte[] page) {
     var file = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(file, BUFFER_BYTES)) {
+    try (OutputStream out = new FastGzip(file)) {
       out.write(page);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -90,8 +90,25 @@ final class ClusterSnapshot implements AutoCloseable {
     return held.get(group).logIndex();
   }
 
-  ExportPage read(int group, ByteString from) throws BackupException, InterruptedException {
-    Answer answer = cluster.askAnyReplica(group, readOf(group, from));
+  /** The page ends before {@code to}, unless that is empty. */
+  ExportPage read(int group, ByteString from, ByteString to)
+      throws BackupException, InterruptedException {
+    Question.Builder question = readOf(group, from);
+    question.getReadSnapshotBuilder().setTo(to);
+    return ask(group, question);
+  }
+
+  /** A page that says only where the pages after the one at this position begin. */
+  ExportPage findStarts(int group, ByteString from, int pages)
+      throws BackupException, InterruptedException {
+    Question.Builder question = readOf(group, from);
+    question.getReadSnapshotBuilder().setStartsWanted(pages);
+    return ask(group, question);
+  }
+
+  private ExportPage ask(int group, Question.Builder read)
+      throws BackupException, InterruptedException {
+    Answer answer = cluster.askAnyReplica(group, read);
     if (!answer.hasExported()) {
       throw BackupException.overtaken("every replica of group " + group + " has lost its snapshot");
     }

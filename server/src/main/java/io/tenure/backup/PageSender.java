@@ -14,6 +14,7 @@ import io.tenure.wire.Generations;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.Question;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,9 @@ record PageSender(
     long begunMillis) {
   private static final int ROWS_BYTES = 512 << 10;
 
+  /** For each of the files that are being read at once, which makes about 16 MiB in all. */
+  private static final int BATCHES_AT_ONCE = 4;
+
   /** Less, since a partition looks up each name as it applies the entry. */
   private static final int HOMES_BYTES = 64 << 10;
 
@@ -37,7 +41,8 @@ record PageSender(
    * Sends a shard's objects, and records their homes. The directory's own copy would not do for
    * that, since it may be a moment older than the shard's.
    */
-  void sendObjects(Source shard, ExportPage page) throws BackupException, InterruptedException {
+  void sendObjects(Source shard, ExportPage page)
+      throws BackupException, IOException, InterruptedException {
     List<ObjectPiece> pieces =
         page.getPiecesList().stream()
             .map(piece -> moved.settled(shard.group(), piece))
@@ -46,34 +51,37 @@ record PageSender(
             .toList();
     ToIntFunction<ObjectPiece> shardOf =
         piece -> plan.shardOf(piece.getObject(), moved.homeOf(piece.getObject(), shard.group()));
-    for (List<ObjectPiece> batch : batches(pieces, shardOf, ROWS_BYTES)) {
-      send(
-          shardOf.applyAsInt(batch.getFirst()),
-          ExportPage.newBuilder().setKeyClock(moved.keyClock()).addAllPieces(batch));
-    }
+    Parallel.map(
+        batches(pieces, shardOf, ROWS_BYTES),
+        BATCHES_AT_ONCE,
+        batch ->
+            send(
+                shardOf.applyAsInt(batch.getFirst()),
+                ExportPage.newBuilder().setKeyClock(moved.keyClock()).addAllPieces(batch)));
     List<Home> homes =
         pieces.stream()
             .filter(ObjectPiece::hasLease)
             .map(piece -> newHome(piece.getObject(), shard.group()))
             .toList();
-    for (List<Home> batch : batches(homes, this::partitionOf, HOMES_BYTES)) {
-      List<Integer> recorded = record(batch);
-      for (int i = 0; i < batch.size(); i++) {
-        if (recorded.get(i) != batch.get(i).getShard()) {
-          throw new BackupException(
-              "the backup has %s in two shards".formatted(batch.get(i).getObject()));
-        }
+    Parallel.map(batches(homes, this::partitionOf, HOMES_BYTES), BATCHES_AT_ONCE, this::recordNew);
+  }
+
+  private List<Integer> recordNew(List<Home> homes) throws BackupException, InterruptedException {
+    List<Integer> recorded = record(homes);
+    for (int i = 0; i < homes.size(); i++) {
+      if (recorded.get(i) != homes.get(i).getShard()) {
+        throw new BackupException(
+            "the backup has %s in two shards".formatted(homes.get(i).getObject()));
       }
     }
+    return recorded;
   }
 
   /** Sends a partition's names. Those that matter have a home, but no object has been written. */
-  void sendHomes(ExportPage page) throws BackupException, InterruptedException {
+  void sendHomes(ExportPage page) throws BackupException, IOException, InterruptedException {
     List<Home> homes =
         page.getHomesList().stream().map(old -> newHome(old.getObject(), old.getShard())).toList();
-    for (List<Home> batch : batches(homes, this::partitionOf, HOMES_BYTES)) {
-      record(batch);
-    }
+    Parallel.map(batches(homes, this::partitionOf, HOMES_BYTES), BATCHES_AT_ONCE, this::record);
   }
 
   /** Its next claim would raise the epoch anyway. This is for whoever looks at it before that. */

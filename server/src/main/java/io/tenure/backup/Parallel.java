@@ -28,18 +28,25 @@ final class Parallel {
       items.forEach(item -> results.add(finished.submit(() -> task.run(item))));
       try {
         for (int i = 0; i < items.size(); i++) {
-          finished.take().get();
-        }
-      } catch (ExecutionException e) {
-        switch (e.getCause()) {
-          case BackupException failure -> throw failure;
-          case IOException failure -> throw failure;
-          default -> throw new IllegalStateException(e.getCause());
+          resultOf(finished.take());
         }
       } finally {
         threads.shutdownNow();
       }
       return results.stream().map(Future::resultNow).toList();
+    }
+  }
+
+  /** Waits for a task, and throws whatever it threw. */
+  static <R> R resultOf(Future<R> task) throws BackupException, IOException, InterruptedException {
+    try {
+      return task.get();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case BackupException failure -> throw failure;
+        case IOException failure -> throw failure;
+        default -> throw new IllegalStateException(e.getCause());
+      }
     }
   }
 }

@@ -14,12 +14,14 @@ final class Throttle {
 
   /** Waits until the bytes before these have had their time. */
   void take(int bytes) throws InterruptedException {
-    long waitNanos;
-    synchronized (this) {
-      long nowNanos = System.nanoTime();
-      waitNanos = Math.max(0, freeNanos - nowNanos);
-      freeNanos = nowNanos + waitNanos + (long) (bytes * nanosPerByte);
-    }
-    NANOSECONDS.sleep(waitNanos);
+    NANOSECONDS.sleep(charge(bytes));
+  }
+
+  /** Makes later bytes wait for these, and returns how many nanoseconds earlier ones still need. */
+  synchronized long charge(int bytes) {
+    long nowNanos = System.nanoTime();
+    long waitNanos = Math.max(0, freeNanos - nowNanos);
+    freeNanos = nowNanos + waitNanos + (long) (bytes * nanosPerByte);
+    return waitNanos;
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.AttributeKey;
 import io.tenure.wire.Hello;
+import io.tenure.wire.Question;
 import io.tenure.wire.RaftMessage;
 
 /**
@@ -21,7 +22,10 @@ enum TrafficClass {
   RAFT_CONTROL(1),
   /** Appends that carry entries. */
   RAFT_LOG(2),
-  /** Pieces of checkpoints. On a full link, TCP shares the bandwidth between these and the log. */
+  /**
+   * Pieces of checkpoints and of moves. On a full link, TCP shares the bandwidth between these and
+   * the log.
+   */
   CHECKPOINTS(3);
 
   /** Set on a channel that this node dials. The other end reads the class from the hello. */
@@ -45,7 +49,9 @@ enum TrafficClass {
 
   static TrafficClass of(Message message) {
     if (!(message instanceof RaftMessage raft)) {
-      return GENERAL;
+      return message instanceof Question question && question.hasMovePiece()
+          ? CHECKPOINTS
+          : GENERAL;
     }
     if (raft.getCall().getHasEntries() || raft.hasFormerEntries()) {
       return RAFT_LOG;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.store.export.Exporter;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.wire.ExportPage;
+import io.tenure.wire.ReadSnapshot;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
@@ -11,12 +12,12 @@ import java.util.Optional;
 final class HomeExporter {
   private HomeExporter() {}
 
-  static Optional<ExportPage> read(Snapshot snapshot, ByteString from) {
+  static Optional<ExportPage> read(Snapshot snapshot, ReadSnapshot wanted) {
     ExportPage.Builder page = ExportPage.newBuilder();
     return Exporter.fill(
         page,
         snapshot,
-        from,
+        wanted,
         (key, shard) -> {
           if (key[0] != 'h') {
             throw new Exporter.UnknownRowException(key);

@@ -6,6 +6,7 @@ import io.tenure.raft.api.Scans;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.ExportPage;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadSnapshot;
@@ -13,6 +14,7 @@ import io.tenure.wire.SnapshotOrder;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
@@ -113,10 +115,11 @@ public final class HeldSnapshots {
 
   private Answer.Builder pageOf(Snapshot snapshot, ReadSnapshot read) {
     try {
-      return exporter
-          .read(snapshot, read.getFrom())
-          .map(Answer.newBuilder()::setExported)
-          .orElseGet(HeldSnapshots::gone);
+      Optional<ExportPage> page =
+          read.getStartsWanted() == 0
+              ? exporter.read(snapshot, read)
+              : Exporter.findStarts(snapshot, read);
+      return page.map(Answer.newBuilder()::setExported).orElseGet(HeldSnapshots::gone);
     } catch (Exporter.UnknownRowException e) {
       return Answer.newBuilder().setRefusal(e.getMessage());
     }

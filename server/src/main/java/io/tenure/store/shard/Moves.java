@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * A shard leader's part in moves. It logs what edges and other shards ask of it, and answers from
@@ -51,6 +52,7 @@ final class Moves {
   /** The names that the directory is being asked about. */
   private final Set<String> unproved = new LinkedHashSet<>();
 
+  private final PieceStream.Budget unconfirmed = new PieceStream.Budget();
   private long commitBytes;
 
   /** While a backup's snapshots are taken, shards tell each other nothing, so that those agree. */
@@ -233,6 +235,11 @@ final class Moves {
 
   void propose(MoveCommand.Builder command) {
     batcher.add(Command.newBuilder().setMove(command));
+  }
+
+  /** All of a shard's streams share one limit on their unconfirmed bytes. */
+  PieceStream streamTo(int target, ToIntFunction<Answer> piecesTaken, Runnable onProgress) {
+    return new PieceStream(peers, parts.loop(), unconfirmed, target, piecesTaken, onProgress);
   }
 
   /** The result arrives on the loop, or never. */

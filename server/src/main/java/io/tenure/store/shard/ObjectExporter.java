@@ -11,12 +11,13 @@ import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.ReadSnapshot;
 import java.util.Optional;
 
 /** Reads all that a shard knows of its objects, in the form that {@link ObjectImporter} takes. */
 final class ObjectExporter implements Exporter {
   @Override
-  public Optional<ExportPage> read(Snapshot snapshot, ByteString from) {
+  public Optional<ExportPage> read(Snapshot snapshot, ReadSnapshot wanted) {
     ExportPage.Builder page = ExportPage.newBuilder();
     boolean wasOpen =
         snapshot.scanSlice(
@@ -28,7 +29,7 @@ final class ObjectExporter implements Exporter {
             },
             _ -> {});
     return wasOpen
-        ? Exporter.fill(page, snapshot, from, (key, value) -> add(key, value, page))
+        ? Exporter.fill(page, snapshot, wanted, (key, value) -> add(key, value, page))
         : Optional.empty();
   }
 

@@ -43,6 +43,7 @@ final class OutgoingMove {
     INHERITED,
     SENDING_ROWS,
     SENDING_COMMITS,
+    LAST_PIECE_SENT,
     COPIED,
     VERDICT_DELIVERED,
     DIRECTORY_UPDATED
@@ -56,16 +57,21 @@ final class OutgoingMove {
   /** Null unless rows remain to be read. */
   private ObjectReader reader;
 
-  private int pieces;
+  /** Where the next page of rows begins. */
+  private byte[] position = new byte[0];
+
+  /** Null unless this leader is copying. */
+  private PieceStream pieces;
+
   private long commitBytes;
 
   /** What {@link #commitBytes} was before the last piece of commits was taken from it. */
   private long earlierCommitBytes = Long.MAX_VALUE;
 
-  /** How much longer the question that is out may take, for its size. */
-  private long transferNanos;
-
-  /** It waits for a read or for an answer. The question is 0 unless it is the latter. */
+  /**
+   * It waits for a read, or for the answer to an announcement. The question is 0 unless it is the
+   * latter.
+   */
   private boolean isWaiting;
 
   private long question;
@@ -83,13 +89,15 @@ final class OutgoingMove {
   /** To be called right after the entry that began the move. */
   void beginCopy(int target) {
     phase = Phase.SENDING_ROWS;
+    pieces = moves.streamTo(target, this::piecesTaken, this::progressed);
     Lease lease = moves.ledger.lease(id.object());
     MovePiece.Builder first = MovePiece.newBuilder().setLease(lease.toByteString());
     if (ObjectReader.hasRows(lease)) {
       reader = new ObjectReader(moves.table(), moves.table().snapshot(), id.object());
-      sendRows(target, first, new byte[0]);
+      sendRows(first);
     } else {
-      send(target, first, () -> phase = Phase.SENDING_COMMITS);
+      send(first);
+      phase = Phase.SENDING_COMMITS;
     }
   }
 
@@ -116,20 +124,23 @@ final class OutgoingMove {
       propose(Step.ABORTED);
     } else if (seenStep == Step.COPYING && moves.isTooBusy(id, commitBytes)) {
       propose(Step.ABORTED);
-    } else if (phase == Phase.COPIED) {
+    } else if (phase == Phase.LAST_PIECE_SENT && pieces.isConfirmed()) {
       propose(Step.MOVED);
     } else {
-      copy(record.getToShard());
+      copy();
     }
   }
 
   private long patienceNanos() {
-    return PATIENCE_NANOS + (seenStep == Step.FROZEN ? 0 : transferNanos);
+    return PATIENCE_NANOS + (seenStep == Step.FROZEN ? 0 : pieces.longestTransferNanos());
   }
 
   /** Its leader has lost its place, or the copy has no further use. */
   void stopCopying() {
     moves.peers.cancel(question);
+    if (pieces != null) {
+      pieces.close();
+    }
     isWaiting = false;
     closeReader();
     commits.clear();
@@ -137,15 +148,19 @@ final class OutgoingMove {
     phase = Phase.COPIED;
   }
 
-  private void copy(int target) {
+  private void copy() {
     boolean isFrozen = seenStep == Step.FROZEN;
-    boolean mayGoOn = phase == Phase.SENDING_COMMITS && !isWaiting;
+    boolean mayGoOn = phase == Phase.SENDING_COMMITS && !isWaiting && pieces.hasRoom();
     boolean isReleased = isFrozen && !moves.isHeld(id.object());
     boolean hasPage = commitBytes >= Exporter.PAGE_BYTES;
     // If the object writes as fast as it is copied, its stop only gets longer by waiting.
     boolean isNotGaining = commitBytes >= earlierCommitBytes && commitBytes <= MOST_BYTES_TO_FREEZE;
-    if (mayGoOn && (isReleased || (hasPage && (isFrozen || !isNotGaining)))) {
-      sendCommits(target, isReleased);
+    if (phase == Phase.SENDING_ROWS && !isWaiting && pieces.hasRoom()) {
+      sendRows(MovePiece.newBuilder());
+    } else if (mayGoOn && (isReleased || (hasPage && (isFrozen || !isNotGaining)))) {
+      sendCommits(isReleased);
+      copy();
+      return;
     } else if (mayGoOn && !isFrozen) {
       propose(Step.FROZEN);
       moves.askHeirToLetGo(id.object());
@@ -155,29 +170,27 @@ final class OutgoingMove {
     }
   }
 
-  private void sendRows(int target, MovePiece.Builder piece, byte[] from) {
+  private void sendRows(MovePiece.Builder piece) {
     isWaiting = true;
     ObjectReader used = reader;
+    byte[] from = position;
     long keyClockMillis = moves.ledger.keys.clock().getNowMillis();
     moves.readAside(
         () -> used.read(from, keyClockMillis),
         page -> {
           if (reader != null) {
-            send(target, piece.mergeFrom(page.contents()), () -> rowsSent(target, page.next()));
+            send(piece.mergeFrom(page.contents()));
+            position = page.next();
+            if (position == null) {
+              closeReader();
+              phase = Phase.SENDING_COMMITS;
+            }
+            advance();
           }
         });
   }
 
-  private void rowsSent(int target, byte[] next) {
-    if (next != null) {
-      sendRows(target, MovePiece.newBuilder(), next);
-    } else {
-      closeReader();
-      phase = Phase.SENDING_COMMITS;
-    }
-  }
-
-  private void sendCommits(int target, boolean isReleased) {
+  private void sendCommits(boolean isReleased) {
     earlierCommitBytes = commitBytes;
     MovePiece.Builder piece = MovePiece.newBuilder();
     for (long bytes = 0; bytes < Exporter.PAGE_BYTES && !commits.isEmpty(); ) {
@@ -187,13 +200,12 @@ final class OutgoingMove {
     }
     if (isReleased && commits.isEmpty()) {
       findGapInKeys(
-          home ->
-              send(
-                  target,
-                  piece.setLease(lastLease(home).toByteString()),
-                  () -> phase = Phase.COPIED));
+          home -> {
+            send(piece.setLease(lastLease(home).toByteString()));
+            phase = Phase.LAST_PIECE_SENT;
+          });
     } else {
-      send(target, piece, () -> {});
+      send(piece);
     }
   }
 
@@ -241,15 +253,22 @@ final class OutgoingMove {
     return last.build();
   }
 
-  private void send(int target, MovePiece.Builder piece, Runnable then) {
-    int number = ++pieces;
-    ask(
-        target,
-        Question.newBuilder().setMovePiece(piece.setMove(id.move()).setNumber(number)),
-        answer ->
-            answer.getMoveStatus().getMoves() == id.move()
-                && answer.getMoveStatus().getIncomingPieces() == number,
-        then);
+  private void send(MovePiece.Builder piece) {
+    isWaiting = false;
+    piece.setMove(id.move());
+    pieces.send(
+        number ->
+            Question.newBuilder().setObject(id.object()).setMovePiece(piece.setNumber(number)));
+  }
+
+  private int piecesTaken(Answer answer) {
+    MoveStatus status = answer.getMoveStatus();
+    return status.getMoves() == id.move() ? status.getIncomingPieces() : 0;
+  }
+
+  private void progressed() {
+    progressNanos = moves.nanoTime();
+    advance();
   }
 
   private void announce(MoveRecord record) {
@@ -282,7 +301,6 @@ final class OutgoingMove {
 
   private void ask(int group, Question.Builder asked, Predicate<Answer> isDone, Runnable then) {
     isWaiting = true;
-    transferNanos = PeerClient.longestTransferNanos(asked.build());
     question =
         moves.peers.ask(
             group,
@@ -292,9 +310,8 @@ final class OutgoingMove {
                 return false;
               }
               isWaiting = false;
-              progressNanos = moves.nanoTime();
               then.run();
-              advance();
+              progressed();
               return true;
             });
   }

@@ -1,0 +1,44 @@
+package io.tenure.backup;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Runs a bounded number of tasks at once, and gives their results in the order of their starts. */
+final class Pipeline<R> implements AutoCloseable {
+  private final int atOnce;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Queue<Future<R>> started = new ArrayDeque<>();
+
+  Pipeline(int atOnce) {
+    this.atOnce = atOnce;
+  }
+
+  boolean isFull() {
+    return started.size() >= atOnce;
+  }
+
+  boolean isEmpty() {
+    return started.isEmpty();
+  }
+
+  /** It must not be full. */
+  <T> void start(T item, Parallel.Task<T, R> task) {
+    started.add(threads.submit(() -> task.run(item)));
+  }
+
+  /** Waits for the oldest task. */
+  R take() throws BackupException, IOException, InterruptedException {
+    return Parallel.resultOf(started.remove());
+  }
+
+  /** No task is still running when this returns. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    threads.close();
+  }
+}

@@ -1,0 +1,168 @@
+package io.tenure.store.shard;
+
+import io.tenure.loop.Loop;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Question;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+
+/**
+ * Sends numbered pieces to another shard's leader, many at a time. Both the move of one object and
+ * the transfer of shares use it.
+ *
+ * <p>The target takes pieces only in order, and answers each with how many its log has. A piece is
+ * kept until it is among those. If one was lost, those after it were not taken either, so the
+ * stream goes back and sends them all again.
+ *
+ * <p>The pieces pass through the target's log, where they delay its ordinary commits. So the
+ * <em>window</em>, which is how many bytes may be unconfirmed, follows the delay: it doubles with
+ * each round trip while answers are about as quick as the quickest, and shrinks when they are not.
+ */
+final class PieceStream {
+  /** For all of a shard's streams together. It is half of what a log takes before it refuses. */
+  static final long MOST_UNCONFIRMED_BYTES = 16 << 20;
+
+  /** An answer that takes this much longer than the quickest has waited in some queue. */
+  private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** The unconfirmed bytes of all of a shard's streams. Each may exceed the limit by one piece. */
+  static final class Budget {
+    private long usedBytes;
+  }
+
+  private static final class Piece {
+    int number;
+    Question question;
+    long sentNanos;
+
+    /** The id of its question, or 0 while it is not on its way. */
+    long asked;
+  }
+
+  private final PeerClient peers;
+  private final Loop loop;
+  private final Budget budget;
+  private final int target;
+  private final ToIntFunction<Answer> piecesTaken;
+  private final Runnable onProgress;
+  private final ArrayDeque<Piece> unconfirmed = new ArrayDeque<>(1);
+  private int pieces;
+  private long unconfirmedBytes;
+  private long windowBytes;
+  private long quickestNanos = Long.MAX_VALUE;
+
+  /**
+   * @param piecesTaken reads from an answer how many of this stream's pieces the target has
+   * @param onProgress runs whenever more pieces have been confirmed
+   */
+  PieceStream(
+      PeerClient peers,
+      Loop loop,
+      Budget budget,
+      int target,
+      ToIntFunction<Answer> piecesTaken,
+      Runnable onProgress) {
+    this.peers = peers;
+    this.loop = loop;
+    this.budget = budget;
+    this.target = target;
+    this.piecesTaken = piecesTaken;
+    this.onProgress = onProgress;
+  }
+
+  boolean hasRoom() {
+    return isConfirmed()
+        || (unconfirmedBytes < windowBytes && budget.usedBytes < MOST_UNCONFIRMED_BYTES);
+  }
+
+  /** Whether the target's log has every piece so far. */
+  boolean isConfirmed() {
+    return unconfirmed.isEmpty();
+  }
+
+  /** The longest that the next confirmation may take, for the size of its piece alone. */
+  long longestTransferNanos() {
+    return isConfirmed() ? 0 : PeerClient.longestTransferNanos(unconfirmed.element().question);
+  }
+
+  /** Sends the question that the function makes for the next piece's number. */
+  void send(IntFunction<Question.Builder> questionFor) {
+    var piece = new Piece();
+    piece.number = ++pieces;
+    piece.question = questionFor.apply(piece.number).build();
+    unconfirmed.add(piece);
+    count(piece.question.getSerializedSize());
+    fillWindow();
+  }
+
+  void close() {
+    unconfirmed.forEach(this::recall);
+    unconfirmed.clear();
+    count(-unconfirmedBytes);
+  }
+
+  private void fillWindow() {
+    long bytesBefore = 0;
+    for (Piece piece : unconfirmed) {
+      if (bytesBefore > 0 && bytesBefore >= windowBytes) {
+        return;
+      } else if (piece.asked == 0) {
+        piece.sentNanos = loop.nanoTime();
+        piece.asked = peers.ask(target, piece.question.toBuilder(), it -> accept(piece, it));
+      }
+      bytesBefore += piece.question.getSerializedSize();
+    }
+  }
+
+  /** Returns false if this piece is to be sent again after a pause. */
+  private boolean accept(Piece piece, Answer answer) {
+    int taken = piecesTaken.applyAsInt(answer);
+    if (taken < piece.number) {
+      return goBack(piece);
+    }
+    adjustWindow(piece);
+    while (!isConfirmed() && unconfirmed.element().number <= taken) {
+      Piece confirmed = unconfirmed.remove();
+      recall(confirmed);
+      count(-confirmed.question.getSerializedSize());
+    }
+    fillWindow();
+    onProgress.run();
+    return true;
+  }
+
+  private boolean goBack(Piece refused) {
+    windowBytes = 0;
+    if (refused.equals(unconfirmed.element())) {
+      unconfirmed.stream().skip(1).forEach(this::recall);
+      return false;
+    }
+    unconfirmed.forEach(this::recall);
+    fillWindow();
+    return true;
+  }
+
+  private void adjustWindow(Piece confirmed) {
+    long tookNanos = loop.nanoTime() - confirmed.sentNanos;
+    long bytes = confirmed.question.getSerializedSize();
+    quickestNanos = Math.min(quickestNanos, tookNanos);
+    if (tookNanos - quickestNanos > TOLERATED_DELAY_NANOS) {
+      windowBytes = Math.max(0, windowBytes - bytes / 2);
+    } else if (windowBytes < 2 * unconfirmedBytes) {
+      // A window that is not being used has not shown that the target can bear it.
+      windowBytes = Math.min(MOST_UNCONFIRMED_BYTES, windowBytes + bytes);
+    }
+  }
+
+  private void recall(Piece piece) {
+    peers.cancel(piece.asked);
+    piece.asked = 0;
+  }
+
+  private void count(long bytes) {
+    unconfirmedBytes += bytes;
+    budget.usedBytes += bytes;
+  }
+}
