@@ -13,6 +13,7 @@ import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** One version of the cluster map, indexed for the questions that roles ask of it. */
 public final class Layout {
@@ -40,6 +42,8 @@ public final class Layout {
   private final Map<Integer, Group> groups = new HashMap<>();
   private final Map<List<String>, Integer> distances = new HashMap<>();
   private final Map<String, List<Group>> openShards = new TreeMap<>();
+  private final Map<Integer, Group> retiredShards = new HashMap<>();
+  private final ShareRoutes shareRoutes;
   private final List<Group> partitions = new ArrayList<>();
   private final Map<Integer, Crew> crews = new ConcurrentHashMap<>();
   private final NavigableMap<String, List<NodeInfo>> nodesByRegion = new TreeMap<>();
@@ -48,6 +52,7 @@ public final class Layout {
     this.map = map;
     this.timeouts = Timeouts.of(map);
     this.generatedNames = new GeneratedNames(map.getCluster());
+    this.shareRoutes = new ShareRoutes(map);
     for (NodeInfo node : map.getNodesList()) {
       nodes.put(node.getId(), node);
       nodesByRegion.computeIfAbsent(node.getRegion(), _ -> new ArrayList<>()).add(node);
@@ -60,6 +65,15 @@ public final class Layout {
         openShards.computeIfAbsent(group.getHome(), _ -> new ArrayList<>()).add(group);
       }
     }
+    for (Group retired : map.getRetiredShardsList()) {
+      retiredShards.put(retired.getId(), retired);
+      if (openShards.containsKey(retired.getHome())) {
+        openShards.get(retired.getHome()).add(retired);
+      }
+    }
+    // A region keeps the same homes as it grows and shrinks, so edges still guess old names right.
+    openShards.values().forEach(shards -> shards.removeIf(Group::getIsExtension));
+    openShards.values().removeIf(List::isEmpty);
     for (Distance distance : map.getDistancesList()) {
       // Regions on one machine measure 0, and a region must still be nearest to itself.
       int millis = Math.max(1, distance.getRoundTripMillis());
@@ -119,6 +133,39 @@ public final class Layout {
     return group(id).getKind() == Group.Kind.SHARD;
   }
 
+  public boolean hasRetired(int shard) {
+    return retiredShards.containsKey(shard);
+  }
+
+  /** Whether this version of the map can follow a route that begins at this shard. */
+  public boolean isOrWasShard(int id) {
+    return isShard(id) || hasRetired(id);
+  }
+
+  /** The region of a shard, retired or not. Empty if this version of the map does not have it. */
+  public String homeRegionOf(int shard) {
+    return retiredShards.getOrDefault(shard, group(shard)).getHome();
+  }
+
+  /** The shards, retired ones too, that names may have been given as their first home. */
+  public List<Group> homes() {
+    return Stream.concat(groups(Group.Kind.SHARD).stream(), map.getRetiredShardsList().stream())
+        .filter(shard -> shard.getFounded() && !shard.getIsExtension())
+        .toList();
+  }
+
+  /**
+   * The shard that has an object by this map, given one that had it or was named as its home. Use
+   * this for what the directory or a name says. A shard's own forward may be newer than the map.
+   */
+  public int shardOf(int start, String object) {
+    return shardOfShare(start, Shares.of(object));
+  }
+
+  public int shardOfShare(int start, int share) {
+    return shareRoutes.follow(start, share);
+  }
+
   public Crew crew(int shard) {
     return crews.computeIfAbsent(shard, id -> new Crew(this, group(id)));
   }
@@ -159,8 +206,8 @@ public final class Layout {
   }
 
   /**
-   * A shard for a new name: in this region, or else in the nearest that has one. It is the one that
-   * the name hashes highest with, so an added shard spoils few of the edges' guesses at old names.
+   * A home for a new name: in this region, or else in the nearest that has one. It is the one that
+   * the name hashes highest with. It may have given the name's share away: see {@link #shardOf}.
    */
   public int shardForNew(String object, String region) {
     List<Group> shards = openShards.get(region);

@@ -2,7 +2,10 @@ package io.tenure.node;
 
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.GroupLocator;
+import io.tenure.wire.Group;
+import io.tenure.wire.TransferOrder;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Tells a shard where other groups are, by its node's latest map. */
@@ -20,6 +23,30 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   @Override
   public int generatedHome(String object) {
     return layout.get().generatedHome(object);
+  }
+
+  @Override
+  public Optional<TransferOrder> transferOrder(int shard) {
+    return Optional.of(layout.get().group(shard))
+        .filter(Group::hasTransfer)
+        .map(Group::getTransfer);
+  }
+
+  @Override
+  public boolean hasRetired(int shard) {
+    return layout.get().hasRetired(shard);
+  }
+
+  @Override
+  public int shardOf(int start, String object) {
+    return layout.get().shardOf(start, object);
+  }
+
+  @Override
+  public boolean hasSibling(int shard) {
+    Layout now = layout.get();
+    return now.groups(Group.Kind.SHARD).stream()
+        .anyMatch(it -> it.getId() != shard && it.getHome().equals(now.homeRegionOf(shard)));
   }
 
   @Override

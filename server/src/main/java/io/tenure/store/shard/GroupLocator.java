@@ -1,6 +1,8 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.TransferOrder;
 import java.util.List;
+import java.util.Optional;
 
 /** Where other groups are, by the cluster map. A shard needs that to move objects. */
 public interface GroupLocator {
@@ -30,6 +32,26 @@ public interface GroupLocator {
   boolean isShard(int group);
 
   int partitionOf(String object);
+
+  /** The transfer that the coordinator wants this shard to make, if there is one. */
+  default Optional<TransferOrder> transferOrder(int shard) {
+    return Optional.empty();
+  }
+
+  /** Whether the shard has no replicas any more, and so will never answer. */
+  default boolean hasRetired(int shard) {
+    return false;
+  }
+
+  /** The shard that the map says has the object's share, given one that once had it. */
+  default int shardOf(int start, String object) {
+    return start;
+  }
+
+  /** Whether the shard's region has another, with which it could exchange shares. */
+  default boolean hasSibling(int shard) {
+    return false;
+  }
 
   /** The shard in which a generated name begins, or 0 for any other name. */
   default int generatedHome(String object) {

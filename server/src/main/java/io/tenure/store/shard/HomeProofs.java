@@ -60,26 +60,33 @@ final class HomeProofs {
       return true;
     }
     Lease lease = ledger.lease(object);
-    if (lease.getMovedTo() != 0) {
+    if (ledger.shares.isGone(object)) {
+      // The share may be back before the claim is applied, and nothing has proved the name.
+      return false;
+    } else if (lease.getMovedTo() != 0) {
       return true;
     } else if (lease.getIncomingPieces() > 0) {
       // The move may be aborted before the claim is applied, which would leave an empty lease.
       return false;
-    } else if (lease.getSequence() > 0 || groups.generatedHome(object) == shard) {
+    } else if (lease.getSequence() > 0 || leadsHere(groups.generatedHome(object), object)) {
       return true;
     }
     Integer home = answers.get(object);
     if (home == null) {
       ask(object);
     }
-    return home != null && home == shard;
+    return home != null && leadsHere(home, object);
+  }
+
+  private boolean leadsHere(int home, String object) {
+    return home == shard || ledger.shares.hasTaken(home, object);
   }
 
   /** Adds to a claim's outcome where the name lives instead, if that is why it was put off. */
   void explain(ClaimResult.Builder outcome, boolean hasWon) {
     String object = outcome.getObject();
     Integer home = answers.get(object);
-    if (home == null || (home == shard && !hasWon)) {
+    if (home == null || (leadsHere(home, object) && !hasWon)) {
       return;
     }
     answers.remove(object);

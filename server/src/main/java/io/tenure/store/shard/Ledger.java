@@ -34,12 +34,14 @@ final class Ledger {
 
   final ObjectImporter importer;
   final MoveRules moves;
+  final ShardShares shares;
   private final Table table;
   final Leases leases;
   private final Heirs heirs;
 
   Ledger(Table table, int eventsKept, LongSupplier leaseCacheBytes) {
     this.table = table;
+    this.shares = new ShardShares(table);
     this.tenancies = new Tenancies(table);
     this.heirs = new Heirs(tenancies);
     this.contents = new Contents(table, eventsKept);
@@ -126,7 +128,7 @@ final class Ledger {
 
   private void claim(String object, long claimant, Claim claim) {
     Lease lease = leases.of(object);
-    if (MoveRules.isBlocked(lease)) {
+    if (MoveRules.isBlocked(lease) || shares.isGone(object)) {
       return;
     } else if (heirs.isOrphan(lease)) {
       TenancyRecord heir = heirs.heirTo(object);
@@ -183,6 +185,10 @@ final class Ledger {
 
   /** Who holds an object now. */
   ClaimResult.Builder describe(String object) {
+    if (shares.isGone(object)) {
+      Lease.Builder forward = Lease.newBuilder().setMovedTo(shares.forwardOf(object));
+      return ClaimResult.newBuilder().setObject(object).setLease(forward);
+    }
     Lease lease = leases.committed(object);
     TenancyRecord holder = tenancies.find(lease.getTenancy());
     TenancyRecord heir =

@@ -102,7 +102,7 @@ final class Moves {
    */
   private void proposeIfAtHome(MoveCommand.Builder request) {
     String object = request.getObject();
-    if (ledger.lease(object).getSequence() > 0 || groups.generatedHome(object) == shard()) {
+    if (ledger.lease(object).getSequence() > 0 || leadsHere(groups.generatedHome(object), object)) {
       propose(request);
     } else if (unproved.size() < MOST_OUTGOING && unproved.add(object)) {
       peers.ask(
@@ -110,12 +110,16 @@ final class Moves {
           HomeProofs.questionAbout(object),
           answer -> {
             unproved.remove(object);
-            if (answer.getHome() == shard() && mayBegin(request.getRequest())) {
+            if (leadsHere(answer.getHome(), object) && mayBegin(request.getRequest())) {
               propose(request);
             }
             return true;
           });
     }
+  }
+
+  private boolean leadsHere(int home, String object) {
+    return home == shard() || ledger.shares.hasTaken(home, object);
   }
 
   private boolean mayBegin(MoveRequest request) {
@@ -134,7 +138,8 @@ final class Moves {
   }
 
   private void answer(Address asker, Question question) {
-    if (!question.hasMove() && isHeldForBackup.getAsBoolean()) {
+    if (ledger.shares.forwards(question)
+        || (!question.hasMove() && isHeldForBackup.getAsBoolean())) {
       leadership.decline(asker, question);
       return;
     }

@@ -15,6 +15,7 @@ import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The names of a shard's objects, in order, for listing them. Leases cannot serve for that: they
@@ -89,7 +90,7 @@ record NameIndex(Table table) {
    * Reads a page, a slice at each call, on any thread. An edge takes a short page for the shard's
    * last, so there is no page until it is full or the names have ended.
    */
-  Scans.Sliced<Names> list(ListNames request) {
+  Scans.Sliced<Names> list(ListNames request, Predicate<String> isElsewhere) {
     byte[] prefix = request.getPrefixBytes().toByteArray();
     byte[] after = (request.getAfter() + '\0').getBytes(UTF_8);
     byte[] to = request.getPrefixBytes().concat(AFTER_TEXT).toByteArray();
@@ -110,8 +111,10 @@ record NameIndex(Table table) {
                   preparedFrom,
                   to,
                   /* downwards= */ false,
-                  (_, id) -> {
-                    page.addPreparedCommits(ByteBuffer.wrap(id).getLong());
+                  (name, id) -> {
+                    if (!isElsewhere.test(new String(name, UTF_8))) {
+                      page.addPreparedCommits(ByteBuffer.wrap(id).getLong());
+                    }
                     return true;
                   });
           if (preparedFrom != null) {
@@ -124,7 +127,11 @@ record NameIndex(Table table) {
                 from,
                 to,
                 /* downwards= */ false,
-                (name, _) -> page.addObjects(new String(name, UTF_8)).getObjectsCount() < limit);
+                (name, _) -> {
+                  String object = new String(name, UTF_8);
+                  return isElsewhere.test(object)
+                      || page.addObjects(object).getObjectsCount() < limit;
+                });
         return from == null ? Optional.of(page.build()) : Optional.empty();
       }
     };

@@ -54,7 +54,11 @@ record Queries(
         return events(asker, question, it -> reply.accept(answer.setEvents(it)));
       }
       case ROSTER -> reply.accept(answer.setRoster(roster()));
-      case LIST_NAMES -> list(asker, question, it -> reply.accept(answer.setNames(it)));
+      case LIST_NAMES ->
+          list(
+              asker,
+              question,
+              it -> reply.accept(answer.setNames(it).setShareTable(ledger.shares.table())));
       case DESCRIBE ->
           reply.accept(
               answer.setDescription(
@@ -136,7 +140,7 @@ record Queries(
     scans.readInSlices(
         asker,
         question,
-        ledger.names.list(request),
+        ledger.names.list(request, ledger.shares::isGone),
         onLoop(page -> reply.accept(moves.departures.addTo(page, request))));
   }
 

@@ -39,6 +39,7 @@ sealed interface RowKey {
   static RowKey of(byte[] key) {
     if (Arrays.equals(key, Rows.tenancies())
         || Arrays.equals(key, Rows.keyClock())
+        || Arrays.equals(key, Rows.shareTable())
         || startsWith(key, Rows.alarms())
         || startsWith(key, Rows.deadLetters())
         || Arrays.equals(key, Rows.deadLetterCount())

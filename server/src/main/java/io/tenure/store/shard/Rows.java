@@ -33,6 +33,11 @@ final class Rows {
     return new byte[] {'c', 'p'};
   }
 
+  /** The record of {@link ShardShares}. */
+  static byte[] shareTable() {
+    return new byte[] {'c', 's'};
+  }
+
   /** A series, by time and then by object. */
   static byte[] alarms() {
     return "alarm".getBytes(UTF_8);

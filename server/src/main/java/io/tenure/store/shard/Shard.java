@@ -26,6 +26,7 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.ShareReport;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUpResult;
@@ -59,6 +60,7 @@ public final class Shard implements Machine {
   private final HomeProofs homes;
   private final UnusedNames unused;
   private final TenancyAdmission admission;
+  private final ShareSurvey survey;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms, and moves none. */
@@ -97,6 +99,7 @@ public final class Shard implements Machine {
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
+    this.survey = new ShareSurvey(parts, ledger.shares, groups);
     this.queries =
         new Queries(
             parts.table(),
@@ -124,6 +127,11 @@ public final class Shard implements Machine {
     return ledger.deadLetters::count;
   }
 
+  /** Gives what the coordinator is to hear, while this replica leads. Any thread may use it. */
+  public Supplier<Optional<ShareReport>> shareReporter() {
+    return survey::report;
+  }
+
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
@@ -131,6 +139,7 @@ public final class Shard implements Machine {
       case Question question when !Lengths.fits(question.getObject()) -> {}
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
+      case Question question when ledger.shares.forwards(question) -> forward(from, question);
       case Question question when question.hasTrialLease() ->
           unused.trials.consider(from, question);
       case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
@@ -251,9 +260,17 @@ public final class Shard implements Machine {
   }
 
   private void query(Address asker, Question question) {
-    if (!queries.answer(asker, question, it -> answer(asker, question, it.build()))) {
+    Consumer<Answer.Builder> reply =
+        ledger.shares.unlessChanged(it -> answer(asker, question, it.build()));
+    if (ledger.shares.forwards(question)) {
+      forward(asker, question);
+    } else if (!queries.answer(asker, question, reply)) {
       leadership.decline(asker, question);
     }
+  }
+
+  private void forward(Address asker, Question question) {
+    leadership.answer(asker, question.getId(), ledger.shares.forward(question.getObject()));
   }
 
   private void sayWhetherInUse(Address asker, Question question) {
@@ -393,6 +410,7 @@ public final class Shard implements Machine {
     backups.leaderChanged();
     moves.leaderChanged();
     homes.leaderChanged();
+    survey.leaderChanged();
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
@@ -419,6 +437,7 @@ public final class Shard implements Machine {
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
       alarms.tick();
       moves.tick();
+      survey.tick();
     }
   }
 

@@ -8,6 +8,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Command;
 import io.tenure.wire.Operation;
+import java.util.function.Consumer;
 
 /**
  * For a generated name, a shard does what the directory would for another. It says whether the name
@@ -40,10 +41,14 @@ final class UnusedNames {
   }
 
   void sayWhetherInUse(String object, Address asker, long question) {
-    ledger.findAside(
-        object,
-        isInUse ->
-            leadership.answer(asker, question, Answer.newBuilder().setHome(isInUse ? shard : 0)));
+    Consumer<Answer.Builder> reply =
+        ledger.shares.unlessChanged(it -> leadership.answer(asker, question, it));
+    if (ledger.shares.isGone(object)) {
+      reply.accept(ledger.shares.forward(object));
+    } else {
+      ledger.findAside(
+          object, isInUse -> reply.accept(Answer.newBuilder().setHome(isInUse ? shard : 0)));
+    }
   }
 
   /** Whether a claim or a move, which would put the name to use, has to wait for a trial. */
