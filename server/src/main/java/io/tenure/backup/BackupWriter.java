@@ -65,15 +65,14 @@ final class BackupWriter {
       Layout afterSnapshots = cluster.currentLayout();
       format = Formats.of(afterSnapshots.map().getFormat());
       // The snapshots may already show messages as delivered to a shard that has none.
-      if (openShardsIn(afterSnapshots).size() != shards.size()) {
-        throw BackupException.overtaken("a shard has only just opened");
+      if (!idsOf(openShardsIn(afterSnapshots)).equals(idsOf(shards))) {
+        throw BackupException.overtaken("a shard has only just opened or retired");
       }
       for (String node : snapshot.awaitReplicas(groups)) {
         progress.accept("%s lacks a snapshot, so the backup depends on its peers.".formatted(node));
       }
       progress.accept("Took snapshots of %d groups.".formatted(groups.size()));
-      boolean mayReadRanges = afterSnapshots.hasFormat(Formats.THIRD);
-      sources = Parallel.map(groups, GROUPS_AT_ONCE, it -> copy(it, snapshot, mayReadRanges));
+      sources = Parallel.map(groups, GROUPS_AT_ONCE, it -> copy(it, snapshot, afterSnapshots));
     } catch (BackupException | IOException e) {
       deleteWritten(e);
       throw e;
@@ -95,17 +94,18 @@ final class BackupWriter {
     return manifest;
   }
 
-  private Manifest.Source copy(Group group, ClusterSnapshot snapshot, boolean mayReadRanges)
+  private Manifest.Source copy(Group group, ClusterSnapshot snapshot, Layout layout)
       throws BackupException, IOException, InterruptedException {
     List<Manifest.Chunk> chunks = new ArrayList<>();
     long objects = 0;
+    boolean mayReadRanges = layout.hasFormat(Formats.THIRD);
     try (var pages = new PageFetcher(snapshot, group.getId(), throttle, mayReadRanges);
         var files = new Pipeline<Manifest.Chunk>(FILES_AT_ONCE)) {
       Optional<ExportPage> page = pages.next();
       for (int number = 1; page.isPresent(); number++) {
         List<ExportPage> gathered = new ArrayList<>();
         for (long bytes = 0; page.isPresent() && bytes < Chunks.CHUNK_BYTES; page = pages.next()) {
-          gathered.add(page.get());
+          gathered.add(withoutRetiredShards(page.get(), layout));
           bytes += page.get().getSerializedSize();
           objects += objectsIn(page.get());
         }
@@ -130,6 +130,21 @@ final class BackupWriter {
   static long objectsIn(ExportPage page) {
     return page.getHomesCount()
         + page.getPiecesList().stream().filter(ObjectPiece::hasLease).count();
+  }
+
+  /** A restore knows the regions only of those shards that the backup has. */
+  private static ExportPage withoutRetiredShards(ExportPage page, Layout layout) {
+    ExportPage.Builder present = page.toBuilder();
+    for (ExportPage.Home.Builder home : present.getHomesBuilderList()) {
+      if (layout.hasRetired(home.getShard())) {
+        home.setShard(layout.shardOf(home.getShard(), home.getObject()));
+      }
+    }
+    return present.build();
+  }
+
+  private static List<Integer> idsOf(List<Group> groups) {
+    return groups.stream().map(Group::getId).toList();
   }
 
   private static List<Group> openShardsIn(Layout layout) {

@@ -193,8 +193,11 @@ final class ClusterClient {
     }
   }
 
-  private String memberAfter(String node, int group) {
+  private String memberAfter(String node, int group) throws BackupException {
     List<String> members = membersOf(group);
+    if (members.isEmpty()) {
+      throw BackupException.overtaken("shard " + group + " has retired");
+    }
     return members.get((members.indexOf(node) + 1) % members.size());
   }
 

@@ -34,6 +34,10 @@ final class ClusterSnapshot implements AutoCloseable {
 
   private final ClusterClient cluster;
   private final Map<Integer, Held> held = new ConcurrentHashMap<>();
+
+  /** By shard. They tell the target of a transfer whether its copy of the shares counts. */
+  private final Map<Integer, Long> committedTransfers = new ConcurrentHashMap<>();
+
   private final ExecutorService keepers = Executors.newVirtualThreadPerTaskExecutor();
 
   ClusterSnapshot(ClusterClient cluster) {
@@ -63,8 +67,11 @@ final class ClusterSnapshot implements AutoCloseable {
   }
 
   private Held take(int group) throws BackupException, InterruptedException {
-    long logIndex = cluster.askLeader(group, order(Action.TAKE, 0)).getSnapshot();
-    var taken = new Held(logIndex, new CountDownLatch(1));
+    Answer answer = cluster.askLeader(group, order(Action.TAKE, 0));
+    if (answer.getCommittedTransfer() != 0) {
+      committedTransfers.put(group, answer.getCommittedTransfer());
+    }
+    var taken = new Held(answer.getSnapshot(), new CountDownLatch(1));
     held.put(group, taken);
     keepers.execute(() -> keep(group, taken));
     return taken;
@@ -117,7 +124,7 @@ final class ClusterSnapshot implements AutoCloseable {
 
   private Question.Builder readOf(int group, ByteString from) {
     return Question.newBuilder()
-        .setReadSnapshot(ReadSnapshot.newBuilder().setSnapshot(logIndexOf(group)).setFrom(from));
+        .setReadSnapshot(ReadSnapshot.newBuilder().setSnapshot(logIndexOf(group)).setFrom(from).putAllCommittedTransfers(committedTransfers));
   }
 
   void release(int group) {

@@ -126,6 +126,8 @@ public final class MessageRules {
     allow(Question.KindCase.MOVE_PIECE, REPLICA);
     allow(Question.KindCase.MOVE_VERDICT, REPLICA);
     allow(Question.KindCase.NEW_HOME, REPLICA);
+    allow(Question.KindCase.TRANSFER_PIECE, REPLICA);
+    allow(Question.KindCase.TRANSFER_VERDICT, REPLICA);
 
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));

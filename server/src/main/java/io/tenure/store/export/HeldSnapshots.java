@@ -61,6 +61,11 @@ public final class HeldSnapshots {
 
   /** To be called with an entry's orders, once the table has committed that entry. */
   public void follow(List<SnapshotOrder> orders) {
+    follow(orders, Answer.getDefaultInstance());
+  }
+
+  /** The same, where each answer is to say more than which snapshot it is about. */
+  public void follow(List<SnapshotOrder> orders, Answer more) {
     for (SnapshotOrder order : orders) {
       long index = order.getSnapshot();
       switch (order.getAction()) {
@@ -73,7 +78,7 @@ public final class HeldSnapshots {
         leadership.answer(
             Address.backupRelay(order.getAsker()),
             order.getQuestion(),
-            Answer.newBuilder().setSnapshot(index));
+            more.toBuilder().setSnapshot(index));
       }
     }
   }

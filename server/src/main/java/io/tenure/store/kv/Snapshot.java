@@ -35,6 +35,20 @@ public interface Snapshot extends AutoCloseable {
     return true;
   }
 
+  /** Returns null if there is no such row, or if the snapshot has been closed. */
+  default byte[] get(byte[] key) {
+    byte[][] found = {null};
+    scanSlice(
+        key,
+        Table.keyAfter(key),
+        (_, value) -> {
+          found[0] = value;
+          return false;
+        },
+        _ -> {});
+    return found[0];
+  }
+
   /** Does not wait for a scan that is under way. */
   @Override
   void close();

@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.raft.api.Records;
@@ -23,11 +24,13 @@ import java.util.function.BiPredicate;
  * needless while nothing is due, and does not wade through rows that were deleted.
  */
 final class AlarmIndex {
+  private static final int MOST_HIDDEN_PER_SLICE = 4096;
   private static final byte[] NO_VALUE = {0};
   private static final byte[] BEFORE_ALL = position(0, "");
   static final byte[] AFTER_ALL = position(Long.MAX_VALUE, "");
 
   private final Table table;
+  private Predicate<String> isHidden = _ -> false;
   private byte[] lowerBound = BEFORE_ALL;
 
   /**
@@ -38,6 +41,17 @@ final class AlarmIndex {
 
   AlarmIndex(Table table) {
     this.table = table;
+  }
+
+  /** Searches pass over these objects. To be called before the first search. */
+  void hide(Predicate<String> isHidden) {
+    this.isHidden = isHidden;
+  }
+
+  /** To be called when some objects are no longer hidden. */
+  void searchAfresh() {
+    lowerBoundTo(BEFORE_ALL);
+    raiseOutboxBoundTo(Long.MAX_VALUE - 1);
   }
 
   /** Follows the writes of one commit, and notes on the lease where the object's row is. */
@@ -135,15 +149,24 @@ final class AlarmIndex {
    * does. Any thread may call this.
    */
   byte[] searchSlice(byte[] from, byte[] to, BiPredicate<String, Long> visitor) {
-    return table.scanSlice(
-        Rows.alarms(),
-        from,
-        to,
-        /* downwards= */ false,
-        (position, _) -> {
-          var object = new String(position, Long.BYTES, position.length - Long.BYTES, UTF_8);
-          return visitor.test(object, millisOf(position));
-        });
+    int[] hidden = {0};
+    byte[][] cutAmongHidden = {null};
+    byte[] cut =
+        table.scanSlice(
+            Rows.alarms(),
+            from,
+            to,
+            /* downwards= */ false,
+            (position, _) -> {
+              var object = new String(position, Long.BYTES, position.length - Long.BYTES, UTF_8);
+              if (!isHidden.test(object)) {
+                return visitor.test(object, millisOf(position));
+              } else if (++hidden[0] == MOST_HIDDEN_PER_SLICE) {
+                cutAmongHidden[0] = position;
+              }
+              return cutAmongHidden[0] == null;
+            });
+    return cut != null ? cut : cutAmongHidden[0];
   }
 
   static byte[] firstPositionAfter(long millis) {

@@ -129,7 +129,8 @@ final class BackupRequests {
       holds.add(index);
       loop.after(LONGEST_HOLD.toNanos(), () -> holds.remove(index));
     }
-    snapshots.follow(orders);
+    long committed = ledger.transfers.state().getLastCommitted();
+    snapshots.follow(orders, Answer.newBuilder().setCommittedTransfer(committed).build());
     orders.clear();
   }
 

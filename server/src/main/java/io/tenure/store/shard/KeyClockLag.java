@@ -34,6 +34,11 @@ public record KeyClockLag(long millis, long restedMillis) {
         Math.max(0, restoreWallMillis - backupWallMillis));
   }
 
+  /** For rows that go straight from one shard to another, and so do not rest at all. */
+  static KeyClockLag behindAnotherShard(long millis) {
+    return new KeyClockLag(millis, -LONGEST_RESTORE_MILLIS);
+  }
+
   /** The piece as it would be had its shard's clock not lagged. */
   public ObjectPiece removeFrom(ObjectPiece piece) {
     ObjectPiece.Builder redated = piece.toBuilder();
@@ -47,7 +52,7 @@ public record KeyClockLag(long millis, long restedMillis) {
     return redated.build();
   }
 
-  private void redate(ObjectPiece.Row.Builder row) {
+  void redate(ObjectPiece.Row.Builder row) {
     byte[] rowKey = row.getKey().toByteArray();
     switch (RowKey.of(rowKey)) {
       case RowKey.KeyMarkRow(String object) -> {

@@ -13,6 +13,8 @@ import java.util.function.LongSupplier;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
 final class Leases {
+  private static final byte[] ALONE = {};
+
   /** A lease that the entry which is being applied has looked at. */
   private static final class Open {
     byte[] row;
@@ -71,6 +73,7 @@ final class Leases {
     return Records.parse(Lease.parser(), table.get(Rows.lease(object)));
   }
 
+  /** An empty lease deletes the row. */
   void put(String object, Lease lease) {
     Open held = open(object);
     held.lease = lease;
@@ -82,7 +85,7 @@ final class Leases {
     for (Open held : open.values()) {
       if (held.isChanged) {
         byte[] value = held.lease.toByteArray();
-        table.put(held.row, value);
+        table.putIn(held.row, ALONE, value.length == 0 ? null : value);
         cache.put(held.row, value);
       }
     }

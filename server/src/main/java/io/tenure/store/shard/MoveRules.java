@@ -1,5 +1,11 @@
 package io.tenure.store.shard;
 
+import java.util.BitSet;
+import io.tenure.wire.Formats;
+import java.util.HashSet;
+import java.util.Set;
+import io.tenure.wire.Shares;
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
@@ -30,6 +36,9 @@ import java.util.Map;
  * <p>An object's moves are numbered, and the count travels in its lease. Each shard takes nothing
  * from a move with a lower number than it has seen. {@code testing/models/migration.pml} checks
  * these rules.
+ *
+ * <p>A move never crosses a transfer of its object's share. None begins in a share that is leaving,
+ * and the transfer copies nothing until those that had begun have ended.
  */
 final class MoveRules {
   record Id(String object, long move) {
@@ -46,7 +55,12 @@ final class MoveRules {
   private final Leases leases;
   private final Heirs heirs;
   private final Map<Id, MoveRecord> outgoing = new LinkedHashMap<>();
+
+  /** The objects that are arriving, as far as pieces have shown since this replica started. */
+  private final Set<String> incoming = new HashSet<>();
+
   private List<News> news = new ArrayList<>(0);
+  private boolean numbersForwards;
 
   MoveRules(Table table, Ledger ledger, Leases leases, Heirs heirs) {
     this.table = table;
@@ -74,6 +88,11 @@ final class MoveRules {
     return outgoing.values();
   }
 
+  boolean isAnyUnderWayIn(BitSet shares) {
+    return Stream.concat(incoming.stream(), outgoing.keySet().stream().map(Id::object))
+        .anyMatch(object -> shares.get(Shares.of(object)));
+  }
+
   /** Returns null once the move is finished. */
   MoveRecord find(Id id) {
     return outgoing.get(id);
@@ -94,9 +113,20 @@ final class MoveRules {
     return taken;
   }
 
+  /** To be called before each entry is applied, with its format. */
+  void useFormat(int format) {
+    numbersForwards = format >= Formats.THIRD;
+  }
+
   void apply(MoveCommand command) {
     String object = command.getObject();
     Lease lease = leases.of(object);
+    boolean wouldBegin = command.hasRequest() || command.getPiece().getNumber() == 1;
+    if (ledger.shares.isGone(object)
+        || ledger.transfers.blocks(object, lease)
+        || (wouldBegin && ledger.transfers.isLeaving(object))) {
+      return;
+    }
     switch (command.getKindCase()) {
       case REQUEST -> begin(object, lease, command.getRequest());
       case STEP -> take(object, lease, command.getStep());
@@ -143,7 +173,8 @@ final class MoveRules {
         ledger.alarms.remove(object, lease);
         ledger.names.remove(object, lease);
         ledger.deadLetters.remove(object, lease);
-        leases.put(object, erased(object, lease).setMovedTo(record.getToShard()).build());
+        Lease.Builder forward = erased(object, lease).setMovedTo(record.getToShard());
+        leases.put(object, forward.setLeftByMove(numbersForwards ? record.getMove() : 0).build());
       }
       case ABORTED ->
           leases.put(object, lease.toBuilder().clearIsFrozen().clearLeavingTo().build());
@@ -196,6 +227,7 @@ final class MoveRules {
     } else {
       return;
     }
+    incoming.add(object);
     ledger.importer.addRows(piece.getRowsList());
     ledger.keys.adoptMarks(object, piece.getKeyHashes());
     piece.getKeysList().forEach(key -> ledger.keys.adopt(object, key));
@@ -220,7 +252,8 @@ final class MoveRules {
         .clearLeavingTo()
         .clearIsFrozen()
         .setEpoch(Math.max(theirs.getEpoch(), own.getEpoch()))
-        .setMovedTo(own.getMovedTo());
+        .setMovedTo(own.getMovedTo())
+        .setLeftByMove(own.getLeftByMove());
   }
 
   private void settle(String object, Lease lease, MoveVerdict verdict) {
@@ -228,11 +261,13 @@ final class MoveRules {
     if (isAwaited && verdict.getHasMoved()) {
       Lease open = lease.toBuilder().clearIncomingPieces().clearMovedTo().build();
       ledger.importer.addLease(object, open);
+      incoming.remove(object);
     } else if (isAwaited || verdict.getMove() > lease.getMoves()) {
       // Noting the number refuses a first piece that is still on its way.
       Lease.Builder left =
           lease.getIncomingPieces() > 0 ? erased(object, lease) : lease.toBuilder();
       leases.put(object, left.setMoves(verdict.getMove()).build());
+      incoming.remove(object);
     }
   }
 
@@ -240,10 +275,16 @@ final class MoveRules {
   private Lease.Builder erased(String object, Lease lease) {
     ledger.contents.erase(object, lease);
     ledger.keys.eraseMarks(object, lease);
+    return remainsOf(lease);
+  }
+
+  /** What a shard keeps of the lease of an object that lives elsewhere. */
+  static Lease.Builder remainsOf(Lease lease) {
     return Lease.newBuilder()
         .setEpoch(lease.getEpoch())
         .setMoves(lease.getMoves())
         .setMovedTo(lease.getMovedTo())
+        .setLeftByMove(lease.getLeftByMove())
         // An edge that still asks here for events then gets none, and is not told to reload.
         .setLastEvent(lease.getLastEvent())
         .setLastDeletedEvent(lease.getLastDeletedEvent());

@@ -19,24 +19,21 @@ final class ObjectExporter implements Exporter {
   @Override
   public Optional<ExportPage> read(Snapshot snapshot, ReadSnapshot wanted) {
     ExportPage.Builder page = ExportPage.newBuilder();
-    boolean wasOpen =
-        snapshot.scanSlice(
-            Rows.keyClock(),
-            Table.keyAfter(Rows.keyClock()),
-            (_, value) -> {
-              page.setKeyClock(ByteString.copyFrom(value));
-              return false;
-            },
-            _ -> {});
-    return wasOpen
-        ? Exporter.fill(page, snapshot, wanted, (key, value) -> add(key, value, page))
-        : Optional.empty();
+    byte[] clock = snapshot.get(Rows.keyClock());
+    if (clock != null) {
+      page.setKeyClock(ByteString.copyFrom(clock));
+    }
+    var shares = new BackedUpShares(snapshot, wanted);
+    return Exporter.fill(page, snapshot, wanted, (key, value) -> add(key, value, shares, page))
+        // A lookup in a snapshot that was closed meanwhile has found nothing.
+        .filter(_ -> clock == null || snapshot.get(Rows.keyClock()) != null);
   }
 
-  private static void add(byte[] key, byte[] value, ExportPage.Builder page) {
+  private static void add(byte[] key, byte[] value, BackedUpShares shares, ExportPage.Builder page) {
     switch (RowKey.of(key)) {
       case RowKey.Unknown _ -> throw new UnknownRowException(key);
       case RowKey.ShardRow _ -> {}
+      case RowKey.Owned row when !shares.includes(row, value) -> {}
       case RowKey.LeaseRow row ->
           addLease(row.object(), Records.parse(Lease.parser(), value), page);
       case RowKey.HashedMarkRow(String object, ByteString hash) -> {
@@ -67,7 +64,8 @@ final class ObjectExporter implements Exporter {
    */
   private static void addLease(String object, Lease lease, ExportPage.Builder page) {
     if (lease.getSequence() > 0) {
-      pieceOf(object, page).setLease(lease.toBuilder().clearTenancy().build().toByteString());
+      Lease.Builder free = lease.toBuilder().clearTenancy().clearArrival().clearReplacedMovedTo();
+      pieceOf(object, page).setLease(free.build().toByteString());
     }
   }
 

@@ -75,6 +75,10 @@ final class OutgoingMove {
   private boolean isWaiting;
 
   private long question;
+
+  /** The target, or the shard that has since taken the target's part of the object's share. */
+  private int verdictShard;
+
   private Step seenStep = Step.COPYING;
   private long progressNanos;
   private Step proposedStep;
@@ -273,24 +277,38 @@ final class OutgoingMove {
 
   private void announce(MoveRecord record) {
     boolean hasMoved = record.getStep() == Step.MOVED;
+    verdictShard = verdictShard == 0 ? record.getToShard() : verdictShard;
+    if (phase == Phase.COPIED && moves.groups.hasRetired(verdictShard)) {
+      verdictShard = moves.groups.shardOf(verdictShard, id.object());
+      moves.peers.cancel(question);
+      isWaiting = false;
+    }
     if (isWaiting) {
       return;
     } else if (phase == Phase.COPIED) {
       var verdict = MoveVerdict.newBuilder().setMove(id.move()).setHasMoved(hasMoved);
       ask(
-          record.getToShard(),
+          verdictShard,
           Question.newBuilder().setMoveVerdict(verdict),
-          answer -> isSettled(answer.getMoveStatus()),
-          () -> phase = Phase.VERDICT_DELIVERED);
+          answer -> answer.hasShareIsAt() || isSettled(answer.getMoveStatus()),
+          this::verdictAnswered);
     } else if (phase == Phase.VERDICT_DELIVERED && hasMoved) {
       var home = NewHome.newBuilder().setShard(record.getToShard()).setMove(id.move());
       ask(
           moves.groups.partitionOf(id.object()),
           Question.newBuilder().setNewHome(home),
           _ -> true,
-          () -> phase = Phase.DIRECTORY_UPDATED);
+          _ -> phase = Phase.DIRECTORY_UPDATED);
     } else {
       propose(Step.FINISHED);
+    }
+  }
+
+  private void verdictAnswered(Answer answer) {
+    if (answer.hasShareIsAt()) {
+      verdictShard = answer.getShareIsAt();
+    } else {
+      phase = Phase.VERDICT_DELIVERED;
     }
   }
 
@@ -299,7 +317,7 @@ final class OutgoingMove {
         || (status.getMoves() == id.move() && status.getIncomingPieces() == 0);
   }
 
-  private void ask(int group, Question.Builder asked, Predicate<Answer> isDone, Runnable then) {
+  private void ask(int group, Question.Builder asked, Predicate<Answer> isDone, Consumer<Answer> then) {
     isWaiting = true;
     question =
         moves.peers.ask(
@@ -310,7 +328,7 @@ final class OutgoingMove {
                 return false;
               }
               isWaiting = false;
-              then.run();
+              then.accept(answer);
               progressed();
               return true;
             });

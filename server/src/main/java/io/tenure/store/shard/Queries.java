@@ -140,7 +140,7 @@ record Queries(
     scans.readInSlices(
         asker,
         question,
-        ledger.names.list(request, ledger.shares::isGone),
+        ledger.names.list(request, ledger.transfers::hides),
         onLoop(page -> reply.accept(moves.departures.addTo(page, request))));
   }
 

@@ -40,6 +40,7 @@ sealed interface RowKey {
     if (Arrays.equals(key, Rows.tenancies())
         || Arrays.equals(key, Rows.keyClock())
         || Arrays.equals(key, Rows.shareTable())
+        || Arrays.equals(key, Rows.transferState())
         || startsWith(key, Rows.alarms())
         || startsWith(key, Rows.deadLetters())
         || Arrays.equals(key, Rows.deadLetterCount())

@@ -12,6 +12,12 @@ import java.util.Locale;
 
 /** The keys of a shard's table. The first byte says what kind of row it is. */
 final class Rows {
+  // Every row that belongs to an object begins with one of these. ShareCopy and Sweep list them.
+  static final char KEY_MARK = 'k';
+  static final char LEASE = 'l';
+  static final char SERIES = 'o';
+  static final char KEY_RESULT = 'r';
+
   /** What a result's row keeps of a UUIDv7 after its time. */
   static final int SHORTENED_KEY_BYTES = 10;
 
@@ -36,6 +42,11 @@ final class Rows {
   /** The record of {@link ShardShares}. */
   static byte[] shareTable() {
     return new byte[] {'c', 's'};
+  }
+
+  /** The record of {@link TransferRules}. */
+  static byte[] transferState() {
+    return new byte[] {'c', 't'};
   }
 
   /** A series, by time and then by object. */
@@ -85,7 +96,7 @@ final class Rows {
   }
 
   static byte[] lease(String object) {
-    return start('l', object, 0).array();
+    return start(LEASE, object, 0).array();
   }
 
   /** A series, by the object's own keys. */
@@ -108,7 +119,7 @@ final class Rows {
 
   /** The mark that an opaque key leaves for good: see {@link HashedKeys}. */
   static byte[] hashedMark(String object, ByteString hash) {
-    return hashed('k', object, hash);
+    return hashed(KEY_MARK, object, hash);
   }
 
   /** The object comes before the hash, so that a move finds its results in each period at once. */
@@ -128,7 +139,7 @@ final class Rows {
   /** The mark of an opaque key that is not hashed. It holds the time of the key's result. */
   static byte[] keyMark(String object, String key) {
     byte[] keyBytes = key.getBytes(UTF_8);
-    return start('k', object, keyBytes.length).put(keyBytes).array();
+    return start(KEY_MARK, object, keyBytes.length).put(keyBytes).array();
   }
 
   /**
@@ -147,7 +158,7 @@ final class Rows {
   private static byte[] result(long millis, byte[] key, String object) {
     byte[] name = object.getBytes(UTF_8);
     return ByteBuffer.allocate(1 + Long.BYTES + key.length + name.length)
-        .put((byte) 'r')
+        .put((byte) KEY_RESULT)
         .putLong(millis)
         .put(key)
         .put(name)
@@ -168,7 +179,7 @@ final class Rows {
   }
 
   static byte[] firstKeyResultAt(long millis) {
-    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) 'r').putLong(millis).array();
+    return ByteBuffer.allocate(1 + Long.BYTES).put((byte) KEY_RESULT).putLong(millis).array();
   }
 
   /**
@@ -179,7 +190,7 @@ final class Rows {
   private static byte[] series(char kind, String object) {
     byte[] name = object.getBytes(UTF_8);
     return ByteBuffer.allocate(1 + Integer.BYTES + Short.BYTES + name.length + 1)
-        .put((byte) 'o')
+        .put((byte) SERIES)
         .putInt((int) Hashes.of(object))
         .putShort((short) name.length)
         .put(name)

@@ -90,7 +90,7 @@ final class ShardShares {
   /** Whether the question is about one object, and is to be put to the shard that has it now. */
   boolean forwards(Question question) {
     return switch (question.getKindCase()) {
-      case FIND_HOME, CONFIRM_HOME, LOAD, FIND_KEY, READ_EVENTS, DESCRIBE, MOVE ->
+      case FIND_HOME, CONFIRM_HOME, LOAD, FIND_KEY, READ_EVENTS, DESCRIBE, MOVE, MOVE_VERDICT ->
           isGone(question.getObject());
       default -> false;
     };

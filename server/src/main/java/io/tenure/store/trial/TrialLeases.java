@@ -1,5 +1,6 @@
 package io.tenure.store.trial;
 
+import java.util.function.Predicate;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
@@ -173,6 +174,12 @@ public final class TrialLeases {
   public boolean mayHoldAny() {
     forgetOldNames();
     return !names.isEmpty() || isAhead(unknownUntilNanos);
+  }
+
+  /** Whether a trial may be running for any of these names. */
+  public boolean mayHoldAny(Predicate<String> isMeant) {
+    return isAhead(unknownUntilNanos)
+        || names.entrySet().stream().anyMatch(it -> isHeld(it.getValue()) && isMeant.test(it.getKey()));
   }
 
   /**

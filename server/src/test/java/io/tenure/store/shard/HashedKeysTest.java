@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.ReadSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -248,7 +249,7 @@ class HashedKeysTest {
       try (Snapshot snapshot = table.snapshot()) {
         ByteString from = ByteString.EMPTY;
         do {
-          pages.add(new ObjectExporter().read(snapshot, from).orElseThrow());
+          pages.add(new ObjectExporter().read(snapshot, ReadSnapshot.newBuilder().setFrom(from).build()).orElseThrow());
           from = pages.getLast().getNext();
         } while (!from.isEmpty());
       }

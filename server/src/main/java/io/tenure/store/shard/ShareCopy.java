@@ -1,0 +1,186 @@
+package io.tenure.store.shard;
+
+import io.tenure.wire.Answer;
+import java.util.ArrayDeque;
+import io.tenure.wire.ArrivalStatus;
+import java.util.BitSet;
+import io.tenure.store.export.Exporter;
+import io.tenure.wire.Lease;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.tenure.raft.api.Machine;
+import java.util.Map;
+import io.tenure.wire.Question;
+import io.tenure.raft.api.Records;
+import io.tenure.wire.RowChange;
+import java.util.Set;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.TransferOrder;
+import io.tenure.wire.TransferPiece;
+/**
+ * Sends all that a shard has in some shares to another shard: first the rows of a snapshot, and
+ * then every change since. It sees every lease on the way, and so also knows which are still held.
+ */
+final class ShareCopy implements AutoCloseable {
+  /** The target decides by an object's lease what to do with its other rows. */
+  private static final List<Character> KINDS =
+      List.of(Rows.LEASE, Rows.KEY_MARK, Rows.SERIES, Rows.KEY_RESULT);
+
+  /** Changes wait in memory until the snapshot has been sent. */
+  private static final long MOST_WAITING_BYTES = 64 << 20;
+
+  /** About what a waiting change takes besides its key and its value. */
+  private static final int CHANGE_OVERHEAD_BYTES = 128;
+
+  private final Machine.Parts parts;
+  private final Ledger ledger;
+  private final long transfer;
+  private final BitSet shares;
+  private final PieceStream pieces;
+  private final Runnable onProgress;
+  private final ArrayDeque<RowChange> changes = new ArrayDeque<>();
+  private final Map<String, Long> tenancyByObject = new LinkedHashMap<>();
+
+  /** Null until the copy has begun. */
+  private ShareScan scan;
+
+  private long waitingBytes;
+  private boolean hasMetMove;
+  private boolean hasSentAll;
+
+  /**
+   * Tells the target which shares are coming.
+   *
+   * @param onProgress runs whenever a slice has been read or a piece confirmed
+   */
+  ShareCopy(Machine.Parts parts, Moves moves, TransferOrder order, Runnable onProgress) {
+    this.parts = parts;
+    this.ledger = moves.ledger;
+    this.transfer = order.getId();
+    this.shares = ShareTables.bits(order.getShares());
+    this.onProgress = onProgress;
+    this.pieces = moves.streamTo(order.getToShard(), this::piecesTaken, onProgress);
+    send(
+        TransferPiece.newBuilder()
+            .setFromShard(parts.group())
+            .addAllLineage(ShareTables.lineageOf(parts.group(), ledger.shares.table(), shares)));
+  }
+
+  /** Sends whatever the target has room for. */
+  void advance() {
+    if (scan == null && pieces.isConfirmed() && !ledger.moves.isAnyUnderWayIn(shares)) {
+      scan = new ShareScan(parts, shares, KINDS, _ -> true);
+      ledger.tap.listen(shares, this::changed);
+    }
+    if (scan != null && !scan.hasEnded() && pieces.hasRoom()) {
+      scan.read(this::sendRows);
+    }
+    while (maySendChanges() && waitingBytes >= Exporter.PAGE_BYTES) {
+      send(nextChanges());
+    }
+  }
+
+  /** Whether so little is left to send that the shares may be frozen. */
+  boolean hasCaughtUp() {
+    return maySendChanges() && waitingBytes < Exporter.PAGE_BYTES;
+  }
+
+  /**
+   * Whether the objects write faster than they can be copied, or one of them is arriving in a move
+   * that began before this replica started.
+   */
+  boolean hasFailed() {
+    return waitingBytes > MOST_WAITING_BYTES || hasMetMove;
+  }
+
+  /** The objects whose leases are held. It is complete once the copy has caught up. */
+  Set<String> heldObjects() {
+    tenancyByObject.values().removeIf(tenancy -> ledger.tenancies.find(tenancy) == null);
+    return tenancyByObject.keySet();
+  }
+
+  /** Sends the rest, as far as there is room. No row of the shares may change any more. */
+  void finish() {
+    while (!hasSentAll && maySendChanges()) {
+      TransferPiece.Builder piece = nextChanges();
+      hasSentAll = changes.isEmpty();
+      send(piece.setIsLast(hasSentAll));
+    }
+  }
+
+  /** Whether the target's log has everything. */
+  boolean isComplete() {
+    return hasSentAll && pieces.isConfirmed();
+  }
+
+  long longestTransferNanos() {
+    return pieces.longestTransferNanos();
+  }
+
+  private boolean maySendChanges() {
+    return scan != null && scan.hasEnded() && pieces.hasRoom();
+  }
+
+  private void sendRows(List<ShareScan.Row> rows) {
+    TransferPiece.Builder piece = TransferPiece.newBuilder();
+    for (ShareScan.Row row : rows) {
+      noteIfLease(row.key(), row.contents());
+      piece.addRows(row.contents());
+    }
+    if (!rows.isEmpty() && !hasMetMove) {
+      send(piece);
+    }
+    onProgress.run();
+  }
+
+  private void changed(RowKey.Owned key, RowChange change) {
+    assert !hasSentAll : "nothing changes in a frozen share once its leases are released";
+    noteIfLease(key, change);
+    changes.add(change);
+    waitingBytes += change.getSerializedSize() + CHANGE_OVERHEAD_BYTES;
+  }
+
+  private void noteIfLease(RowKey.Owned key, RowChange row) {
+    if (key instanceof RowKey.LeaseRow(String object)) {
+      Lease lease = Records.parse(Lease.parser(), row.getValue());
+      hasMetMove |= lease.getIncomingPieces() > 0;
+      if (ledger.tenancies.find(lease.getTenancy()) == null) {
+        tenancyByObject.remove(object);
+      } else {
+        tenancyByObject.put(object, lease.getTenancy());
+      }
+    }
+  }
+
+  private TransferPiece.Builder nextChanges() {
+    TransferPiece.Builder piece = TransferPiece.newBuilder();
+    long bytes = 0;
+    while (!changes.isEmpty()
+        && bytes < Exporter.PAGE_BYTES
+        && piece.getRowsCount() < ShareScan.MOST_ROWS) {
+      bytes += changes.element().getSerializedSize() + CHANGE_OVERHEAD_BYTES;
+      piece.addRows(changes.remove());
+    }
+    waitingBytes -= bytes;
+    return piece;
+  }
+
+  private void send(TransferPiece.Builder piece) {
+    piece.setTransfer(transfer).setKeyClock(ledger.keys.clock().toByteString());
+    pieces.send(number -> Question.newBuilder().setTransferPiece(piece.setNumber(number)));
+  }
+
+  private int piecesTaken(Answer answer) {
+    ArrivalStatus status = answer.getArrivalStatus();
+    return status.getTransfer() == transfer ? status.getPieces() : 0;
+  }
+
+  @Override
+  public void close() {
+    pieces.close();
+    if (scan != null) {
+      scan.close();
+      ledger.tap.stopListening();
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.tenure.store.shard;
+
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.BitSet;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import io.tenure.wire.RowChange;
+import io.tenure.wire.Shares;
+import io.tenure.store.kv.Snapshot;
+import io.tenure.store.kv.Table;
+/**
+ * A shard's table, which can report every change to the rows of some shares. A transfer sends these
+ * after its snapshot, and so needs no knowledge of what commits or claims do.
+ */
+final class TappedTable implements Table {
+  private static final byte[] ALONE = {};
+
+  private final Table table;
+
+  /** Null while nobody listens. */
+  private BiConsumer<RowKey.Owned, RowChange> listener;
+
+  private BitSet shares;
+
+  /** An entry writes its leases last, but a lease has to be reported before its object's rows. */
+  private final List<Runnable> afterLeases = new ArrayList<>();
+
+  TappedTable(Table table) {
+    this.table = table;
+  }
+
+  /** To be called between two entries. The listener must not use the table. */
+  void listen(BitSet shares, BiConsumer<RowKey.Owned, RowChange> listener) {
+    this.shares = shares;
+    this.listener = listener;
+  }
+
+  void stopListening() {
+    listener = null;
+  }
+
+  private void report(byte[] series, byte[] key, byte[] value, byte[] end) {
+    ByteString prefix = ByteString.copyFrom(series);
+    ByteString whole = prefix.concat(ByteString.copyFrom(key));
+    if (!(RowKey.of(whole.toByteArray()) instanceof RowKey.Owned row)
+        || !shares.get(Shares.of(row.object()))) {
+      return;
+    }
+    RowChange.Builder change = RowChange.newBuilder().setKey(whole);
+    if (value != null) {
+      change.setValue(ByteString.copyFrom(value));
+    } else if (end != null) {
+      change.setEnd(prefix.concat(ByteString.copyFrom(end)));
+    }
+    if (row instanceof RowKey.LeaseRow) {
+      listener.accept(row, change.build());
+    } else {
+      afterLeases.add(() -> listener.accept(row, change.build()));
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    table.put(key, value);
+    if (listener != null) {
+      report(key, ALONE, value, null);
+    }
+  }
+
+  @Override
+  public void putExpiring(byte[] key, byte[] value) {
+    table.putExpiring(key, value);
+    if (listener != null) {
+      report(key, ALONE, value, null);
+    }
+  }
+
+  @Override
+  public void putIn(byte[] series, byte[] key, byte[] value) {
+    table.putIn(series, key, value);
+    if (listener != null) {
+      report(series, key, value, null);
+    }
+  }
+
+  @Override
+  public void deleteRangeIn(byte[] series, byte[] from, byte[] to) {
+    table.deleteRangeIn(series, from, to);
+    if (listener != null) {
+      report(series, from, null, to);
+    }
+  }
+
+  /**
+   * This is not reported. It expires results, which the target does by itself, or erases an object
+   * that has moved, and no move runs in a share that is being copied.
+   */
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    table.deleteRange(from, to);
+  }
+
+  @Override
+  public void commit(long index) {
+    table.commit(index);
+    afterLeases.forEach(Runnable::run);
+    afterLeases.clear();
+  }
+
+  @Override
+  public byte[] get(byte[] key) {
+    return table.get(key);
+  }
+
+  @Override
+  public boolean isKnownToLack(byte[] key) {
+    return table.isKnownToLack(key);
+  }
+
+  @Override
+  public boolean hasInMemory(byte[] key) {
+    return table.hasInMemory(key);
+  }
+
+  @Override
+  public void scan(
+      byte[] series, byte[] from, byte[] to, boolean downwards, BiPredicate<byte[], byte[]> visitor) {
+    table.scan(series, from, to, downwards, visitor);
+  }
+
+  @Override
+  public byte[] scanSlice(
+      byte[] series, byte[] from, byte[] to, boolean downwards, BiPredicate<byte[], byte[]> visitor) {
+    return table.scanSlice(series, from, to, downwards, visitor);
+  }
+
+  @Override
+  public void readAside(Runnable reads) {
+    table.readAside(reads);
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return table.snapshot();
+  }
+
+  @Override
+  public long appliedIndex() {
+    return table.appliedIndex();
+  }
+}
