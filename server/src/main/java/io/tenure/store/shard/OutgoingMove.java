@@ -94,6 +94,7 @@ final class OutgoingMove {
   void beginCopy(int target) {
     phase = Phase.SENDING_ROWS;
     pieces = moves.streamTo(target, this::piecesTaken, this::progressed);
+    moves.askHeirToLetGo(id.object());
     Lease lease = moves.ledger.lease(id.object());
     MovePiece.Builder first = MovePiece.newBuilder().setLease(lease.toByteString());
     if (ObjectReader.hasRows(lease)) {

@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -35,7 +36,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -57,8 +57,10 @@ public final class Shard implements Machine {
   private final AlarmScheduler alarms;
   private final BackupRequests backups;
   private final Moves moves;
+  private final Transfers transfers;
   private final HomeProofs homes;
   private final UnusedNames unused;
+  private final Looks looks;
   private final TenancyAdmission admission;
   private final ShareSurvey survey;
   private long lastTickNanos;
@@ -98,6 +100,8 @@ public final class Shard implements Machine {
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
+    this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
+    this.transfers = new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.survey = new ShareSurvey(parts, ledger.shares, groups);
     this.queries =
@@ -140,6 +144,8 @@ public final class Shard implements Machine {
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
       case Question question when ledger.shares.forwards(question) -> forward(from, question);
+      case Question question when Transfers.includes(question) -> transfers.consider(from, question);
+      case Question question when transfers.holdsBack(question) -> leadership.decline(from, question);
       case Question question when question.hasTrialLease() ->
           unused.trials.consider(from, question);
       case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
@@ -179,30 +185,30 @@ public final class Shard implements Machine {
     } else {
       Command.Builder command = unused.commandFor(host.node(), batch, reservations);
       switch (batcher.offer(command, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
-        // Only a claim that is in the log is certain to win, and may be answered early.
-        case LOGGED -> ledger.prepare(command.getBatch(), earlyAnswerTo(host, batch));
+        case LOGGED -> ledger.prepare(command.getBatch());
         case LOGGED_BEFORE -> {}
         case FOLLOWS_GAP -> report(host.node(), batch, Verdict.GAP);
       }
     }
   }
 
-  /** Says how far this replica has got now, since the host must judge whether that is enough. */
-  private Consumer<List<ClaimResult>> earlyAnswerTo(Address host, Batch batch) {
-    long index = parts.table().appliedIndex();
-    long lastAppliedBatch = ledger.tenancies.lastBatchOf(batch.getTenancy());
-    // The claim of a name that was never written may have been put off, and is not certain to win.
-    boolean needsCommit = homes.areRequired();
-    return inherited -> {
-      List<ClaimResult> claims =
-          inherited.stream().filter(it -> !needsCommit || it.getLease().getSequence() > 0).toList();
-      if (!claims.isEmpty()) {
-        BatchResult.Builder early = resultOf(batch, Verdict.INHERITED).addAllClaims(claims);
-        parts
-            .outbox()
-            .send(host, early.setIndex(index).setLastAppliedBatch(lastAppliedBatch).build());
-      }
-    };
+  /** The asker names the index of all that it knows to be applied, so no answer misses that. */
+  private void look(Address host, Question question) {
+    long tenancy = question.getLook().getTenancy();
+    if (parts.table().appliedIndex() < question.getMinIndex()) {
+      leadership.decline(host, question);
+    } else if (Looks.isSound(question.getLook()) && !isAnothers(tenancy, host)) {
+      looks.answer(
+          host,
+          question,
+          inherited -> {
+            BatchResult.Builder result =
+                resultOf(Batch.newBuilder().setTenancy(tenancy).build(), Verdict.INHERITED)
+                    .setIndex(parts.table().appliedIndex())
+                    .addAllClaims(inherited);
+            answer(host, question, Answer.newBuilder().setLook(result).build());
+          });
+    }
   }
 
   private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
@@ -228,6 +234,8 @@ public final class Shard implements Machine {
     } else if (!leadership.leads() && !question.hasReadEvents()) {
       // Events never change, so any replica that has them may hand them out.
       leadership.decline(asker, question);
+    } else if (question.hasLook()) {
+      look(asker, question);
     } else if (question.hasConfirmHome()) {
       batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
     } else if (question.hasOpenTenancy()
@@ -305,6 +313,7 @@ public final class Shard implements Machine {
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
     ledger.keys.useFormat(entry.getFormat());
+    ledger.moves.useFormat(entry.getFormat());
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
       switch (command.getKindCase()) {
@@ -323,13 +332,14 @@ public final class Shard implements Machine {
           answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
         }
         case END -> {
-          ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+          ledger.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
           batcher.tenanciesEnded(id -> ledger.tenancies.find(id) == null);
           mayHaveEnded = true;
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
         case MOVE -> ledger.moves.apply(command.getMove());
+        case TRANSFER -> ledger.transfers.apply(parts.group(), command.getTransfer());
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
@@ -338,6 +348,7 @@ public final class Shard implements Machine {
     backups.entryApplied();
     batcher.applied(entry);
     moves.entryApplied();
+    transfers.entryApplied();
     unused.trials.applied(entry.getTerm(), entry.getTrialLeasesList());
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
@@ -372,6 +383,7 @@ public final class Shard implements Machine {
             .setKeyClock(ledger.keys.clock())
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
             .setLeaderNanos(loop.nanoTime());
+    ledger.heirs.describe(batch.getTenancy(), result);
     for (Operation operation : batch.getOperationsList()) {
       if (verdict == Verdict.APPLIED && operation.hasClaim()) {
         result.addClaims(outcomeOf(operation, host, batch.getTenancy()));
@@ -409,6 +421,7 @@ public final class Shard implements Machine {
     batcher.leaderChanged();
     backups.leaderChanged();
     moves.leaderChanged();
+    transfers.leaderChanged();
     homes.leaderChanged();
     survey.leaderChanged();
     if (leadership.leads()) {
@@ -437,6 +450,7 @@ public final class Shard implements Machine {
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
       alarms.tick();
       moves.tick();
+      transfers.tick();
       survey.tick();
     }
   }

@@ -149,7 +149,7 @@ final class TransferRules {
     switch (command.getKindCase()) {
       case STEP -> take(shard, command.getStep());
       case PIECE -> add(shard, command.getPiece());
-      case VERDICT -> settle(command.getVerdict());
+      case VERDICT -> settle(shard, command.getVerdict());
       case SWEPT -> sweep(command.getSwept());
       case KIND_NOT_SET -> throw new IllegalStateException("a transfer of a later version");
     }
@@ -263,7 +263,7 @@ final class TransferRules {
     return theirs;
   }
 
-  private void settle(TransferVerdict verdict) {
+  private void settle(int shard, TransferVerdict verdict) {
     ArrivalRecord arrival = state().getArrival();
     boolean isAwaited = state().hasArrival() && arrival.getTransfer() == verdict.getTransfer();
     // Noting the id refuses a first piece that is still on its way.
