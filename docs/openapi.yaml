@@ -342,6 +342,30 @@ paths:
                         onlyVoters: {type: [array, "null"], items: {type: string}, description: "The two replicas that vote, while the third does not."}
                         leaving: {type: [string, "null"], description: The replica that is being replaced.}
                         hosts: {type: array, items: {type: string}}
+                        shares:
+                          type: [object, "null"]
+                          description: Only for a shard.
+                          properties:
+                            percent: {type: number, description: Of its region's shares of the names.}
+                            bytes: {type: [integer, "null"], description: "Of its objects before compression, once they have been measured."}
+                            callsPerSecond: {type: integer}
+                            retiring: {type: boolean}
+                            transfer:
+                              type: [object, "null"]
+                              description: How many shares it is sending, and to which shard.
+                              properties: {to: {type: integer}, shares: {type: integer}}
+  /v1/admin/shards/{id}/transfer:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: integer}}
+    post:
+      summary: Move shares of the names from this shard to another of its region
+      description: After 504, ask again until the answer is 200. 409 says why the shares cannot go there.
+      parameters:
+        - {name: to, in: query, required: true, schema: {type: integer}}
+        - {name: shares, in: query, required: true, schema: {type: string}, description: "A number from 0 to 1023, or a range such as 0-63."}
+      responses:
+        "200": {description: The shard has none of these shares now.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/nodes/{id}/drain:
     parameters:
       - {name: id, in: path, required: true, schema: {type: string}}

@@ -1,6 +1,7 @@
 package io.tenure.admin;
 
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 
 /** What any node tells of the whole cluster, and lets be done to it. Any thread may call it. */
@@ -32,4 +33,7 @@ public interface ClusterControls {
   Reachability reachability();
 
   CompletableFuture<Outcome> change(String node, Change change);
+
+  /** Done once the first shard has none of these shares. Until then, ask again after no answer. */
+  CompletableFuture<Outcome> moveShares(int from, int to, BitSet shares);
 }

@@ -7,6 +7,7 @@ import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Leader;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
@@ -16,10 +17,13 @@ import io.tenure.wire.Report;
 import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
 import io.tenure.wire.Role;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.TransferOrder;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -132,7 +136,22 @@ public final class Envoy implements ClusterControls, Receiver {
           case CANCEL_DRAIN -> NodeInfo.State.SERVING;
           case REMOVE -> NodeInfo.State.REMOVED;
         };
-    return ask(Question.newBuilder().setWish(Wish.newBuilder().setNode(node).setState(state)))
+    return wish(Wish.newBuilder().setNode(node).setState(state));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> moveShares(int from, int to, BitSet shares) {
+    if (!context.layout().hasFormat(Formats.THIRD)) {
+      return CompletableFuture.completedFuture(
+          new Outcome.Refused("shares move only once every node has been upgraded to format 3"));
+    }
+    TransferOrder.Builder transfer =
+        TransferOrder.newBuilder().setToShard(to).setShares(ShareTables.bytes(shares));
+    return wish(Wish.newBuilder().setFromShard(from).setTransfer(transfer));
+  }
+
+  private CompletableFuture<Outcome> wish(Wish.Builder wish) {
+    return ask(Question.newBuilder().setWish(wish))
         .thenApply(
             answer ->
                 answer.map(Answer::getWish).map(Envoy::outcomeOf).orElse(new Outcome.NoAnswer()));

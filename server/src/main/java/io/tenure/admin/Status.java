@@ -82,6 +82,7 @@ public record Status(
    * @param onlyVoters the two replicas that vote, if the leader says that the third does not; or
    *     null
    * @param leaving the replica that is being replaced, or null
+   * @param shares null unless the group is a shard
    */
   public record Group(
       int id,
@@ -92,5 +93,6 @@ public record Status(
       List<String> replicas,
       List<String> onlyVoters,
       String leaving,
-      List<String> hosts) {}
+      List<String> hosts,
+      ShareStatus shares) {}
 }

@@ -29,6 +29,15 @@ record StatusText(Status status, boolean all) {
             .formatted(status.nodes().size(), status.groups().size(), status.mapVersion()));
     parts.add(
         status.problems().isEmpty() ? "Nothing is wrong." : String.join("\n", status.problems()));
+    List<String> progress =
+        status.groups().stream()
+            .filter(group -> group.shares() != null)
+            .flatMap(group -> group.shares().progressOf(group.id()).stream())
+            .limit(all ? Long.MAX_VALUE : MOST_ODD)
+            .toList();
+    if (!progress.isEmpty()) {
+      parts.add(String.join("\n", progress));
+    }
     if (all || status.nodes().size() <= FEW) {
       parts.add(nodeTable(status.nodes().stream().sorted(comparing(Node::region)).toList()));
     } else {
@@ -114,13 +123,17 @@ record StatusText(Status status, boolean all) {
   }
 
   private String groupTable(List<Group> groups) {
-    var table = new Columns("GROUP KIND HOME LEADER HOSTS REPLICAS");
+    var table = new Columns("GROUP KIND HOME LEADER HOSTS NAMES MB REPLICAS");
     for (Group group : groups) {
       String move = group.leaving() == null ? "" : " (moving off " + group.leaving() + ")";
       String leader = Objects.requireNonNullElse(group.leader(), "none");
+      ShareStatus shares = group.shares();
+      String names = shares == null ? "-" : shares.percent() + "%";
+      String megabytes =
+          shares == null || shares.bytes() == null ? "-" : "" + Math.round(shares.bytes() / 1e6);
       table.add(
-          List.of("" + group.id(), group.kind(), group.home(), leader),
-          List.of("" + group.hosts().size(), String.join(" ", group.replicas()) + move));
+          List.of("" + group.id(), group.kind(), group.home(), leader, "" + group.hosts().size()),
+          List.of(names, megabytes, String.join(" ", group.replicas()) + move));
     }
     return table.text();
   }

@@ -26,11 +26,13 @@ final class Survey {
   private final boolean hasServingHost;
   private final Map<Integer, List<String>> onlyVoters = new HashMap<>();
   private final boolean isLive;
+  private final Map<Integer, ShareStatus> shares;
 
   Survey(Overview overview) {
     map = overview.getMap();
     isLive = !overview.getIsPolled();
     duties = new Duties(map);
+    shares = ShareStatus.allOf(overview);
     for (Sighting sighting : overview.getSightingsList()) {
       sightings.put(sighting.getNode(), sighting);
       sighting.getLeadsList().forEach(group -> leaders.put(group, sighting.getNode()));
@@ -142,7 +144,8 @@ final class Survey {
         group.getMembersList(),
         onlyVoters.get(group.getId()),
         nullIfEmpty(group.getLeaving()),
-        group.getHostsList());
+        group.getHostsList(),
+        shares.get(group.getId()));
   }
 
   private Sighting sightingOf(NodeInfo node) {

@@ -13,10 +13,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Puts questions to groups, and keeps asking through elections and lost links for as long as the
  * answer is wanted. Its owner passes on the answers and news that arrive, and the ticks of a timer.
+ *
+ * <p>A question about an object follows that object's share from shard to shard. Any other question
+ * to a shard that has retired is dropped.
  */
 public final class GroupClient {
   private static final long DOUBT_NANOS = Duration.ofMillis(400).toNanos();
@@ -24,15 +28,21 @@ public final class GroupClient {
   private static final long SOON_NANOS = Duration.ofMillis(100).toNanos();
   private static final long SHUN_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * More than this, and two shards are probably naming each other while a verdict is on its way.
+   */
+  private static final int PROMPT_FORWARDS = 3;
+
   private static final class Open {
     int group;
     Question question;
     BooleanSupplier wanted;
-    Consumer<Answer> then;
+    ObjIntConsumer<Answer> then;
     String sentTo = "";
     long sentNanos;
     long resendNanos;
     int sends;
+    int forwards;
     boolean wasDeclined;
   }
 
@@ -58,6 +68,12 @@ public final class GroupClient {
    */
   public void ask(
       int group, Question.Builder question, BooleanSupplier wanted, Consumer<Answer> then) {
+    askWhereItIs(group, question, wanted, (answer, _) -> then.accept(answer));
+  }
+
+  /** Like {@link #ask}, and also gives the group that answered, since a share may have moved. */
+  public void askWhereItIs(
+      int group, Question.Builder question, BooleanSupplier wanted, ObjIntConsumer<Answer> then) {
     Open asked = new Open();
     asked.group = group;
     asked.question = question.setId(nextId++).build();
@@ -77,14 +93,21 @@ public final class GroupClient {
     if (asked == null) {
       return;
     }
-    if (answer.hasDeclined()) {
+    if (answer.hasShareIsAt() && followsShare(asked.question)) {
+      turnTo(asked, answer.getShareIsAt());
+      if (++asked.forwards <= PROMPT_FORWARDS) {
+        send(asked);
+        return;
+      }
+    }
+    if (answer.hasDeclined() || answer.hasShareIsAt()) {
       asked.wasDeclined = true;
       resendSoon(asked);
       return;
     }
     open.remove(answer.getId());
     if (asked.wanted.getAsBoolean()) {
-      asked.then.accept(answer);
+      asked.then.accept(answer, asked.group);
     }
   }
 
@@ -119,7 +142,8 @@ public final class GroupClient {
     silentSinceNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos > SHUN_NANOS);
     // A copy, because an asker that gives up may ask something else at once.
     for (Open asked : List.copyOf(open.values())) {
-      if (!asked.wanted.getAsBoolean()) {
+      boolean isInVain = !followsShare(asked.question) && context.layout().hasRetired(asked.group);
+      if (!asked.wanted.getAsBoolean() || isInVain) {
         open.remove(asked.question.getId());
       }
     }
@@ -128,6 +152,8 @@ public final class GroupClient {
         // A replica that declines, as a new leader does for a moment, can still answer lookups.
         if (!asked.wasDeclined) {
           silentSinceNanos.put(asked.sentTo, nowNanos);
+          // The shard may have retired since this node's map showed it empty.
+          followMap(asked);
         }
         send(asked);
       } else if (nowNanos - asked.sentNanos > DOUBT_NANOS) {
@@ -138,13 +164,36 @@ public final class GroupClient {
 
   private void resendSoon(Open asked) {
     leaders.watch(asked.group);
-    long soonNanos = context.nanoTime() + SOON_NANOS * Math.min(asked.sends, 5);
+    long soonNanos = context.nanoTime() + SOON_NANOS * Math.clamp(asked.sends, 1, 5);
     if (soonNanos - asked.resendNanos < 0) {
       asked.resendNanos = soonNanos;
     }
   }
 
+  private void followMap(Open asked) {
+    if (followsShare(asked.question)) {
+      turnTo(asked, context.layout().shardOf(asked.group, asked.question.getObject()));
+    }
+  }
+
+  /** A holder's load belongs to its lease, which has ended if the share is gone. */
+  private static boolean followsShare(Question question) {
+    return !question.getObject().isEmpty() && !(question.hasLoad() && question.getMinIndex() > 0);
+  }
+
+  /** An index of one shard's log means nothing in another, whose leader confirms itself instead. */
+  private static void turnTo(Open asked, int shard) {
+    if (shard != asked.group) {
+      asked.group = shard;
+      asked.question = asked.question.toBuilder().clearMinIndex().build();
+      asked.sends = 0;
+    }
+  }
+
   private void send(Open asked) {
+    if (context.layout().hasRetired(asked.group)) {
+      followMap(asked);
+    }
     Optional<String> target = targetOf(asked);
     asked.sends++;
     asked.wasDeclined = false;

@@ -15,6 +15,9 @@ import java.util.function.IntConsumer;
  * Finds out which shard a name lives in. Each answer is a shard, or 0 for a name that is not in
  * use. An ordinary name's directory partition knows that. A {@link GeneratedNames generated name}
  * can live in one shard only, so that shard is asked, and nothing has to be recorded for a new one.
+ *
+ * <p>The home that the directory or the name gives may have passed the name's share on. An answer
+ * is the shard that has the share by this node's map.
  */
 public final class Homes {
   private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -50,14 +53,14 @@ public final class Homes {
         context.layout().partitionOf(object),
         Question.newBuilder().setObject(object).setFindHome(Question.Plain.getDefaultInstance()),
         wanted,
-        answer -> then.accept(answer.getHome()));
+        answer -> then.accept(context.layout().shardOf(answer.getHome(), object)));
   }
 
   /** Gives the name a home in this shard, unless it has one. */
   public void create(String object, int shard, BooleanSupplier wanted, IntConsumer then) {
     int generated = context.layout().generatedHome(object);
     if (generated != 0) {
-      then.accept(generated);
+      then.accept(context.layout().shardOf(generated, object));
       return;
     }
     share(
@@ -139,9 +142,13 @@ public final class Homes {
 
   private void ask(
       String object, Question.Builder question, BooleanSupplier wanted, IntConsumer then) {
-    int generated = context.layout().generatedHome(object);
-    int group = generated != 0 ? generated : context.layout().partitionOf(object);
+    Layout layout = context.layout();
+    int generated = layout.generatedHome(object);
+    int group = generated != 0 ? layout.shardOf(generated, object) : layout.partitionOf(object);
     groupClient.ask(
-        group, question.setObject(object), wanted, answer -> then.accept(answer.getHome()));
+        group,
+        question.setObject(object),
+        wanted,
+        answer -> then.accept(context.layout().shardOf(answer.getHome(), object)));
   }
 }

@@ -17,6 +17,7 @@ import io.tenure.wire.ReportAnswer;
 import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
 import io.tenure.wire.Role;
+import io.tenure.wire.SurveyRequest;
 import io.tenure.wire.Vitals;
 import java.time.Duration;
 import java.util.Collection;
@@ -82,6 +83,9 @@ public final class Member implements Receiver {
     default Vitals vitals() {
       return Vitals.getDefaultInstance();
     }
+
+    /** The coordinator wants to hear how large the shares of a shard that is led here are. */
+    default void measureShares(SurveyRequest request) {}
 
     /** This node can never be part of the cluster as it was started. */
     void refuse(String why);
@@ -258,6 +262,8 @@ public final class Member implements Receiver {
       dependents.passDown(answer);
     } else if (!answer.getRefusal().isEmpty()) {
       owner.refuse(answer.getRefusal());
+    } else {
+      answer.getSurveysList().forEach(owner::measureShares);
     }
   }
 

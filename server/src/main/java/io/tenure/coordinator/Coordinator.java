@@ -80,8 +80,7 @@ public final class Coordinator implements Machine {
       case Question question when version() == 0 || recovery.isInDoubt(layout.map()) ->
           leadership.decline(from, question);
       case Question question when isOperators(question) && leadership.leads() ->
-          operatorRequests
-              .answer(question, layout, census)
+          answerOperator(question)
               .ifPresentOrElse(
                   answer -> leadership.answer(from, question.getId(), answer),
                   () -> leadership.decline(from, question));
@@ -97,6 +96,21 @@ public final class Coordinator implements Machine {
 
   private static boolean isOperators(Question question) {
     return question.hasOverview() || question.hasWish() || question.hasRestore();
+  }
+
+  private Optional<Answer.Builder> answerOperator(Question question) {
+    if (question.getWish().hasTransfer()) {
+      return planner
+          .shares
+          .wishes
+          .consider(question.getWish(), layout, census.nowNanos())
+          .map(Answer.newBuilder()::setWish);
+    }
+    Optional<Answer.Builder> answer = operatorRequests.answer(question, layout, census);
+    answer
+        .filter(Answer.Builder::hasOverview)
+        .ifPresent(it -> it.getOverviewBuilder().addAllLoads(planner.shares.loads(layout)));
+    return answer;
   }
 
   private MapOffered hear(Reports reports) {
@@ -120,7 +134,7 @@ public final class Coordinator implements Machine {
       return answer.setRefusal(objection.get());
     }
     census.note(ReportCheck.crediblePartOf(report, layout));
-    return answer;
+    return answer.addAllSurveys(planner.shares.surveysFor(report, layout));
   }
 
   private void tick() {

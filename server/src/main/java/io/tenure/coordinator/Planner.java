@@ -18,6 +18,7 @@ import io.tenure.coordinator.placement.Refuges;
 import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
+import io.tenure.coordinator.shares.SharePlanner;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
 
 /** Works out the next map from the present one and from what the nodes have reported. */
 public final class Planner {
+  final SharePlanner shares;
   private final Policy policy;
   private final Distances distances;
   private final StuckReplicas stuck;
@@ -45,6 +47,7 @@ public final class Planner {
 
   Planner(Policy policy) {
     this.policy = policy;
+    this.shares = new SharePlanner(policy.shardsPerStore());
     this.distances = new Distances(policy);
     this.stuck = new StuckReplicas(policy.repairAfter());
   }
@@ -101,6 +104,7 @@ public final class Planner {
       new Staffing(workforce).assignHosts(map);
     }
 
+    shares.plan(map, workforce.layout, census, sound, arrivals.areLongOver(census.nowNanos()));
     ClusterMap next = map.build();
     return next.equals(present) ? present : next;
   }

@@ -87,20 +87,20 @@ public final class Inspector {
       done.complete(new ObjectInfo(null, 0, null, null, null));
       return;
     }
-    groupClient.ask(
+    groupClient.askWhereItIs(
         shard,
         Question.newBuilder().setObject(object).setDescribe(Question.Plain.getDefaultInstance()),
         () -> !done.isDone(),
-        answer -> {
+        (answer, answeredBy) -> {
           ClaimResult held = answer.getDescription();
           if (held.getLease().getMovedTo() != 0) {
             describe(object, held.getLease().getMovedTo(), done);
             return;
           }
           String owner = held.getHolder().isEmpty() ? null : held.getHolder();
-          String home = context.layout().group(shard).getHome();
+          String home = context.layout().homeRegionOf(answeredBy);
           done.complete(
-              new ObjectInfo(owner, held.getLease().getEpoch(), home, shard, harmIn(held)));
+              new ObjectInfo(owner, held.getLease().getEpoch(), home, answeredBy, harmIn(held)));
         });
   }
 

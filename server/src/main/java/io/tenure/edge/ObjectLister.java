@@ -36,6 +36,9 @@ import java.util.function.LongPredicate;
  * <p>An object that moves meanwhile may be in no shard's answer. So each shard also names those
  * that have left it lately, and the listing follows them to their new homes.
  *
+ * <p>So may a whole share. Each answer says which shares it covers, and the shards are asked again
+ * until every share has been in some answer.
+ *
  * <p>A commit that is only prepared may belong to a turn that has been acknowledged. So a shard is
  * asked again until those of its first answer have had their verdicts. Later ones do not count.
  */
@@ -117,6 +120,8 @@ public final class ObjectLister {
     private final Queue<Runnable> unasked = new ArrayDeque<>();
     private final TreeSet<ByteString> lowest =
         new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+    private final ShareCoverage coverage = new ShareCoverage(context.layout());
+    private final int retiredShards = context.layout().map().getRetiredShardsCount();
     private int unanswered;
     private boolean isAbandoned;
 
@@ -124,6 +129,10 @@ public final class ObjectLister {
       this.typePrefix = typePrefix;
       this.request = request;
       this.done = done;
+      askEveryShard();
+    }
+
+    private void askEveryShard() {
       context.layout().groups(Group.Kind.SHARD).stream()
           .filter(Group::getFounded)
           .forEach(shard -> askForNames(shard.getId(), _ -> true));
@@ -140,6 +149,7 @@ public final class ObjectLister {
                     .filter(isAwaited::test)
                     .collect(toSet());
             if (awaited.isEmpty()) {
+              coverage.add(shard, answer.getShareTable());
               listed(shard, answer.getNames());
             } else {
               afterPause(() -> askForNames(shard, awaited::contains));
@@ -168,12 +178,26 @@ public final class ObjectLister {
           && ClockRates.leastOwnNanos(names.getRememberedNanos())
               < context.nanoTime() - startedNanos) {
         // That replica started during this attempt, and knows nothing of the moves before then.
-        isAbandoned = true;
-        new Listing(typePrefix, request, done).proceed();
+        beginAgain();
         return;
       }
       names.getObjectsList().asByteStringList().forEach(this::add);
       names.getDepartedList().forEach(object -> follow(object, shard, _ -> true));
+    }
+
+    private void beginAgain() {
+      isAbandoned = true;
+      new Listing(typePrefix, request, done).proceed();
+    }
+
+    /** A shard that has retired will never answer, so this then begins another attempt. */
+    private boolean goesOn() {
+      boolean isOpen = !done.isDone() && !isAbandoned;
+      if (isOpen && context.layout().map().getRetiredShardsCount() != retiredShards) {
+        beginAgain();
+        return false;
+      }
+      return isOpen;
     }
 
     private void follow(String object, int shard, LongPredicate isAwaited) {
@@ -208,7 +232,7 @@ public final class ObjectLister {
               groupClient.ask(
                   shard,
                   question,
-                  () -> !done.isDone() && !isAbandoned,
+                  this::goesOn,
                   answer -> {
                     unanswered--;
                     then.accept(answer);
@@ -223,7 +247,9 @@ public final class ObjectLister {
         unanswered++;
         unasked.remove().run();
       }
-      if (unanswered == 0) {
+      if (unanswered == 0 && !coverage.isComplete()) {
+        afterPause(this::askEveryShard);
+      } else if (unanswered == 0) {
         int limit = request.getLimit() - 1;
         List<String> names =
             lowest.stream()

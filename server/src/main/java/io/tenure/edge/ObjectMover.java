@@ -66,11 +66,14 @@ final class ObjectMover {
   }
 
   private void ask(MoveRequest request) {
-    groupClient.ask(
+    groupClient.askWhereItIs(
         shard,
         Question.newBuilder().setObject(object).setMove(request),
         () -> !isAnswered,
-        answer -> heard(request, answer.getMoveStatus()));
+        (answer, answeredBy) -> {
+          shard = answeredBy;
+          heard(request, answer.getMoveStatus());
+        });
   }
 
   private void heard(MoveRequest request, MoveStatus status) {
@@ -100,14 +103,16 @@ final class ObjectMover {
     } else if (request.hasMoves() || (status.getIsLeaving() && isWantedThere)) {
       pauseAndLookAt(shard);
     } else {
-      int target = isThere(shard) ? shard : context.layout().shardForNew(object, home);
+      Layout layout = context.layout();
+      int target =
+          isThere(shard) ? shard : layout.shardOf(layout.shardForNew(object, home), object);
       MoveRequest.Builder next = MoveRequest.newBuilder().setToShard(target);
       ask(next.setStays(target == shard).setMoves(status.getMoves()).build());
     }
   }
 
   private boolean isThere(int anyShard) {
-    return context.layout().group(anyShard).getHome().equals(home);
+    return context.layout().homeRegionOf(anyShard).equals(home);
   }
 
   private void pauseAndLookAt(int next) {

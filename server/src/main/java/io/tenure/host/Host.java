@@ -448,6 +448,10 @@ public final class Host implements Receiver {
         // The cluster is being founded, so its stores have nothing to catch up with.
         shared.claimPolicy().awaitHomeLeaders(false);
       }
+      layout.map().getRetiredShardsList().stream()
+          .map(shard -> residences.remove(shard.getId()))
+          .filter(Objects::nonNull)
+          .forEach(ShardClient::shardRetired);
       layout.groups(Group.Kind.SHARD).stream()
           .filter(shard -> shard.getHostsList().contains(context.self().getId()))
           .forEach(shard -> residenceOf(shard.getId()));

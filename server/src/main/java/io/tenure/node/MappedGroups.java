@@ -43,13 +43,6 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   }
 
   @Override
-  public boolean hasSibling(int shard) {
-    Layout now = layout.get();
-    return now.groups(Group.Kind.SHARD).stream()
-        .anyMatch(it -> it.getId() != shard && it.getHome().equals(now.homeRegionOf(shard)));
-  }
-
-  @Override
   public int partitionOf(String object) {
     return layout.get().partitionOf(object);
   }

@@ -18,6 +18,7 @@ import io.tenure.wire.InitOutcome;
 import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
+import io.tenure.wire.SurveyRequest;
 import io.tenure.wire.Vitals;
 import java.io.IOException;
 import java.time.Duration;
@@ -285,6 +286,11 @@ final class Membership implements Member.Owner {
     replicas.ifPresent(own -> report.addAllLed(own.led()).addAllCatchingUp(own.catchingUp()));
     host.ifPresent(own -> report.putAllTraffic(own.traffic()));
     return report;
+  }
+
+  @Override
+  public void measureShares(SurveyRequest request) {
+    replicas.ifPresent(own -> own.shares.measure(request));
   }
 
   @Override

@@ -44,6 +44,7 @@ final class ReplicaRoles {
   private final Replicas replicas;
   private final ReplicaHealth health;
   private final DeadLetterMeter deadLetters;
+  final ShareReporters shares = new ShareReporters();
   private volatile long leaseBytesPerShard;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
@@ -101,6 +102,10 @@ final class ReplicaRoles {
             .count();
     Timeouts timeouts = Timeouts.of(map);
     leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
+    for (Group retired : map.getRetiredShardsList()) {
+      replicas.retire(retired.getId(), retired.getRoundedTerm(), _ -> true);
+      shares.forget(retired.getId());
+    }
     for (Group group : map.getGroupsList()) {
       int id = group.getId();
       replicas.retire(
@@ -121,7 +126,7 @@ final class ReplicaRoles {
                 timeouts);
         Machine.Factory machines =
             StampedMachine.around(
-                deadLetters.watching(machinesFor(group, map)),
+                shares.watching(deadLetters.watching(machinesFor(group, map))),
                 () -> layout.get().map().getFormat());
         transport.register(Address.replica(options.id, id), replicas.ensure(placement, machines));
       }
@@ -138,7 +143,7 @@ final class ReplicaRoles {
         ClusterMap first = map.getCluster().isEmpty() ? ClusterMap.getDefaultInstance() : map;
         yield parts -> new Coordinator(parts, options.coordinator.policy(), first);
       }
-      case PARTITION -> parts -> new Partition(parts, id -> layout.get().isShard(id));
+      case PARTITION -> parts -> new Partition(parts, id -> layout.get().isOrWasShard(id));
       case SHARD ->
           parts ->
               new Shard(
@@ -164,6 +169,7 @@ final class ReplicaRoles {
                     .setRevision(led.revision())
                     .setRoundedTerm(led.roundedTerm())
                     .build())
+        .map(shares::addTo)
         .toList();
   }
 

@@ -6,6 +6,7 @@ import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Role;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,6 +22,9 @@ public final class Leveller {
   private final Moves moves;
   private final Set<Integer> sound;
 
+  /** The shards that shares are moving between. A change of leader would abort that. */
+  private final Set<Integer> transferring = new HashSet<>();
+
   public Leveller(Workforce workforce, Moves moves, Set<Integer> soundGroups) {
     this.workforce = workforce;
     this.moves = moves;
@@ -29,6 +33,11 @@ public final class Leveller {
 
   public void level(ClusterMap.Builder map) {
     List<Group.Builder> groups = map.getGroupsBuilderList();
+    for (Group.Builder group : groups) {
+      if (group.hasTransfer()) {
+        transferring.addAll(List.of(group.getId(), group.getTransfer().getToShard()));
+      }
+    }
     centreDirectory(groups.stream().filter(it -> it.getKind() == Group.Kind.PARTITION).toList());
     List<Consumer<Group.Builder>> steps =
         List.of(this::bringNearer, this::levelLeader, this::levelFollowers);
@@ -44,6 +53,7 @@ public final class Leveller {
   private boolean isFree(Group.Builder group) {
     return group.getKind() != Group.Kind.MAP
         && sound.contains(group.getId())
+        && !transferring.contains(group.getId())
         && !Moves.isMoving(group)
         && group.getMembersList().stream().noneMatch(it -> workforce.mustGiveUp(Role.STORE, it));
   }

@@ -25,11 +25,14 @@ final class ClusterRoutes {
   private ClusterRoutes() {}
 
   static boolean has(String path) {
-    return path.equals(STATUS) || NODE.matcher(path).matches();
+    return path.equals(STATUS) || NODE.matcher(path).matches() || TransferRoute.has(path);
   }
 
   static CompletableFuture<EncodedResponse> serve(
       FullHttpRequest request, String path, ClusterControls cluster) throws Refusal {
+    if (TransferRoute.has(path)) {
+      return TransferRoute.serve(request, path, cluster);
+    }
     Matcher node = NODE.matcher(path);
     if (!node.matches()) {
       Routes.allow(request, GET, HEAD);

@@ -62,6 +62,7 @@ final class Guesses {
   }
 
   private int likelyHome(String object) {
-    return context.layout().homeForNew(object, context.self().getRegion());
+    int home = context.layout().homeForNew(object, context.self().getRegion());
+    return context.layout().shardOf(home, object);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.edge.routing;
 
+import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
@@ -40,6 +41,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   /** The hint that the latest attempt went around, because its host is lost. Or else null. */
   private Hint bypassed;
+
+  /** The shard that the latest attempt was forwarded to, or 0. It is newer than the map's word. */
+  private int forwardedTo;
 
   private int shard;
   private int retries;
@@ -105,7 +109,15 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       return;
     }
     shard = hint == null ? shard : hint.shard();
-    boolean isHeld = hint != null && hint.namesHost() && !router.rosters.hasEnded(hint);
+    boolean isHeld =
+        hint != null
+            && hint.namesHost()
+            && !router.rosters.hasEnded(hint)
+            && !router.context.layout().hasRetired(shard);
+    if (!isHeld) {
+      followShare();
+    }
+    forwardedTo = 0;
     contests = isHeld && router.hosts.isCutOff(hint.host());
     bypassed = isHeld && !contests ? null : hint;
     if (!isHeld || contests) {
@@ -114,6 +126,17 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       router.park(this, hint);
     } else {
       send(hint, /* mayDecline= */ false);
+    }
+  }
+
+  /** Skips the shards that have given the object's share away, and that may have retired since. */
+  private void followShare() {
+    Layout layout = router.context.layout();
+    int start = forwardedTo != 0 ? forwardedTo : shard;
+    int next = layout.isShard(forwardedTo) ? forwardedTo : layout.shardOf(start, object());
+    if (next != shard) {
+      router.hints.forward(object(), shard, next);
+      shard = next;
     }
   }
 
@@ -282,7 +305,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   /** A host has tried the call on empty state, or has found that the name is in use after all. */
   private void tried(Code code, Reply reply) {
-    if (router.context.layout().isShard(reply.getHome())) {
+    if (router.context.layout().isOrWasShard(reply.getHome())) {
       settle(reply.getHome());
     } else if (reply.getHome() != 0 || reply.getStatus() == Status.NOT_HERE) {
       retry();
@@ -312,10 +335,11 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
         invocation.home().isEmpty() ? router.context.self().getRegion() : invocation.home();
     int proposed = router.context.layout().homeForNew(object(), region);
     router.homes.create(object(), proposed, () -> !isFinished(), this::settle);
-    ClaimAhead claim = ClaimAhead.newBuilder().setShard(proposed).setObject(object()).build();
+    int serving = router.context.layout().shardOf(proposed, object());
+    ClaimAhead claim = ClaimAhead.newBuilder().setShard(serving).setObject(object()).build();
     router
         .candidates
-        .choose(object(), proposed, decliners)
+        .choose(object(), serving, decliners)
         .ifPresent(chosen -> router.context.outbox().send(Address.host(chosen.host()), claim));
   }
 
@@ -332,8 +356,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
         onHolderCutOff.accept(holder);
       }
     } else if (reply.getStatus() == Status.MOVED
-        && router.context.layout().isShard(reply.getMovedTo())) {
+        && router.context.layout().isOrWasShard(reply.getMovedTo())) {
       shard = reply.getMovedTo();
+      forwardedTo = shard;
       router.hints.forward(object(), route.shard(), shard);
     } else if (reply.getStatus() == Status.NEEDS_HOME) {
       // Whoever named this shard was wrong, so the directory is asked again.

@@ -59,7 +59,8 @@ public final class Router {
   boolean isBlocked(Hint hint) {
     return !rosters.hasEnded(hint)
         && !hosts.isCutOff(hint.host())
-        && (hosts.isDown(hint.host()) || rosters.isOrphaned(hint));
+        && (hosts.isDown(hint.host()) || rosters.isOrphaned(hint))
+        && !context.layout().hasRetired(hint.shard());
   }
 
   void park(RoutedCall routedCall, Hint hint) {

@@ -393,6 +393,16 @@ public final class ShardClient {
     departure = departure != null ? departure : new Departure(shared, shard);
   }
 
+  /** The shard has given all its shares away, and will never answer again. */
+  public void shardRetired() {
+    turnAwayClaimants();
+    if (tenancy != null) {
+      Tenancy ended = tenancy;
+      tenancy = null;
+      ended.giveUp();
+    }
+  }
+
   public boolean hasLeft() {
     return tenancy == null && !opening && !departure.awaitsShard();
   }

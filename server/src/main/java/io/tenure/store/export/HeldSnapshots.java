@@ -49,6 +49,10 @@ public final class HeldSnapshots {
     this.scans = new Scans(parts);
   }
 
+  public boolean holdsAny() {
+    return !held.isEmpty();
+  }
+
   /** What the leader puts into the log for this question. */
   public static SnapshotOrder orderOf(Address asker, Question question) {
     return question.getSnapshot().toBuilder()

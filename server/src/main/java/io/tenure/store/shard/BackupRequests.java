@@ -140,4 +140,8 @@ final class BackupRequests {
   void leaderChanged() {
     holds.clear();
   }
+
+  boolean holdsSnapshot() {
+    return snapshots.holdsAny();
+  }
 }

@@ -48,11 +48,6 @@ public interface GroupLocator {
     return start;
   }
 
-  /** Whether the shard's region has another, with which it could exchange shares. */
-  default boolean hasSibling(int shard) {
-    return false;
-  }
-
   /** The shard in which a generated name begins, or 0 for any other name. */
   default int generatedHome(String object) {
     return 0;

@@ -26,7 +26,6 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
-import io.tenure.wire.ShareReport;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUpResult;
@@ -99,7 +98,7 @@ public final class Shard implements Machine {
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
-    this.survey = new ShareSurvey(parts, ledger.shares, groups);
+    this.survey = new ShareSurvey(parts, ledger.shares);
     this.queries =
         new Queries(
             parts.table(),
@@ -127,9 +126,8 @@ public final class Shard implements Machine {
     return ledger.deadLetters::count;
   }
 
-  /** Gives what the coordinator is to hear, while this replica leads. Any thread may use it. */
-  public Supplier<Optional<ShareReport>> shareReporter() {
-    return survey::report;
+  public ShareReporter shareReporter() {
+    return survey;
   }
 
   @Override
@@ -437,7 +435,7 @@ public final class Shard implements Machine {
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
       alarms.tick();
       moves.tick();
-      survey.tick();
+      survey.tick(backups.holdsSnapshot());
     }
   }
 

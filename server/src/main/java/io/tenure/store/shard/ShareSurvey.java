@@ -18,15 +18,12 @@ import java.util.Optional;
  * the coordinator. It reads the table a slice at a time, so its cost has a fixed rate however large
  * the table is. The results of idempotency keys are left out, since they soon expire.
  */
-final class ShareSurvey {
-  private static final int SLICE_ROWS = 8192;
-  private static final int SLICE_BYTES = 2 << 20;
+final class ShareSurvey implements ShareReporter {
+  private static final int SLICE_ROWS = 32_768;
+  private static final int SLICE_BYTES = 8 << 20;
 
-  /** Between two slices, while there is a measurement. Otherwise each tick reads one. */
-  private static final long SLOW_PACE_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** Before each pass, so that none competes with a failover or with a run of transfers. */
-  private static final long REST_NANOS = Duration.ofSeconds(8).toNanos();
+  /** The table may drop a read, which is then made again. */
+  private static final long READ_AGAIN_NANOS = Duration.ofSeconds(8).toNanos();
 
   /** A share is reported by itself if it has this many times the mean. */
   private static final int LARGE_FACTOR = 4;
@@ -62,11 +59,14 @@ final class ShareSurvey {
 
   private final Machine.Parts parts;
   private final ShardShares shares;
-  private final GroupLocator groups;
   private final long[] bytesByShare = new long[Shares.COUNT];
+
+  /** Null unless a pass is under way. */
   private byte[] nextKey;
+
   private long dueNanos;
   private long revision;
+  private long survey;
 
   /** The read whose result is awaited, or null. */
   private Slice reading;
@@ -76,47 +76,56 @@ final class ShareSurvey {
 
   private volatile Optional<ShareReport> report = Optional.empty();
 
-  ShareSurvey(Machine.Parts parts, ShardShares shares, GroupLocator groups) {
+  ShareSurvey(Machine.Parts parts, ShardShares shares) {
     this.parts = parts;
     this.shares = shares;
-    this.groups = groups;
-    beginPass();
   }
 
-  /** Empty unless this replica leads. Any thread may call this. */
-  Optional<ShareReport> report() {
+  @Override
+  public Optional<ShareReport> report() {
     return report;
+  }
+
+  @Override
+  public void measure(long wanted) {
+    parts.loop().execute(() -> beginUnlessBegun(wanted));
+  }
+
+  private void beginUnlessBegun(long wanted) {
+    if (wanted != survey) {
+      forget();
+      Arrays.fill(bytesByShare, 0);
+      survey = wanted;
+      revision = shares.table().getRevision();
+      nextKey = FIRST_KEY;
+      dueNanos = parts.loop().nanoTime();
+    }
+  }
+
+  /** The coordinator asks again if it still wants the sizes. */
+  private void forget() {
+    survey = 0;
+    sizes = null;
+    nextKey = null;
+    reading = null;
   }
 
   void leaderChanged() {
     report = Optional.empty();
-    sizes = null;
-    beginPass();
+    forget();
   }
 
   /** To be called only while this replica leads. */
-  void tick() {
-    ShareReport.Builder next = shares.report();
+  void tick(boolean holdsSnapshot) {
+    ShareReport.Builder next = shares.report().setHoldsSnapshot(holdsSnapshot);
     if (next.getRevision() != revision) {
-      revision = next.getRevision();
-      sizes = null;
-      beginPass();
+      forget();
     }
     report = Optional.of((sizes == null ? next : next.setSizes(sizes)).build());
-    if (parts.loop().nanoTime() - dueNanos >= 0) {
-      // The table may drop a read, which is then made again.
-      dueNanos = parts.loop().nanoTime() + REST_NANOS;
-      if (!next.getIsBusy() && groups.hasSibling(parts.group())) {
-        readSlice();
-      }
+    if (nextKey != null && parts.loop().nanoTime() - dueNanos >= 0) {
+      dueNanos = parts.loop().nanoTime() + READ_AGAIN_NANOS;
+      readSlice();
     }
-  }
-
-  private void beginPass() {
-    Arrays.fill(bytesByShare, 0);
-    nextKey = FIRST_KEY;
-    reading = null;
-    dueNanos = parts.loop().nanoTime() + REST_NANOS;
   }
 
   private void readSlice() {
@@ -124,7 +133,7 @@ final class ShareSurvey {
     byte[] from = nextKey;
     Snapshot snapshot = parts.table().snapshot();
     reading = slice;
-    parts.loop().after(REST_NANOS, snapshot::close);
+    parts.loop().after(READ_AGAIN_NANOS, snapshot::close);
     parts
         .table()
         .readAside(
@@ -144,10 +153,9 @@ final class ShareSurvey {
     reading = null;
     Arrays.setAll(bytesByShare, share -> bytesByShare[share] + slice.bytesByShare[share]);
     nextKey = slice.nextKey;
-    dueNanos = parts.loop().nanoTime() + (sizes == null ? 0 : SLOW_PACE_NANOS);
+    dueNanos = parts.loop().nanoTime();
     if (nextKey == null) {
       sizes = summary();
-      beginPass();
     }
   }
 
@@ -155,9 +163,11 @@ final class ShareSurvey {
   private ShareSizes summary() {
     BitSet kept = ShareTables.kept(shares.table());
     long total = kept.stream().mapToLong(share -> bytesByShare[share]).sum();
-    ShareSizes.Builder summary = ShareSizes.newBuilder().setTotalBytes(total);
+    long used = kept.stream().filter(share -> bytesByShare[share] > 0).count();
+    long threshold = used <= MOST_LARGE ? 0 : LARGE_FACTOR * total / used;
+    ShareSizes.Builder summary = ShareSizes.newBuilder().setSurvey(survey).setTotalBytes(total);
     kept.stream()
-        .filter(share -> bytesByShare[share] * Shares.COUNT > LARGE_FACTOR * total)
+        .filter(share -> bytesByShare[share] > threshold)
         .boxed()
         .sorted(Comparator.comparingLong(share -> -bytesByShare[share]))
         .limit(MOST_LARGE)

@@ -42,7 +42,10 @@ function healthOfGroup(group, nodesById) {
   if (troubles.some((replica) => replica.stuck)) return bad("replica stuck");
   if (silent > 0) return warn("1 replica silent");
   if (troubles.length > 0) return warn("replica waiting");
-  return group.leaving === null ? good("healthy") : warn(`moving off ${group.leaving}`);
+  if (group.leaving !== null) return warn(`moving off ${group.leaving}`);
+  const transfer = group.shares?.transfer;
+  if (transfer) return warn(`sending shares to shard ${transfer.to}`);
+  return group.shares?.retiring ? warn("retiring") : good("healthy");
 }
 
 export function showCluster(status) {
@@ -81,6 +84,8 @@ export function showCluster(status) {
     Home: (group) => group.home,
     Health: (group) => badge(group.health),
     Leader: (group) => group.leader ?? "none",
+    "Names, %": (group) => group.shares?.percent ?? "",
+    MB: (group) => (group.shares?.bytes ? Math.round(group.shares.bytes / 1e6) : ""),
     Replicas: (group) => element("span", "replicas", ...group.replicas.map(replica)),
   });
 }

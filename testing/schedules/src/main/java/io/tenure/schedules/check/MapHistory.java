@@ -22,6 +22,7 @@ public final class MapHistory {
   private final Consumer<Group> beginsAgain;
   private final Set<Integer> everFounded = new HashSet<>();
   private ClusterMap map = ClusterMap.getDefaultInstance();
+  private Layout layout = Layout.NONE;
 
   MapHistory(Cluster cluster, Trace trace, Consumer<Group> beginsAgain) {
     this.cluster = cluster;
@@ -41,15 +42,15 @@ public final class MapHistory {
 
   /** The nodes whose replicas of the group may vote, by the map. */
   public List<String> seatsOf(GroupHistory history) {
-    Group group =
-        history.id < map.getGroupsCount() ? map.getGroups(history.id) : Group.getDefaultInstance();
+    Group group = layout.group(history.id);
     return ReplicaNumbers.of(group).keySet().stream()
         .filter(it -> group.getMembersList().contains(it) || !group.getLearnersList().contains(it))
         .toList();
   }
 
   boolean isMoving(int group) {
-    return group >= map.getGroupsCount() || !map.getGroups(group).getLeaving().isEmpty();
+    return layout.group(group).getMembersCount() == 0
+        || !layout.group(group).getLeaving().isEmpty();
   }
 
   List<Group> groups() {
@@ -58,7 +59,7 @@ public final class MapHistory {
 
   /** Whether the map gives the node a replica of the group, of any kind. */
   boolean names(int id, Node node) {
-    Group group = id < map.getGroupsCount() ? map.getGroups(id) : Group.getDefaultInstance();
+    Group group = layout.group(id);
     return group.getMembersList().contains(node.id())
         || group.getLeaving().equals(node.id())
         || group.getLearnersList().contains(node.id());
@@ -76,10 +77,7 @@ public final class MapHistory {
       }
     }
     for (Group group : next.getGroupsList()) {
-      Group before =
-          group.getId() < map.getGroupsCount()
-              ? map.getGroups(group.getId())
-              : Group.getDefaultInstance();
+      Group before = layout.group(group.getId());
       if (!describe(before).equals(describe(group))) {
         trace.event("map %d: group %d: %s", next.getVersion(), group.getId(), describe(group));
         countMoves(before, group);
@@ -92,6 +90,7 @@ public final class MapHistory {
       }
     }
     map = next;
+    layout = new Layout(next);
   }
 
   /**
@@ -101,7 +100,7 @@ public final class MapHistory {
   private boolean isRenewedBeforeUse(Group before, Group group) {
     return before.getMembersCount() > 0
         && !everFounded.contains(before.getId())
-        && new Layout(map).isUnused(before)
+        && layout.isUnused(before)
         && ReplicaNumbers.of(group).values().stream()
             .allMatch(number -> number > before.getLastReplicaNumber());
   }

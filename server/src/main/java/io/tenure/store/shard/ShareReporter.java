@@ -1,0 +1,13 @@
+package io.tenure.store.shard;
+
+import io.tenure.wire.ShareReport;
+import java.util.Optional;
+
+/** A shard's dealings with the coordinator, which go by way of its node. Any thread may use it. */
+public interface ShareReporter {
+  /** Empty unless this replica leads. */
+  Optional<ShareReport> report();
+
+  /** Has the sizes of the shares measured for a later report. A repeated number changes nothing. */
+  void measure(long survey);
+}
