@@ -4,6 +4,7 @@ import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
+import io.tenure.admin.MoveSharesCommand;
 import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
       StatusCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
+      MoveSharesCommand.class,
       VouchCommand.class,
       DeadLettersCommand.class,
       BackupCommand.class,
