@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import io.tenure.store.shard.StoredShares;
 import com.google.protobuf.ByteString;
 import io.tenure.loop.ManualLoop;
 import io.tenure.raft.api.Machine;
@@ -16,16 +17,17 @@ import java.time.Duration;
 final class LeaseOracle {
   private static final String NAME = "oracle";
 
+  final StoredShares shares = new StoredShares(new MemoryTable());
   private final Shard shard;
   private Answer lastAnswer = Answer.getDefaultInstance();
   private long appliedIndex;
 
-  LeaseOracle() {
+  LeaseOracle(int id) {
     var parts =
         new Machine.Parts(
-            0,
+            id,
             NAME,
-            new MemoryTable(),
+            shares.rows(),
             _ -> {},
             new ManualLoop(),
             (_, message) -> lastAnswer = message instanceof Answer answer ? answer : lastAnswer);
@@ -52,6 +54,10 @@ final class LeaseOracle {
     return lease.getLeavingTo() != 0 || lease.getIncomingPieces() > 0;
   }
 
+  boolean hasAlarm(String object) {
+    return describe(object).getLease().getAlarmMillis() != 0;
+  }
+
   boolean hasGranted(String object) {
     return describe(object).getLease().getEpoch() > 0;
   }
@@ -64,6 +70,7 @@ final class LeaseOracle {
             .setMinIndex(appliedIndex)
             .setDescribe(Question.Plain.getDefaultInstance())
             .build());
-    return lastAnswer.getDescription();
+    Lease.Builder forward = Lease.newBuilder().setMovedTo(lastAnswer.getShareIsAt());
+    return lastAnswer.hasShareIsAt() ? ClaimResult.newBuilder().setLease(forward).build() : lastAnswer.getDescription();
   }
 }

@@ -141,4 +141,8 @@ final class BackupRequests {
   void leaderChanged() {
     holds.clear();
   }
+
+  boolean holdsSnapshot() {
+    return snapshots.holdsAny();
+  }
 }

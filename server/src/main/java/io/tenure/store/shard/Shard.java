@@ -27,7 +27,6 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
-import io.tenure.wire.ShareReport;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUpResult;
@@ -103,7 +102,7 @@ public final class Shard implements Machine {
     this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
     this.transfers = new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
-    this.survey = new ShareSurvey(parts, ledger.shares, groups);
+    this.survey = new ShareSurvey(parts, ledger.shares);
     this.queries =
         new Queries(
             parts.table(),
@@ -131,9 +130,8 @@ public final class Shard implements Machine {
     return ledger.deadLetters::count;
   }
 
-  /** Gives what the coordinator is to hear, while this replica leads. Any thread may use it. */
-  public Supplier<Optional<ShareReport>> shareReporter() {
-    return survey::report;
+  public ShareReporter shareReporter() {
+    return survey;
   }
 
   @Override
@@ -451,7 +449,7 @@ public final class Shard implements Machine {
       alarms.tick();
       moves.tick();
       transfers.tick();
-      survey.tick();
+      survey.tick(backups.holdsSnapshot());
     }
   }
 

@@ -1,0 +1,62 @@
+package io.tenure.simulation;
+
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static io.tenure.simulation.SimCluster.FIRST_SEED_WITH_TRANSFERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+/** Runs each storm while shares move. {@code -Dseeds=N} takes more seeds, and {@code -Dseed=N} one. */
+class TransferStormTest {
+  @Test
+  void whileSharesMove_listingsBackupsAlarmsAndKeysSeeEachObjectOnce() {
+    Map<String, Double> counts = new ConcurrentSkipListMap<>();
+
+    seeds(0, 60)
+        .mapToObj(TransferStorm::run)
+        .forEach(run -> run.forEach((path, count) -> counts.merge(path, count, Double::sum)));
+
+    System.out.println(counts);
+    assertThat(counts).allSatisfy((_, count) -> assertThat(count).isPositive());
+  }
+
+  @Test
+  void whileSharesMove_everyPromiseHoldsAndSocketsHaveNoGap() {
+    double transfers =
+        seeds(FIRST_SEED_WITH_TRANSFERS, 150)
+            .mapToObj(seed -> (Simulation.Summary) Simulation.run(seed))
+            .mapToDouble(run -> run.counts().getOrDefault("transferred", 0.0))
+            .sum();
+
+    assertThat(transfers).isPositive();
+  }
+
+  @Test
+  void whileSharesMove_bankTransfersAreAtomic() {
+    assertPasses(BankStorm::run);
+  }
+
+  @Test
+  void whileSharesMove_messagesCallsAndEffectsApplyOnce() {
+    assertPasses(TradingStorm::run);
+  }
+
+  @Test
+  void whileSharesMove_noDeadLetterIsLost() {
+    assertPasses(seed -> new DeadLetterStorm(seed).run());
+  }
+
+  private static void assertPasses(LongConsumer storm) {
+    assertThatCode(() -> seeds(FIRST_SEED_WITH_TRANSFERS, 30).forEach(storm)).doesNotThrowAnyException();
+  }
+
+  private static LongStream seeds(long first, long count) {
+    Long only = Long.getLong("seed");
+    return only != null
+        ? LongStream.of(only)
+        : LongStream.range(first, first + Long.getLong("seeds", count)).parallel();
+  }
+}
