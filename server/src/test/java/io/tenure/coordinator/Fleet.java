@@ -1,5 +1,8 @@
 package io.tenure.coordinator;
 
+import io.tenure.wire.WishAnswer;
+import io.tenure.wire.Wish;
+import java.util.Optional;
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
@@ -44,6 +47,9 @@ public final class Fleet {
   public int secondsPerMove = 3;
   int movesStarted;
   public int quietSeconds;
+
+  /** If present, the shards report their shares and carry out transfers. */
+  Optional<ModelShards> modelShards = Optional.empty();
 
   private final Policy policy;
   private final Map<Integer, List<String>> voters = new HashMap<>();
@@ -108,9 +114,14 @@ public final class Fleet {
     for (int i = 0; i < seconds; i++) {
       census.advanceTo(census.nowNanos() + Duration.ofSeconds(1).toNanos());
       groups().forEach(this::carryOutMove);
+      modelShards.ifPresent(shards -> shards.carryOutOrders(layout));
       reports().forEach(census::note);
       plan();
     }
+  }
+
+  Optional<WishAnswer> wish(Wish wish) {
+    return planner.shares.wishes.consider(wish, layout, census.nowNanos());
   }
 
   /** Runs until the map has stood still for longer than any of the planner's waits. */
@@ -132,7 +143,7 @@ public final class Fleet {
     }
     quietSeconds = 0;
     Layout before = layout;
-    layout = new Layout(next);
+    layout = new Layout(modelShards.isEmpty() ? next : ModelShards.numbered(next));
     movesStarted += new Invariants(before, layout, census, policy, arrivingSinceNanos).check();
     groups().stream()
         .filter(group -> !group.getArriving().equals(before.group(group.getId()).getArriving()))
@@ -190,6 +201,8 @@ public final class Fleet {
         firstOf(group.getHostsList(), reports).putTraffic(group.getId(), traffic.applyAsInt(group));
       }
     }
+    modelShards.ifPresent(
+        shards -> reports.values().forEach(it -> shards.addTo(it, layout, planner.shares)));
     return reports.values().stream()
         .map(report -> staleReports.getOrDefault(report.getNode().getId(), report.build()))
         .toList();

@@ -1,0 +1,246 @@
+package io.tenure.coordinator;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.function.ToDoubleFunction;
+import java.util.SplittableRandom;
+import java.util.Optional;
+import java.util.List;
+import java.util.BitSet;
+import io.tenure.wire.WishAnswer;
+import io.tenure.wire.Wish;
+import io.tenure.wire.TransferOrder;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Group;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SharePlannerTest {
+  private final ModelShards shards = new ModelShards();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private Fleet fleet;
+
+  @AfterEach
+  void everyNameIsStillReachable() {
+    shards.assertThatTheMapLeadsToEveryPart(fleet.layout());
+  }
+
+  @Test
+  void fromThreeStoresToTwelve_everyStoreIsNearTheMean_andNothingMovesTwice() {
+    found(1);
+    int imported = inA().getFirst().getId();
+    shards.bytes = part -> part.home() == imported ? 1e6 : 0;
+    shards.calls = part -> part.home() == imported ? 10 : 0;
+
+    growTo(4);
+
+    assertThat(fleet.layout().homes()).hasSize(3);
+    assertNearMean(byStore(shards::bytesOf), 0.1);
+    assertNearMean(byStore(shards::callsOf), 0.1);
+    assertThat(shards.partsMoved).isCloseTo(3 * 768, withinPercentage(5));
+  }
+
+  @Test
+  void backToThreeStores_threeShardsAreLeft_andLaterOnesGetNewIds() {
+    found(1);
+    growTo(4);
+    shrinkTo(1);
+    assertThat(fleet.shards()).hasSize(3);
+    List<Integer> retired =
+        fleet.layout().map().getRetiredShardsList().stream().map(Group::getId).toList();
+
+    stores(1, 2).forEach(store -> fleet.mark(store, NodeInfo.State.SERVING));
+    fleet.settle();
+
+    assertThat(retired).hasSize(9);
+    assertThat(fleet.shards()).hasSize(6).noneMatch(shard -> retired.contains(shard.getId()));
+    assertNearMean(inA().stream().map(shards::bytesOf).toList(), 0.1);
+  }
+
+  @Test
+  void foundedWithTwelveStores_homesRetireToo_andNewNamesKeepTheirHomes() {
+    found(4);
+    assertThat(shards.partsMoved).isZero();
+    List<Integer> homesBefore = homesOfSomeNames();
+    shards.aborts = () -> random.nextInt(3) == 0;
+
+    shrinkTo(3);
+    assertNearMean(inA().stream().map(shards::bytesOf).toList(), 0.15);
+    shrinkTo(1);
+
+    assertThat(fleet.shards()).hasSize(3);
+    assertThat(homesOfSomeNames()).isEqualTo(homesBefore);
+  }
+
+  @Test
+  void oneHomeHasAllTheData_asAfterGrowingUnderAnEarlierRelease_itSheds() {
+    found(4);
+    int founder = inA().getFirst().getId();
+    shards.bytes = part -> part.home() == founder ? 1e6 : 0;
+    shards.calls = part -> part.home() == founder ? 10 : 0;
+
+    fleet.settle();
+
+    assertNearMean(inA().stream().map(shards::bytesOf).toList(), 0.15);
+  }
+
+  @Test
+  void severalHotObjectsInOneShard_areSpread() {
+    found(4);
+    IntStream.range(0, 8).forEach(i -> shards.hotObjects.put("chat/" + i, 2000.0));
+
+    fleet.settle();
+
+    assertNearMean(inA().stream().map(shards::callsOf).toList(), 0.15);
+    assertThat(shards.partsMoved).isLessThan(20);
+  }
+
+  @Test
+  void oneObjectHasMostOfTheCalls_itIsNotPassedRound() {
+    found(4);
+    int home = inA().getFirst().getId();
+    shards.hotObjects.put("chat/lobby", 50_000.0);
+
+    fleet.settle();
+    int moved = shards.partsMoved;
+    fleet.run(700);
+
+    assertThat(fleet.layout().shardOf(home, "chat/lobby")).isEqualTo(home);
+    assertThat(shards.partsMoved).isEqualTo(moved);
+  }
+
+  @Test
+  void callsComeInShortBurstsAtOneShardAfterAnother_nothingMoves() {
+    found(2);
+    for (int burst = 0; burst < 40; burst++) {
+      int busy = inA().get(burst % 2).getId();
+      shards.calls = part -> part.home() == busy ? 10 : 2;
+      fleet.run(15);
+    }
+
+    assertThat(shards.partsMoved).isZero();
+  }
+
+  @Test
+  void storesAreSilentForLong_noShardRetires() {
+    found(2);
+    fleet.running.remove("a-store-host-1");
+
+    fleet.run(400);
+
+    assertThat(fleet.shards()).hasSize(6).noneMatch(Group::getIsRetiring);
+    assertThat(shards.partsMoved).isZero();
+  }
+
+  @Test
+  void coordinatorsKeepChangingAndTransfersAbort_theShardsStillEndLevel() {
+    found(1);
+    shards.aborts = () -> random.nextInt(3) == 0;
+    stores(1, 4).forEach(fleet::join);
+    for (int i = 0; i < 10; i++) {
+      fleet.run(random.nextInt(10, 50));
+      fleet.changeCoordinator();
+    }
+
+    fleet.settle();
+
+    assertNearMean(fleet.shards().stream().map(shards::bytesOf).toList(), 0.15);
+  }
+
+  @Test
+  void anOperatorMovesShares_theyStayThere_andOthersLevelTheShards() {
+    found(1);
+    growTo(2);
+    int from = inA().getFirst().getId();
+    int to = inA().getLast().getId();
+    Wish wish = wish(from, to, 700, 1000);
+
+    for (int seconds = 0; seconds < 60 && fleet.wish(wish).isEmpty(); seconds++) {
+      fleet.run(1);
+    }
+    fleet.settle();
+
+    assertThat(fleet.wish(wish)).contains(WishAnswer.getDefaultInstance());
+    assertThat(IntStream.range(700, 1000)).allMatch(it -> fleet.layout().shardOfShare(from, it) == to);
+    assertNearMean(inA().stream().map(shards::bytesOf).toList(), 0.1);
+  }
+
+  @Test
+  void aWishThatCannotBeMet_isRefusedWithItsReason() {
+    found(3);
+    List<Integer> ids = inA().stream().map(Group::getId).toList();
+    for (int seconds = 0; seconds < 20; seconds++) {
+      var _ = fleet.wish(wish(ids.get(0), ids.get(1), 5, 6));
+      fleet.run(1);
+    }
+
+    assertThat(refusalOf(wish(ids.get(2), ids.get(0), 5, 6))).contains("only from shard " + ids.get(1));
+    assertThat(refusalOf(wish(ids.get(0), 999, 0, 1))).contains("no shard 999");
+    assertThat(refusalOf(wish(ids.get(0), fleet.shards().getLast().getId(), 0, 1))).contains("one region");
+  }
+
+  private String refusalOf(Wish wish) {
+    return fleet.wish(wish).orElseThrow().getRefusal();
+  }
+
+  private static Wish wish(int from, int to, int firstShare, int endShare) {
+    var shares = new BitSet();
+    shares.set(firstShare, endShare);
+    return Wish.newBuilder()
+        .setFromShard(from)
+        .setTransfer(TransferOrder.newBuilder().setToShard(to).setShares(ShareTables.bytes(shares)))
+        .build();
+  }
+
+  private void found(int storesPerRegion) {
+    fleet = new Fleet(new Policy(3 * storesPerRegion, 6, 1, Duration.ofMinutes(5)));
+    fleet.modelShards = Optional.of(shards);
+    fleet.traffic = shard -> (int) shards.callsOf(shard);
+    fleet.cpuPercent = 10;
+    growTo(storesPerRegion);
+  }
+
+  private void growTo(int storesPerRegion) {
+    stores(0, storesPerRegion).forEach(fleet::join);
+    fleet.settle();
+  }
+
+  private void shrinkTo(int storesPerRegion) {
+    stores(storesPerRegion, 4).forEach(store -> fleet.mark(store, NodeInfo.State.DRAINING));
+    fleet.settle();
+  }
+
+  private static Stream<String> stores(int first, int end) {
+    return IntStream.range(first, end)
+        .boxed()
+        .flatMap(i -> Stream.of("a", "b", "c").map(region -> region + "-store-host-" + i));
+  }
+
+  private List<Group> inA() {
+    return fleet.shards().stream().filter(shard -> shard.getHome().equals("a")).toList();
+  }
+
+  private List<Integer> homesOfSomeNames() {
+    return IntStream.range(0, 100).mapToObj(i -> fleet.layout().shardForNew("chat/" + i, "a")).toList();
+  }
+
+  private List<Double> byStore(ToDoubleFunction<Group> measure) {
+    return stores(0, 4)
+        .map(
+            store ->
+                fleet.shards().stream()
+                    .filter(shard -> shard.getMembersList().contains(store))
+                    .mapToDouble(measure)
+                    .sum())
+        .toList();
+  }
+
+  private static void assertNearMean(List<Double> values, double tolerance) {
+    double mean = values.stream().mapToDouble(it -> it).average().orElseThrow();
+    assertThat(values).allMatch(value -> Math.abs(value / mean - 1) <= tolerance, "near " + mean);
+  }
+}
