@@ -155,6 +155,7 @@ class SharePlannerTest {
   void anOperatorMovesShares_theyStayThere_andOthersLevelTheShards() {
     found(1);
     growTo(2);
+    fleet.run(300);
     int from = inA().getFirst().getId();
     int to = inA().getLast().getId();
     Wish wish = wish(from, to, 700, 1000);

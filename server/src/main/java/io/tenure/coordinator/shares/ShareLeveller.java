@@ -31,7 +31,7 @@ final class ShareLeveller {
 
   private static final double GAIN_TO_GO_ON = 0.002;
 
-  /** A shard may pass the mean by this much. Otherwise filling one would take a bit from each. */
+  /** A shard may pass the mean by this much, if the transfer would not be worth making otherwise. */
   private static final double OVERSHOOT = 0.04;
 
   /** Differences far below this many calls a second are not worth moving anything for. */
@@ -111,7 +111,9 @@ final class ShareLeveller {
       int tried = Math.min(SHARDS_TRIED, rising.size());
       for (int from : rising.reversed().subList(0, tried)) {
         for (int to : rising.subList(0, tried)) {
-          if (levels.get(from)[measure] > 1 && levels.get(to)[measure] < 1) {
+          double higher = levels.get(from)[measure];
+          double lower = levels.get(to)[measure];
+          if (higher > 1 && lower < 1 && higher - lower > OVERSHOOT) {
             Optional<Transfer> transfer = between(from, to, measure, layout);
             if (transfer.isPresent()) {
               return transfer;
@@ -137,7 +139,8 @@ final class ShareLeveller {
       for (int share : bestFirst) {
         double surplus = source[measure] - 1;
         double room = 1 - target[measure];
-        if (Math.max(surplus, room) <= 0 || Math.min(surplus, room) <= -OVERSHOOT) {
+        double overshoot = gained < GAIN_TO_BEGIN ? OVERSHOOT : 0;
+        if (Math.max(surplus, room) <= 0 || Math.min(surplus, room) <= -overshoot) {
           break;
         }
         double[] size = sizeOf(holding, share);

@@ -23,14 +23,13 @@ final class HeldName {
   private long askedNanos;
   private boolean isReleased;
 
-  HeldName(Context context, Homes homes, String object, long tenancy, Timeouts timeouts) {
+  HeldName(Context context, Homes homes, String object, TrialLease.Builder tenancy, Timeouts timeouts) {
     this.context = context;
     this.homes = homes;
     this.object = object;
     this.timeouts = timeouts;
     this.lease =
-        TrialLease.newBuilder()
-            .setTenancy(tenancy)
+        tenancy
             .setId(context.random().nextLong())
             .setLengthMillis((int) Duration.ofNanos(timeouts.tenancyNanos()).toMillis())
             .build();

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.TrialLease;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
@@ -89,7 +90,7 @@ public final class Trials {
    */
   private void read(Request request) {
     String object = request.call.getObject();
-    int home = context.layout().generatedHome(object);
+    int home = shardOfGenerated(object);
     if (home != 0 && shards.apply(home).runs(object)) {
       found.accept(request, home);
     } else {
@@ -98,10 +99,17 @@ public final class Trials {
     }
   }
 
-  /** This loop's tenancy on the shard of a generated name, or else 0. */
-  long tenancyFor(String object) {
-    int home = context.layout().generatedHome(object);
-    return home == 0 ? 0 : shards.apply(home).tenancyId();
+  /** For a generated name, this names its shard and this loop's tenancy there. */
+  TrialLease.Builder tenancyFor(String object) {
+    int home = shardOfGenerated(object);
+    // The map may have changed since the read began, and now name a shard where the object runs.
+    boolean isKeptApart = home != 0 && !shards.apply(home).runs(object);
+    return TrialLease.newBuilder().setShard(home).setTenancy(isKeptApart ? shards.apply(home).tenancyId() : 0);
+  }
+
+  /** Gives 0 for any other name. */
+  private int shardOfGenerated(String object) {
+    return context.layout().shardOf(context.layout().generatedHome(object), object);
   }
 
   /** Binding them may run the user's code, so it takes a turn, which returns nothing. */

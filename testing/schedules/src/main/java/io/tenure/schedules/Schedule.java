@@ -1,5 +1,7 @@
 package io.tenure.schedules;
 
+import io.tenure.schedules.clients.TicketClients;
+import java.util.Optional;
 import io.tenure.schedules.check.CatchUpCheck;
 import io.tenure.schedules.check.ConvergenceCheck;
 import io.tenure.schedules.check.LeakCheck;
@@ -43,6 +45,12 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
 
     cluster.startFounders();
     boolean isAtRest = convergence.await();
+    Optional<TicketClients> clients =
+        rounds.contains(Round.TRANSFERS)
+            ? Optional.of(new TicketClients(cluster, trace, random.split()))
+            : Optional.empty();
+    clients.ifPresent(TicketClients::start);
+    clients.ifPresent(TicketClients::awaitEveryObject);
     for (int round = 1; round <= rounds.size() && isAtRest; round++) {
       new Nemesis(cluster, observer, workload, trace, random.split(), rules, model)
           .run(rounds.get(round - 1));
@@ -50,6 +58,7 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
       isAtRest = convergence.await();
     }
     if (isAtRest) {
+      clients.ifPresent(TicketClients::awaitEveryObject);
       new LeakCheck(dataFolder, trace).check();
     }
     if (trace.isSafetyBroken()) {
@@ -57,7 +66,10 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
     }
   }
 
-  private static Topology tunedFor(List<Round> rounds, Topology drawn) {
+  private Topology tunedFor(List<Round> rounds, Topology drawn) {
+    if (rounds.contains(Round.TRANSFERS)) {
+      return drawn.withApplication(TicketClients.writeJar(dataFolder));
+    }
     if (rounds.contains(Round.LARGE_CHECKPOINT)) {
       return drawn.withDefaultTuning("--checkpoint-bytes=" + (128 << 10));
     }

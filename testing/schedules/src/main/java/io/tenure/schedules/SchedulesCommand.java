@@ -1,5 +1,6 @@
 package io.tenure.schedules;
 
+import io.tenure.schedules.patch.PlantedBug;
 import io.tenure.schedules.fault.DiskRule;
 import io.tenure.schedules.fault.Fault;
 import io.tenure.schedules.fault.Round;
@@ -88,6 +89,12 @@ public final class SchedulesCommand implements Callable<Integer> {
   private List<String> jvmOptions = List.of();
 
   @Option(
+      names = "--plant",
+      paramLabel = "BUG",
+      description = "Plants a bug, to see the checks fail: ${COMPLETION-CANDIDATES}.")
+  private List<PlantedBug> bugs = List.of();
+
+  @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Shows this help.")
@@ -102,7 +109,7 @@ public final class SchedulesCommand implements Callable<Integer> {
     long startedNanos = System.nanoTime();
     List<Long> seeds = ranges.stream().flatMapToLong(SchedulesCommand::parseRange).boxed().toList();
     List<Outcome> outcomes = new ArrayList<>();
-    try (var launcher = new WorkerLauncher(out, jvmOptions);
+    try (var launcher = new WorkerLauncher(out, jvmOptions, bugs);
         ExecutorService pool = Executors.newFixedThreadPool(parallel)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> abandon(pool, launcher)));
       List<Future<Outcome>> plays =

@@ -1,5 +1,6 @@
 package io.tenure.schedules;
 
+import io.tenure.schedules.patch.PlantedBug;
 import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.patch.PatchedClasses;
 import io.tenure.store.kv.Folders;
@@ -58,14 +59,14 @@ final class WorkerLauncher implements AutoCloseable {
    * @param traces the folder for each seed's trace
    * @param jvmOptions more options for the workers, such as log levels
    */
-  WorkerLauncher(Path traces, List<String> jvmOptions) throws IOException {
+  WorkerLauncher(Path traces, List<String> jvmOptions, List<PlantedBug> bugs) throws IOException {
     this.traces = Files.createDirectories(traces);
     this.scratch = makeScratchFolder();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
     command.addAll(jvmOptions);
     command.addAll(
-        new PatchedClasses(scratch.resolve("classes"))
+        new PatchedClasses(scratch.resolve("classes"), bugs)
             .jvmOptions(System.getProperty("java.class.path")));
     command.add(Worker.class.getName());
   }

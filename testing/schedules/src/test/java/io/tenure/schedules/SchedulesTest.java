@@ -1,5 +1,6 @@
 package io.tenure.schedules;
 
+import io.tenure.schedules.patch.PlantedBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.schedules.fault.DiskRule;
@@ -31,7 +32,7 @@ class SchedulesTest {
 
   @BeforeAll
   static void patchClasses() throws IOException {
-    launcher = new WorkerLauncher(Path.of("target", "schedules"), List.of());
+    launcher = new WorkerLauncher(Path.of("target", "schedules"), List.of(), List.of());
   }
 
   @AfterAll
@@ -95,6 +96,21 @@ class SchedulesTest {
   @Test
   void aGroupWithASlowDiskServesWithinTenSecondsOfItsLeadersCrash() throws Exception {
     assertPassesAndTakes(104, Round.SLOW_ELECTIONS, RarePath.ELECTED_WITH_A_SLOW_DISK);
+  }
+
+  @Test
+  void sharesMoveBetweenShardsAndEveryClientGetsTheRightAnswer() throws Exception {
+    assertPassesAndTakes(105, Round.TRANSFERS, RarePath.TRANSFER_COMMITTED);
+  }
+
+  @Test
+  void aShardThatServesSharesWhichItHasGivenAwayIsReported() throws Exception {
+    var rules = new Rules(List.of(Fault.JOIN), DiskRule.GOOD_COPY, List.of(Round.TRANSFERS));
+    try (var faulty =
+        new WorkerLauncher(
+            Path.of("target", "schedules"), List.of(), List.of(PlantedBug.SERVES_GONE_SHARES))) {
+      assertThat(faulty.play(106, rules).violations()).containsKey(Violation.WRONG_ANSWER);
+    }
   }
 
   private static void assertPassesAndTakes(long seed, Round round, RarePath path) throws Exception {

@@ -86,6 +86,12 @@ public final class ConvergenceCheck {
     if (!mapped.getLeaving().isEmpty() || group.voters.areChanging()) {
       return Optional.of("its move does not end");
     }
+    if (mapped.hasTransfer()) {
+      return Optional.of("its transfer of shares does not end");
+    }
+    if (mapped.getIsRetiring() && mapped.getHostsCount() > 0 && mapped.getHindrance().isEmpty()) {
+      return Optional.of("it does not retire");
+    }
     if (!Set.copyOf(voters).equals(Set.copyOf(mapped.getMembersList()))) {
       return Optional.of("its voters are not those of the map");
     }

@@ -1,5 +1,8 @@
 package io.tenure.schedules.check;
 
+import io.tenure.wire.TransferOrder;
+import io.tenure.wire.ShareTables;
+import java.util.BitSet;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.schedules.cluster.Cluster;
@@ -28,6 +31,10 @@ public final class MapHistory {
     this.cluster = cluster;
     this.beginsAgain = beginsAgain;
     this.trace = trace;
+  }
+
+  public Layout layout() {
+    return layout;
   }
 
   public boolean isDraining(Node node) {
@@ -82,11 +89,18 @@ public final class MapHistory {
         trace.event("map %d: group %d: %s", next.getVersion(), group.getId(), describe(group));
         countMoves(before, group);
       }
+      noteTransfer(before, group);
       if (isRenewedBeforeUse(before, group)) {
         beginsAgain.accept(before);
       }
       if (group.getFounded()) {
         everFounded.add(group.getId());
+      }
+    }
+    for (Group shard : next.getRetiredShardsList()) {
+      if (!layout.hasRetired(shard.getId())) {
+        trace.event("map %d: group %d retires", next.getVersion(), shard.getId());
+        trace.count(RarePath.SHARD_RETIRED);
       }
     }
     map = next;
@@ -113,6 +127,23 @@ public final class MapHistory {
         + (group.getLearnersCount() == 0 ? "" : ", learners " + group.getLearnersList())
         + (group.getFounded() ? "" : ", not founded")
         + (group.getHindrance().isEmpty() ? "" : " (" + group.getHindrance() + ")");
+  }
+
+  private void noteTransfer(Group before, Group shard) {
+    if (before.hasTransfer() == shard.hasTransfer()) {
+      return;
+    }
+    TransferOrder order = (shard.hasTransfer() ? shard : before).getTransfer();
+    BitSet shares = ShareTables.bits(order.getShares());
+    RarePath outcome =
+        shares.intersects(ShareTables.kept(shard.getShareTable()))
+            ? RarePath.TRANSFER_ABORTED
+            : RarePath.TRANSFER_COMMITTED;
+    RarePath step = shard.hasTransfer() ? RarePath.TRANSFER_ORDERED : outcome;
+    trace.event(
+        "group %d: %s: %d shares to group %d",
+        shard.getId(), step, shares.cardinality(), order.getToShard());
+    trace.count(step);
   }
 
   private void noteNewState(NodeInfo node) {

@@ -56,8 +56,9 @@ public final class Observer {
     return observer;
   }
 
+  /** A shard that has retired owes no progress, though its replicas are still held to its history. */
   public List<GroupHistory> groups() {
-    return List.copyOf(groups.values());
+    return groups.values().stream().filter(group -> !map.layout().hasRetired(group.id)).toList();
   }
 
   /** The groups of which the node's disk holds a replica, or a map that gives it one. */

@@ -41,10 +41,15 @@ public final class AdminClient {
   }
 
   public Response request(String method, String path) {
+    return request(method, path, "");
+  }
+
+  /** Each of the further headers ends in CR LF. */
+  public Response request(String method, String path, String headers) {
     var response = new CompletableFuture<Response>();
     String request =
-        "%s %s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
-            .formatted(method, path);
+        "%s %s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\nConnection: close\r\n%s\r\n"
+            .formatted(method, path, headers);
     Scheduler.after(PATIENCE.toNanos(), () -> response.complete(Response.NONE));
     network.connect(node.id(), node.httpPort(), socket -> exchange(socket, request, response));
     return response.join();

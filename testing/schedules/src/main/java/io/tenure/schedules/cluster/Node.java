@@ -112,6 +112,10 @@ public final class Node {
     process.terminate();
   }
 
+  public boolean isEdge() {
+    return identity.roles().contains("edge");
+  }
+
   public boolean isCoordinator() {
     return identity.roles().contains("coordinator");
   }

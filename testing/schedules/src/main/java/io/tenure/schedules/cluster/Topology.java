@@ -1,5 +1,6 @@
 package io.tenure.schedules.cluster;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,15 @@ public record Topology(
     List<String> all = new ArrayList<>(SIZE_FLAGS);
     all.addAll(List.of(exceptions));
     return new Topology(founders, spares, roundTripsMillis, syncTime, DEFAULT_SHRINK_AFTER, all);
+  }
+
+  /** The same machines with two shards for each store, and an edge and host in two regions. */
+  public Topology withApplication(Path jar) {
+    List<Node.Identity> all = new ArrayList<>(founders);
+    List.of("a", "b").forEach(region -> all.add(new Node.Identity(region + "9", region, "edge,host")));
+    List<String> allFlags = new ArrayList<>(flags);
+    allFlags.addAll(List.of("--shards-per-store=2", "--app=" + jar));
+    return new Topology(all, spares, roundTripsMillis, syncTime, shrinkAfter, allFlags);
   }
 
   long delayNanos(String from, String to) {

@@ -46,6 +46,7 @@ public final class Nemesis {
           RarePath.LEADERSHIP_HANDED_OVER,
           RarePath.CHECKPOINT_OFFERED,
           RarePath.MOVE_BEGUN,
+          RarePath.TRANSFER_ORDERED,
           RarePath.MOVE_CALLED_OFF,
           RarePath.JOINT_CONFIGURATION_APPENDED,
           RarePath.VOTERS_CHANGED);
@@ -99,6 +100,10 @@ public final class Nemesis {
       case VOUCHING -> new VouchedRestarts(stage).play();
       case LARGE_CHECKPOINT -> new LargeCheckpoint(stage, workload).play();
       case SLOW_ELECTIONS -> new SlowElections(stage).play();
+      case TRANSFERS -> {
+        Scheduler.currentProcess().start("transfers", new ShareTransfers(stage)::keepAsking);
+        crowd();
+      }
     }
     while (faultsUnderWay > 0 && !stage.trace.isSafetyBroken()) {
       Scheduler.sleep(POLL_INTERVAL);

@@ -85,6 +85,7 @@ record OperatorActions(Stage stage) {
 
   private boolean isWorthDraining(Node node) {
     return !stage.cluster.isRemoved(node)
+        && !node.isEdge()
         && !stage.observer.map().isDraining(node)
         && (stage.dice.percent(20)
             || stage.observer.groups().stream().anyMatch(group -> group.isHeldBy(node)));
@@ -92,6 +93,7 @@ record OperatorActions(Stage stage) {
 
   private boolean isRemovable(Node node) {
     return !stage.cluster.isRemoved(node)
+        && !node.isEdge()
         && (!node.isRunning() || stage.observer.map().isDraining(node));
   }
 

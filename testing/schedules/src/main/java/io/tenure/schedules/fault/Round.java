@@ -34,11 +34,17 @@ public enum Round {
   LARGE_CHECKPOINT,
 
   /** Leaders crash beside a slow disk: see {@link SlowElections}. Played only on request. */
-  SLOW_ELECTIONS;
+  SLOW_ELECTIONS,
+
+  /**
+   * A crowded round in which shares move between shards under clients' calls: see {@link
+   * ShareTransfers}. Played only on request.
+   */
+  TRANSFERS;
 
   /** The others tell a story of their own. */
   boolean drawsFromTheMix() {
-    return this == CROWDED || this == SIEGES || this == RECOVERY;
+    return this == CROWDED || this == SIEGES || this == RECOVERY || this == TRANSFERS;
   }
 
   @Override

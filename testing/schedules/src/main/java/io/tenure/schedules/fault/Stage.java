@@ -111,13 +111,13 @@ final class Stage {
   GroupHistory anyGroup() {
     List<GroupHistory> groups = observer.groups();
     if (isFocusFixed) {
-      return groups.get(focus);
+      return groups.get(focus % groups.size());
     }
     List<GroupHistory> changing = groups.stream().filter(GroupHistory::isChangingVoters).toList();
     if (!changing.isEmpty() && dice.percent(80)) {
       return dice.anyOf(changing);
     }
-    return dice.percent(mix.focusPercent()) ? groups.get(focus) : dice.anyOf(groups);
+    return dice.percent(mix.focusPercent()) ? groups.get(focus % groups.size()) : dice.anyOf(groups);
   }
 
   /** From now on, every fault that needs a group is given this one. */

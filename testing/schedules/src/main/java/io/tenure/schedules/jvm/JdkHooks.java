@@ -98,6 +98,10 @@ public final class JdkHooks {
     return true;
   }
 
+  public static boolean returnFalse() {
+    return false;
+  }
+
   public static long returnConstant() {
     return 1;
   }

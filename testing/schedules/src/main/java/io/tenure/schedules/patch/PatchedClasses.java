@@ -40,13 +40,15 @@ public final class PatchedClasses {
           ClassFile.ClassHierarchyResolverOption.of(
               type -> ClassHierarchyInfo.ofClass(type.equals(CD_Object) ? null : CD_Object)));
 
-  private final List<Patch> patches = Patches.all();
-  private final List<Patch> unused = new ArrayList<>(patches);
+  private final List<Patch> patches = new ArrayList<>(Patches.all());
+  private final List<Patch> unused = new ArrayList<>();
   private final Path jdk;
   private final Path libraries;
 
   /** Writes the copies. It fails if a patch finds nothing to change, as after a renaming. */
-  public PatchedClasses(Path folder) throws IOException {
+  public PatchedClasses(Path folder, List<PlantedBug> bugs) throws IOException {
+    bugs.forEach(bug -> patches.add(bug.patch()));
+    unused.addAll(patches);
     jdk = folder.resolve("java.base");
     libraries = folder.resolve("libraries");
     Path javaBase = FileSystems.getFileSystem(URI.create("jrt:/")).getPath("/modules/java.base");

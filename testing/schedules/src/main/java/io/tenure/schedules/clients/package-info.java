@@ -1,0 +1,2 @@
+/** An application and its clients, for the schedules that have edges and hosts. */
+package io.tenure.schedules.clients;

@@ -1,0 +1,20 @@
+package io.tenure.schedules.patch;
+
+import java.util.Locale;
+import io.tenure.schedules.jvm.JdkHooks;
+
+/** Bugs that a schedule has to catch. Each is one more patch, so the product has no switch. */
+public enum PlantedBug {
+  /** A shard goes on granting leases in a share that it has given away. */
+  SERVES_GONE_SHARES;
+
+  Patch patch() {
+    return Patch.replaceMethod(
+        "io/tenure/store/shard/ShardShares", "isGone(", Hook.of(JdkHooks.class, "returnFalse"));
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
