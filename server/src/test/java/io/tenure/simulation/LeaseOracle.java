@@ -54,6 +54,14 @@ final class LeaseOracle {
     return lease.getLeavingTo() != 0 || lease.getIncomingPieces() > 0;
   }
 
+  /** Whether the object itself is here, and not just a claim of its name, a forward or a copy. */
+  boolean has(String object) {
+    Lease lease = describe(object).getLease();
+    return lease.getMovedTo() == 0
+        && lease.getIncomingPieces() == 0
+        && (lease.getSequence() > 0 || lease.getRequestedShard() != 0);
+  }
+
   boolean hasAlarm(String object) {
     return describe(object).getLease().getAlarmMillis() != 0;
   }

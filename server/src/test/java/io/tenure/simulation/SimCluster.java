@@ -387,6 +387,13 @@ final class SimCluster {
   Integer homeOf(String object) {
     int generated = layout.generatedHome(object);
     Integer home = generated != 0 ? Integer.valueOf(generated) : homes.get(object);
+    List<Integer> having = oracles.keySet().stream().filter(it -> oracles.get(it).has(object)).toList();
+    if (having.size() > 1) {
+      throw new AssertionError("P0: %s is in the shards %s".formatted(object, having));
+    } else if (hasTransfers() && having.size() == 1) {
+      // The way there may lead through a share that is between two shards.
+      return having.getFirst();
+    }
     // If the forwards lead in a circle, the object is between two shards.
     for (int hops = 1; home != null && hops < oracles.size(); hops++) {
       int next = oracles.get(home).movedTo(object);
