@@ -106,7 +106,7 @@ public final class StubbedHost {
   /** For a shard whose commits take a longer way, and do not queue. */
   public Duration extraCommitTime = Duration.ZERO;
 
-  private boolean inheritsEverything;
+  public boolean inheritsEverything;
 
   public Duration lookTime = Duration.ZERO;
   public final List<Question> looks = new ArrayList<>();

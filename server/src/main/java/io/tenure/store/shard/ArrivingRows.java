@@ -206,7 +206,7 @@ record ArrivingRows(Table table, Ledger ledger) {
     ledger.names.remove(object, lease);
     ledger.deadLetters.remove(object, lease);
     Lease.Builder left = Lease.newBuilder();
-    if (ledger.transfers.isArriving(lease) && lease.getMoves() > 0) {
+    if (!ledger.shares.isGone(object) && lease.getMoves() > 0) {
       left.mergeFrom(MoveRules.remainsOf(lease).build()).setMovedTo(lease.getReplacedMovedTo());
     }
     ledger.leases.put(object, left.build());

@@ -38,7 +38,7 @@ final class Sweep implements AutoCloseable {
     this.proposed = state.getSweeps();
     Predicate<String> isLeftOver =
         object ->
-            state.hasDeparture()
+            ledger.shares.isGone(object)
                 || TransferRules.isArriving(ledger.leases.readPastTheCache(object), state);
     this.scan = new ShareScan(parts, rules.shares(), KINDS, isLeftOver);
   }
