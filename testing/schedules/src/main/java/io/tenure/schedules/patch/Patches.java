@@ -1,5 +1,6 @@
 package io.tenure.schedules.patch;
 
+import io.tenure.schedules.jvm.ThreadSubclasses;
 import static io.tenure.schedules.patch.Patch.interceptMethod;
 import static io.tenure.schedules.patch.Patch.redirectCalls;
 import static io.tenure.schedules.patch.Patch.replaceMethod;
@@ -32,7 +33,7 @@ final class Patches {
   private Patches() {}
 
   static List<Patch> all() {
-    return Stream.of(time(), threads(), processes(), network(), disks(), observation())
+    return Stream.of(time(), threads(), turnThreads(), processes(), network(), disks(), observation())
         .flatMap(List::stream)
         .toList();
   }
@@ -64,6 +65,17 @@ final class Patches {
         watchMethod("java/lang/Thread", "start(", jdk("refuseRealThread")),
         replaceMethod(VIRTUAL_THREAD, "unblockVirtualThreads(", jdk("doNothing")),
         replaceMethod(VIRTUAL_THREAD, "parkOnCarrierThread(", jdk("refuseToBlockScheduler")));
+  }
+
+  /** A host runs its loops on threads of a class of its own. */
+  private static List<Patch> turnThreads() {
+    String scheduling = "io/tenure/runtime/scheduling/";
+    return List.of(
+        redirectCalls(
+            scheduling + ANY, scheduling + "TurnThread.start\\(", Hook.of(ThreadSubclasses.class, "start")),
+        replaceMethod(scheduling + "TurnThread", "current(", Hook.of(ThreadSubclasses.class, "current")),
+        redirectCalls(
+            scheduling + "LoopThread", ".*/LockSupport.unpark", Hook.of(ThreadSubclasses.class, "unpark")));
   }
 
   /** What a real process has to itself, and simulated ones would otherwise share. */

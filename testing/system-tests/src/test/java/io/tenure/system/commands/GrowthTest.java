@@ -1,5 +1,8 @@
 package io.tenure.system.commands;
 
+import io.tenure.testkit.Call;
+import java.util.ArrayList;
+import tools.jackson.databind.JsonNode;
 import static io.tenure.system.Quillroom.add;
 import static io.tenure.system.Quillroom.assertEvent;
 import static io.tenure.system.Quillroom.assertHello;
@@ -21,7 +24,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Nodes join a cluster that is in use, with no id of their own, and take their share. */
+/**
+ * Nodes join a cluster that is in use, with no id of their own, and take their share of the old
+ * objects. The store then leaves again, and its shard retires.
+ */
 class GrowthTest {
   private static final int COUNTERS = 40;
   private static final int ROOMS = 20;
@@ -32,11 +38,12 @@ class GrowthTest {
   private final Client edge = cluster.edge("a");
   private final List<Name> counters = fresh("counter", COUNTERS);
   private final List<Name> rooms = fresh("chat", ROOMS);
-  private final List<Socket> sockets = rooms.stream().map(edge::open).toList();
+  private final List<Socket> sockets = new ArrayList<>(rooms.stream().map(edge::open).toList());
   private long rounds;
 
   @Test
   void hostAndStoreJoinUnderLoad_theyTakeTheirShareAndNoCallOrSocketFails() {
+    addObjectsInB();
     sockets.forEach(socket -> assertHello(socket, 0));
     callEveryObject();
 
@@ -48,14 +55,70 @@ class GrowthTest {
                 callEveryObject();
                 return onNewHost(counters) >= COUNTERS / 6
                     && onNewHost(rooms) > 0
-                    && newStoreLeadsOneShardAndFollowsAnother();
+                    && newStoreLeadsOneShardAndFollowsAnother()
+                    && shardsInB().getLast().at("/shares/percent").asDouble() >= 40;
               });
       callEveryObject();
 
       assertThat(onNewHost(counters)).isLessThan(COUNTERS);
+      shrinkAgain();
       assertThat(sockets).allMatch(Socket::isOpen);
       assertThat(List.of(host, store)).allMatch(Program::isAlive);
     }
+  }
+
+  /** Half of the counters have generated names, which spell the shard that they began in. */
+  private void addObjectsInB() {
+    for (int i = 0; i < ROOMS; i++) {
+      String suffix =
+          i % 2 == 0
+              ? ""
+              : cluster.edge("b").insist(Call.of("POST", "/v1/names")).value().get("name").asString();
+      counters.add(new Name("counter", "b" + i + suffix));
+      cluster.edge("b").insist(add(counters.getLast(), 0).withKey(Keys.timed()));
+      rooms.add(Name.fresh("chat"));
+      sockets.add(cluster.edge("b").open(rooms.getLast()));
+    }
+  }
+
+  private void shrinkAgain() {
+    String first = shardsInB().getFirst().get("id").asString();
+    String added = shardsInB().getLast().get("id").asString();
+    for (List<Name> objects : List.of(counters, rooms)) {
+      assertThat(objects).map(it -> cluster.admin().placementOf(it).shard()).contains(first, added);
+    }
+    assertThat(tenure(1, "move-shares", first, added, "0-1024")).contains("from 0 to 1023");
+    assertThat(tenure(0, "move-shares", first, added, "1000-1023")).contains("has none");
+    tenure(0, "drain", shardsInB().getLast().at("/replicas/0").asString());
+    Patience.await("the added shard's retirement")
+        .until(
+            () -> {
+              callEveryObject();
+              return shardsInB().size() == 1;
+            });
+    callEveryObject();
+  }
+
+  /** The objects are called all the while. */
+  private String tenure(int exitCode, String... arguments) {
+    var all = new ArrayList<>(List.of(arguments));
+    all.add("--url=" + edge.url());
+    try (Program program = Program.tenure(cluster.folder().resolve("commands.log"), all)) {
+      Patience.await("the end of " + all)
+          .until(
+              () -> {
+                callEveryObject();
+                return !program.isAlive();
+              });
+      assertThat(program.awaitExit()).as(program.output()).isEqualTo(exitCode);
+      return program.output();
+    }
+  }
+
+  private List<JsonNode> shardsInB() {
+    return edge.get("/v1/admin/status").json().get("groups").valueStream()
+        .filter(group -> group.hasNonNull("shares") && group.get("home").asString().equals("b"))
+        .toList();
   }
 
   /** Each call is made once, with no retry. */
@@ -69,6 +132,7 @@ class GrowthTest {
       assertThat(edge.send(post(room, "hello").withKey(Keys.timed()))).matches(Reply::isOk);
     }
     sockets.forEach(socket -> assertEvent(socket, rounds));
+    assertThat(edge.get("/v1/admin/objects/counter?limit=1000").value().get("names")).hasSize(counters.size());
   }
 
   private long onNewHost(List<Name> objects) {
