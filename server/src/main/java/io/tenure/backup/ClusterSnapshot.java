@@ -124,7 +124,11 @@ final class ClusterSnapshot implements AutoCloseable {
 
   private Question.Builder readOf(int group, ByteString from) {
     return Question.newBuilder()
-        .setReadSnapshot(ReadSnapshot.newBuilder().setSnapshot(logIndexOf(group)).setFrom(from).putAllCommittedTransfers(committedTransfers));
+        .setReadSnapshot(
+            ReadSnapshot.newBuilder()
+                .setSnapshot(logIndexOf(group))
+                .setFrom(from)
+                .putAllCommittedTransfers(committedTransfers));
   }
 
   void release(int group) {

@@ -23,8 +23,8 @@ enum TrafficClass {
   /** Appends that carry entries. */
   RAFT_LOG(2),
   /**
-   * Pieces of checkpoints, moves and transfers. On a full link, TCP shares the bandwidth between these and
-   * the log.
+   * Pieces of checkpoints, moves and transfers. On a full link, TCP shares the bandwidth between
+   * these and the log.
    */
   CHECKPOINTS(3);
 
@@ -49,7 +49,8 @@ enum TrafficClass {
 
   static TrafficClass of(Message message) {
     if (!(message instanceof RaftMessage raft)) {
-      return message instanceof Question question && (question.hasMovePiece() || question.hasTransferPiece())
+      return message instanceof Question question
+              && (question.hasMovePiece() || question.hasTransferPiece())
           ? CHECKPOINTS
           : GENERAL;
     }

@@ -1,8 +1,5 @@
 package io.tenure.coordinator;
 
-import io.tenure.wire.WishAnswer;
-import io.tenure.wire.Wish;
-import java.util.Optional;
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
@@ -11,12 +8,15 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
+import io.tenure.wire.Wish;
+import io.tenure.wire.WishAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;

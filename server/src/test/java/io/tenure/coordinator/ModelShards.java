@@ -1,31 +1,32 @@
 package io.tenure.coordinator;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.ToDoubleFunction;
-import java.util.function.BooleanSupplier;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.BitSet;
-import java.util.ArrayList;
-import io.tenure.wire.TransferOrder;
-import io.tenure.wire.SurveyRequest;
-import io.tenure.wire.SharesOfShard;
-import io.tenure.wire.Shares;
-import io.tenure.wire.ShareTables;
-import io.tenure.wire.ShareTable;
-import io.tenure.wire.ShareReport;
-import io.tenure.wire.Report;
-import io.tenure.wire.Group;
-import io.tenure.wire.ClusterMap;
-import io.tenure.coordinator.shares.SharePlanner;
-import io.tenure.cluster.Layout;
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cluster.Layout;
+import io.tenure.coordinator.shares.SharePlanner;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Group;
+import io.tenure.wire.Report;
+import io.tenure.wire.ShareReport;
+import io.tenure.wire.ShareTable;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.Shares;
+import io.tenure.wire.SharesOfShard;
+import io.tenure.wire.SurveyRequest;
+import io.tenure.wire.TransferOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The shards of a {@link Fleet}, reduced to their share tables and to what each has of every home's
@@ -126,7 +127,8 @@ final class ModelShards {
                 .setRevision(tableOf(shard).getRevision())
                 .addAllGone(tableOf(shard).getGoneList())
                 .setLastEndedOrder(lastEnded.getOrDefault(shard, 0L));
-        for (SurveyRequest request : planner.surveysFor(Report.newBuilder().addLed(led).build(), layout)) {
+        for (SurveyRequest request :
+            planner.surveysFor(Report.newBuilder().addLed(led).build(), layout)) {
           shares
               .getSizesBuilder()
               .setSurvey(request.getSurvey())

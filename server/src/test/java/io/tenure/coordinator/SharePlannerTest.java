@@ -1,23 +1,24 @@
 package io.tenure.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.TransferOrder;
+import io.tenure.wire.Wish;
+import io.tenure.wire.WishAnswer;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.ToDoubleFunction;
-import java.util.SplittableRandom;
-import java.util.Optional;
-import java.util.List;
-import java.util.BitSet;
-import io.tenure.wire.WishAnswer;
-import io.tenure.wire.Wish;
-import io.tenure.wire.TransferOrder;
-import io.tenure.wire.ShareTables;
-import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Group;
-import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SharePlannerTest {
   private final ModelShards shards = new ModelShards();
@@ -165,7 +166,8 @@ class SharePlannerTest {
     fleet.settle();
 
     assertThat(fleet.wish(wish)).contains(WishAnswer.getDefaultInstance());
-    assertThat(IntStream.range(700, 1000)).allMatch(it -> fleet.layout().shardOfShare(from, it) == to);
+    assertThat(IntStream.range(700, 1000))
+        .allMatch(it -> fleet.layout().shardOfShare(from, it) == to);
     assertNearMean(inA().stream().map(shards::bytesOf).toList(), 0.1);
   }
 
@@ -178,9 +180,11 @@ class SharePlannerTest {
       fleet.run(1);
     }
 
-    assertThat(refusalOf(wish(ids.get(2), ids.get(0), 5, 6))).contains("only from shard " + ids.get(1));
+    assertThat(refusalOf(wish(ids.get(2), ids.get(0), 5, 6)))
+        .contains("only from shard " + ids.get(1));
     assertThat(refusalOf(wish(ids.get(0), 999, 0, 1))).contains("no shard 999");
-    assertThat(refusalOf(wish(ids.get(0), fleet.shards().getLast().getId(), 0, 1))).contains("one region");
+    assertThat(refusalOf(wish(ids.get(0), fleet.shards().getLast().getId(), 0, 1)))
+        .contains("one region");
   }
 
   private String refusalOf(Wish wish) {
@@ -225,7 +229,9 @@ class SharePlannerTest {
   }
 
   private List<Integer> homesOfSomeNames() {
-    return IntStream.range(0, 100).mapToObj(i -> fleet.layout().shardForNew("chat/" + i, "a")).toList();
+    return IntStream.range(0, 100)
+        .mapToObj(i -> fleet.layout().shardForNew("chat/" + i, "a"))
+        .toList();
   }
 
   private List<Double> byStore(ToDoubleFunction<Group> measure) {

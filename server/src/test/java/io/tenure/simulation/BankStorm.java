@@ -50,7 +50,10 @@ public final class BankStorm {
   private boolean isOver;
 
   private BankStorm(long seed) {
-    kind = seed >= SimCluster.FIRST_SEED_WITH_TRANSFERS ? Kind.MOVES : Kind.values()[(int) (seed % Kind.values().length)];
+    kind =
+        seed >= SimCluster.FIRST_SEED_WITH_TRANSFERS
+            ? Kind.MOVES
+            : Kind.values()[(int) (seed % Kind.values().length)];
     bench = new Workbench(seed, Duration.ofHours(1), kind != Kind.WILD_CLOCKS, Bank.class);
     world = bench.world;
     cluster = bench.cluster;

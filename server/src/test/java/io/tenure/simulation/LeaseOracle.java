@@ -1,17 +1,19 @@
 package io.tenure.simulation;
 
-import io.tenure.store.shard.StoredShares;
 import com.google.protobuf.ByteString;
 import io.tenure.loop.ManualLoop;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.kv.MemoryTable;
+import io.tenure.store.shard.GroupLocator;
 import io.tenure.store.shard.Shard;
+import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Question;
 import java.time.Duration;
+import java.util.Optional;
 
 /** A replica that applies each entry the instant it commits, and so knows who holds a lease now. */
 final class LeaseOracle {
@@ -22,7 +24,7 @@ final class LeaseOracle {
   private Answer lastAnswer = Answer.getDefaultInstance();
   private long appliedIndex;
 
-  LeaseOracle(int id) {
+  LeaseOracle(int id, int eventsKept) {
     var parts =
         new Machine.Parts(
             id,
@@ -31,7 +33,14 @@ final class LeaseOracle {
             _ -> {},
             new ManualLoop(),
             (_, message) -> lastAnswer = message instanceof Answer answer ? answer : lastAnswer);
-    shard = new Shard(parts, Duration.ofHours(1), () -> 1 << 20);
+    shard =
+        new Shard(
+            parts,
+            Duration.ofHours(1),
+            eventsKept,
+            () -> 1 << 20,
+            (_, _) -> Optional.empty(),
+            GroupLocator.NONE);
     shard.leaderChanged(NAME, 1);
   }
 
@@ -79,6 +88,8 @@ final class LeaseOracle {
             .setDescribe(Question.Plain.getDefaultInstance())
             .build());
     Lease.Builder forward = Lease.newBuilder().setMovedTo(lastAnswer.getShareIsAt());
-    return lastAnswer.hasShareIsAt() ? ClaimResult.newBuilder().setLease(forward).build() : lastAnswer.getDescription();
+    return lastAnswer.hasShareIsAt()
+        ? ClaimResult.newBuilder().setLease(forward).build()
+        : lastAnswer.getDescription();
   }
 }

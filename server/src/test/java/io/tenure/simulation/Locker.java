@@ -4,8 +4,9 @@ import io.tenure.api.Alarm;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
-import java.util.List;
 import io.tenure.api.ReadOnly;
+import java.util.List;
+
 /** Has rows, events and an alarm, so that a transfer has some of everything to carry. */
 public final class Locker extends DurableObject {
   public record Contents(List<String> items, long changes, long rings) {}

@@ -1,11 +1,14 @@
 package io.tenure.simulation;
 
-import java.util.Optional;
 import io.tenure.edge.Code;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
-/** An operator who keeps asking for objects to move, often while they are already moving. If the cluster has shards to move shares between, that goes on too. */
+/**
+ * An operator who keeps asking for objects to move, often while they are already moving. If the
+ * cluster has shards to move shares between, that goes on too.
+ */
 final class Mover {
   private static final List<String> REGIONS = List.of("a", "c");
 
@@ -19,7 +22,8 @@ final class Mover {
     this.world = world;
     this.cluster = cluster;
     this.objects = objects;
-    this.shuffler = cluster.hasTransfers() ? Optional.of(new Shuffler(world, cluster)) : Optional.empty();
+    this.shuffler =
+        cluster.hasTransfers() ? Optional.of(new Shuffler(world, cluster)) : Optional.empty();
   }
 
   void start() {

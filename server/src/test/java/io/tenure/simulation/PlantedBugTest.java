@@ -129,6 +129,21 @@ class PlantedBugTest {
     assertBreaks(Simulation.class, bug, promise, Simulation.FIRST_SEED_WITH_MOVES, scratch);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "TRANSFER_BEFORE_RELEASE, P0",
+    "TRANSFER_DROPS_CHANGES, P1",
+    "TRANSFER_FORGETS_KEYS, P4",
+    "TRANSFER_BEGINS_AGAIN, transfers",
+    "TRANSFER_HIDES_ALARMS, alarms",
+    "BACKUP_MISSES_TRANSFER, backup",
+    "MOVE_CROSSES_TRANSFER, P0"
+  })
+  void withABugInTransfers_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(TransferStorm.class, bug, rule, 1, scratch);
+  }
+
   private static void assertBreaks(
       Class<?> simulation, PlantedBug bug, String promise, long firstSeed, Path scratch)
       throws Exception {

@@ -1,14 +1,9 @@
 package io.tenure.simulation;
 
+import com.google.protobuf.Message;
 import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
-import java.util.ArrayList;
-import java.util.BitSet;
 import io.tenure.wire.Group;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import com.google.protobuf.Message;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Question;
 import io.tenure.wire.ShareTable;
@@ -16,6 +11,12 @@ import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TransferOrder;
 import io.tenure.wire.TransferState;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Stands in for the coordinator, and keeps ordering shares to and fro between the shards of region
  * a. Each node hears of each map in its own time. It also sends old pieces and verdicts again, long
@@ -99,7 +100,9 @@ final class Shuffler {
             .build();
     targetByTransfer.put(order.getId(), to);
     isCounted = false;
-    world.note("transfer %d: %d shares, %d to %d".formatted(order.getId(), shares.cardinality(), from, to));
+    world.note(
+        "transfer %d: %d shares, %d to %d"
+            .formatted(order.getId(), shares.cardinality(), from, to));
     publishMap();
   }
 
@@ -146,9 +149,10 @@ final class Shuffler {
     for (int shard : SHARDS) {
       StoredShares stored = cluster.sharesOf(shard);
       if (!stored.isIdle()) {
-        throw new AssertionError("transfers: shard %d is stuck at %s".formatted(shard, stored.transfers()));
+        throw new AssertionError(
+            "transfers: shard %d is stuck at %s".formatted(shard, stored.transfers()));
       } else if (!stored.leftovers().isEmpty()) {
-        throw new AssertionError("leftovers: shard %d has rows of %s".formatted(shard, stored.leftovers()));
+        throw new AssertionError("leftovers: shard %d has %s".formatted(shard, stored.leftovers()));
       }
     }
   }

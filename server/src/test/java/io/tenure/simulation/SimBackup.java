@@ -1,21 +1,21 @@
 package io.tenure.simulation;
 
-import java.util.function.BiConsumer;
-import io.tenure.wire.ExportPage;
-import io.tenure.wire.Group;
-import io.tenure.wire.ReadSnapshot;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.ExportPage;
 import io.tenure.wire.Generations;
+import io.tenure.wire.Group;
 import io.tenure.wire.Question;
+import io.tenure.wire.ReadSnapshot;
 import io.tenure.wire.SnapshotOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -70,7 +70,8 @@ final class SimBackup {
         });
   }
 
-  private void read(int shard, ReadSnapshot.Builder wanted, ExportPage.Builder all, Consumer<ExportPage> then) {
+  private void read(
+      int shard, ReadSnapshot.Builder wanted, ExportPage.Builder all, Consumer<ExportPage> then) {
     ask(
         shard,
         Question.newBuilder().setReadSnapshot(wanted),

@@ -1,6 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.store.shard.StoredShares;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -25,6 +24,7 @@ import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
+import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
@@ -244,7 +244,7 @@ final class SimCluster {
               world, network, id, members, stamped(partitions), (entry, _) -> note(entry)));
       return group.build();
     }
-    var oracle = new LeaseOracle(id);
+    var oracle = new LeaseOracle(id, weather.eventsKept());
     oracles.put(id, oracle);
     groups.add(
         new SimGroup(
@@ -387,7 +387,8 @@ final class SimCluster {
   Integer homeOf(String object) {
     int generated = layout.generatedHome(object);
     Integer home = generated != 0 ? Integer.valueOf(generated) : homes.get(object);
-    List<Integer> having = oracles.keySet().stream().filter(it -> oracles.get(it).has(object)).toList();
+    List<Integer> having =
+        oracles.keySet().stream().filter(it -> oracles.get(it).has(object)).toList();
     if (having.size() > 1) {
       throw new AssertionError("P0: %s is in the shards %s".formatted(object, having));
     } else if (hasTransfers() && having.size() == 1) {
@@ -460,7 +461,9 @@ final class SimCluster {
   /** Whether the name has a home or, if it is a generated one, has ever had a lease. */
   boolean isInUse(String object) {
     int generated = layout.generatedHome(object);
-    return generated == 0 ? homes.containsKey(object) : oracles.get(homeOf(object)).hasGranted(object);
+    return generated == 0
+        ? homes.containsKey(object)
+        : oracles.get(homeOf(object)).hasGranted(object);
   }
 
   Context context(SimNode node, Address address) {

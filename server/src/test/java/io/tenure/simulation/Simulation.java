@@ -66,10 +66,11 @@ public final class Simulation {
     isShortOfMemory = seed >= FIRST_SEED_SHORT_OF_MEMORY && !hasRaces;
     world = new World(seed);
     weather = Weather.draw(world);
-    boolean hasProofs = seed < SimCluster.FIRST_SEED_WITH_TRANSFERS ? seed >= FIRST_SEED_WITH_PROOFS : seed % 3 == 0;
-    cluster =
-        new SimCluster(
-            world, weather, seed >= FIRST_SEED_WITH_LOOPS ? 3 : 1, hasProofs);
+    boolean hasProofs =
+        seed < SimCluster.FIRST_SEED_WITH_TRANSFERS
+            ? seed >= FIRST_SEED_WITH_PROOFS
+            : seed % 3 == 0;
+    cluster = new SimCluster(world, weather, seed >= FIRST_SEED_WITH_LOOPS ? 3 : 1, hasProofs);
     if (seed >= FIRST_SEED_WITH_LANES) {
       cluster.splitEdgesInto(5);
     }

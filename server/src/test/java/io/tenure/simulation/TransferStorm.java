@@ -1,23 +1,24 @@
 package io.tenure.simulation;
 
-import java.util.UUID;
-import java.util.ArrayList;
-import io.tenure.edge.Code;
-import java.time.Duration;
-import io.tenure.wire.ExportPage;
 import com.google.errorprone.annotations.FormatMethod;
-import java.util.concurrent.Future;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.raft.api.Records;
+import io.tenure.store.shard.MovedObjects;
+import io.tenure.wire.ExportPage;
 import io.tenure.wire.Lease;
+import io.tenure.wire.ObjectPiece;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.tenure.store.shard.MovedObjects;
-import io.tenure.wire.ObjectPiece;
-import io.tenure.raft.api.Records;
-import io.tenure.edge.Result;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.Future;
+
 /**
  * Has shares go to and fro under faults, while many objects are written, listed and backed up. Each
  * must be in every listing and every backup exactly once, each alarm must ring once with nobody
@@ -63,7 +64,13 @@ public final class TransferStorm {
     }
     Map<String, Double> counts = new TreeMap<>();
     for (String path :
-        List.of("transferred", "transfer aborted", "shares ordered back", "moved", "listed", "backed up")) {
+        List.of(
+            "transferred",
+            "transfer aborted",
+            "shares ordered back",
+            "moved",
+            "listed",
+            "backed up")) {
       counts.put(path, storm.cluster.meters.counter(path).count());
     }
     return counts;
@@ -136,7 +143,8 @@ public final class TransferStorm {
             checkAnswer(object, call, result);
             model.acknowledged = Math.max(model.acknowledged, call.number());
           }
-          model.isInDoubt |= result.code() == Code.KEY_EXPIRED && model.acknowledged < call.number();
+          model.isInDoubt |=
+              result.code() == Code.KEY_EXPIRED && model.acknowledged < call.number();
         });
   }
 
@@ -155,7 +163,8 @@ public final class TransferStorm {
           world.nanosBetween(11_000, 12_000),
           () -> {
             if (listing.state() == Future.State.SUCCESS) {
-              List<String> names = listing.resultNow().names().stream().map("locker/"::concat).toList();
+              List<String> names =
+                  listing.resultNow().names().stream().map("locker/"::concat).toList();
               demand(names.equals(List.copyOf(models.keySet())), "listing: it has %s", names);
               cluster.meters.counter("listed").increment();
             }
@@ -173,10 +182,13 @@ public final class TransferStorm {
           for (ObjectPiece stored : page.getPiecesList()) {
             ObjectPiece piece = moved.settled(shard, stored);
             if (piece.hasLease()) {
-              changes.put(piece.getObject(), Records.parse(Lease.parser(), piece.getLease()).getLastEvent());
+              changes.put(
+                  piece.getObject(),
+                  Records.parse(Lease.parser(), piece.getLease()).getLastEvent());
             }
             // The results of keys, whose rows begin with an r, may be in any shard.
-            if (piece.hasLease() || piece.getRowsList().stream().anyMatch(it -> it.getKey().byteAt(0) != 'r')) {
+            if (piece.hasLease()
+                || piece.getRowsList().stream().anyMatch(it -> it.getKey().byteAt(0) != 'r')) {
               shardsByObject.computeIfAbsent(piece.getObject(), _ -> new TreeSet<>()).add(shard);
             }
           }
@@ -200,7 +212,9 @@ public final class TransferStorm {
         checkAnswer(object, call, result);
       }
     }
-    var found = JsonMapping.VALUES.treeToValue(bench.call(object, "contents", Map.of()), Locker.Contents.class);
+    var found =
+        JsonMapping.VALUES.treeToValue(
+            bench.call(object, "contents", Map.of()), Locker.Contents.class);
     var wanted = new Locker.Contents(List.copyOf(model.items), model.calls.size(), model.rings);
     demand(model.isInDoubt || found.equals(wanted), "P1: %s has %s, not %s", object, found, wanted);
   }

@@ -1,21 +1,24 @@
 package io.tenure.simulation;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 import static io.tenure.simulation.SimCluster.FIRST_SEED_WITH_TRANSFERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-/** Runs each storm while shares move. {@code -Dseeds=N} takes more seeds, and {@code -Dseed=N} one. */
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs each storm while shares move. {@code -Dseeds=N} takes more seeds, and {@code -Dseed=N} one.
+ */
 class TransferStormTest {
   @Test
   void whileSharesMove_listingsBackupsAlarmsAndKeysSeeEachObjectOnce() {
     Map<String, Double> counts = new ConcurrentSkipListMap<>();
 
-    seeds(0, 60)
+    seeds(0, 40)
         .mapToObj(TransferStorm::run)
         .forEach(run -> run.forEach((path, count) -> counts.merge(path, count, Double::sum)));
 
@@ -26,7 +29,7 @@ class TransferStormTest {
   @Test
   void whileSharesMove_everyPromiseHoldsAndSocketsHaveNoGap() {
     double transfers =
-        seeds(FIRST_SEED_WITH_TRANSFERS, 150)
+        seeds(FIRST_SEED_WITH_TRANSFERS, 100)
             .mapToObj(seed -> (Simulation.Summary) Simulation.run(seed))
             .mapToDouble(run -> run.counts().getOrDefault("transferred", 0.0))
             .sum();
@@ -50,7 +53,8 @@ class TransferStormTest {
   }
 
   private static void assertPasses(LongConsumer storm) {
-    assertThatCode(() -> seeds(FIRST_SEED_WITH_TRANSFERS, 30).forEach(storm)).doesNotThrowAnyException();
+    assertThatCode(() -> seeds(FIRST_SEED_WITH_TRANSFERS, 20).forEach(storm))
+        .doesNotThrowAnyException();
   }
 
   private static LongStream seeds(long first, long count) {

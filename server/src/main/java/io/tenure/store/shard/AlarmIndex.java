@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.raft.api.Records;
@@ -14,6 +13,7 @@ import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * A shard's objects in the order of their next alarms. It has one row for each object that has any,

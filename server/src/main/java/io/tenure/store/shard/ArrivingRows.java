@@ -1,17 +1,18 @@
 package io.tenure.store.shard;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.tenure.raft.api.Records;
+import io.tenure.store.kv.Table;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Lease;
-import java.util.List;
 import io.tenure.wire.ObjectPiece;
-import io.tenure.raft.api.Records;
 import io.tenure.wire.RowChange;
 import io.tenure.wire.Status;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.TransferPiece;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Merges the rows of a transfer into the target's table, and deletes those that a transfer has left
  * behind in either shard.

@@ -1,17 +1,18 @@
 package io.tenure.store.shard;
 
+import io.tenure.raft.api.Records;
+import io.tenure.store.kv.Snapshot;
 import io.tenure.wire.ArrivalRecord;
-import java.util.BitSet;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ReadSnapshot;
-import io.tenure.raft.api.Records;
 import io.tenure.wire.ShareTable;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
-import io.tenure.store.kv.Snapshot;
 import io.tenure.wire.Status;
 import io.tenure.wire.TransferState;
+import java.util.BitSet;
+
 /**
  * Decides which rows of a shard's snapshot belong in a backup, so that it has each share once.
  *

@@ -179,7 +179,9 @@ final class Ledger {
     leases.put(object, claimed(lease, tenancies.find(claimant)).build());
   }
 
-  /** Whether the object has left, or is in a part of a move or a transfer in which it cannot run. */
+  /**
+   * Whether the object has left, or is in a part of a move or a transfer in which it cannot run.
+   */
   private boolean isBlocked(String object, Lease lease) {
     return MoveRules.isBlocked(lease) || shares.isGone(object) || transfers.blocks(object, lease);
   }

@@ -1,15 +1,10 @@
 package io.tenure.store.shard;
 
-import java.util.BitSet;
-import io.tenure.wire.Formats;
-import java.util.HashSet;
-import java.util.Set;
-import io.tenure.wire.Shares;
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.MoveCommand;
@@ -18,11 +13,16 @@ import io.tenure.wire.MoveRecord;
 import io.tenure.wire.MoveRecord.Step;
 import io.tenure.wire.MoveRequest;
 import io.tenure.wire.MoveVerdict;
+import io.tenure.wire.Shares;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What the log's commands for moves do, in the source and in the target. No rule reads a clock.

@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.raft.api.Records;
 import io.tenure.store.export.Exporter;
 import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
@@ -29,7 +28,8 @@ final class ObjectExporter implements Exporter {
         .filter(_ -> clock == null || snapshot.get(Rows.keyClock()) != null);
   }
 
-  private static void add(byte[] key, byte[] value, BackedUpShares shares, ExportPage.Builder page) {
+  private static void add(
+      byte[] key, byte[] value, BackedUpShares shares, ExportPage.Builder page) {
     switch (RowKey.of(key)) {
       case RowKey.Unknown _ -> throw new UnknownRowException(key);
       case RowKey.ShardRow _ -> {}

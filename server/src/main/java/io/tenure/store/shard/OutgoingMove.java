@@ -318,7 +318,8 @@ final class OutgoingMove {
         || (status.getMoves() == id.move() && status.getIncomingPieces() == 0);
   }
 
-  private void ask(int group, Question.Builder asked, Predicate<Answer> isDone, Consumer<Answer> then) {
+  private void ask(
+      int group, Question.Builder asked, Predicate<Answer> isDone, Consumer<Answer> then) {
     isWaiting = true;
     question =
         moves.peers.ask(

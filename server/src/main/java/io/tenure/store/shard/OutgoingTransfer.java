@@ -1,13 +1,13 @@
 package io.tenure.store.shard;
 
+import io.tenure.raft.api.Machine;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ArrivalStatus;
-import java.time.Duration;
-import io.tenure.raft.api.Machine;
-import io.tenure.wire.Question;
-import java.util.Set;
-import io.tenure.wire.TransferOrder;
 import io.tenure.wire.DepartureRecord.Step;
+import io.tenure.wire.Question;
+import io.tenure.wire.TransferOrder;
+import java.time.Duration;
+import java.util.Set;
 
 /**
  * A source's leader at work on one transfer of shares. It proposes each step of {@link

@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
@@ -35,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -100,7 +100,8 @@ public final class Shard implements Machine {
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
-    this.transfers = new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
+    this.transfers =
+        new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.survey = new ShareSurvey(parts, ledger.shares);
     this.queries =
@@ -142,8 +143,10 @@ public final class Shard implements Machine {
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
       case Question question when ledger.shares.forwards(question) -> forward(from, question);
-      case Question question when Transfers.includes(question) -> transfers.consider(from, question);
-      case Question question when transfers.holdsBack(question) -> leadership.decline(from, question);
+      case Question question when Transfers.includes(question) ->
+          transfers.consider(from, question);
+      case Question question when transfers.holdsBack(question) ->
+          leadership.decline(from, question);
       case Question question when question.hasTrialLease() ->
           unused.trials.consider(from, question);
       case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->

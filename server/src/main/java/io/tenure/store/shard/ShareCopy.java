@@ -1,22 +1,23 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.Answer;
-import java.util.ArrayDeque;
-import io.tenure.wire.ArrivalStatus;
-import java.util.BitSet;
-import io.tenure.store.export.Exporter;
-import io.tenure.wire.Lease;
-import java.util.LinkedHashMap;
-import java.util.List;
 import io.tenure.raft.api.Machine;
-import java.util.Map;
-import io.tenure.wire.Question;
 import io.tenure.raft.api.Records;
+import io.tenure.store.export.Exporter;
+import io.tenure.wire.Answer;
+import io.tenure.wire.ArrivalStatus;
+import io.tenure.wire.Lease;
+import io.tenure.wire.Question;
 import io.tenure.wire.RowChange;
-import java.util.Set;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.TransferOrder;
 import io.tenure.wire.TransferPiece;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * Sends all that a shard has in some shares to another shard: first the rows of a snapshot, and
  * then every change since. It sees every lease on the way, and so also knows which are still held.

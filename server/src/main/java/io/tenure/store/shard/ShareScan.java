@@ -1,26 +1,29 @@
 package io.tenure.store.shard;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.function.Consumer;
-import io.tenure.store.export.Exporter;
-import java.util.List;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Machine;
-import java.util.function.Predicate;
-import io.tenure.wire.RowChange;
-import io.tenure.wire.Shares;
+import io.tenure.store.export.Exporter;
 import io.tenure.store.kv.SingleRead;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.store.kv.Table;
-import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.wire.RowChange;
+import io.tenure.wire.Shares;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
 /**
  * Reads the rows of some shares from a snapshot, one bounded slice at a time, on a reader thread.
  * Rows are not sorted by share, so it passes over those of all other shares too.
  */
 final class ShareScan implements AutoCloseable {
-  /** Each row costs every replica a lookup as it applies the entry, which other commits wait for. */
+  /**
+   * Each row costs every replica a lookup as it applies the entry, which other commits wait for.
+   */
   static final int MOST_ROWS = 1024;
 
   private static final int MOST_PASSED_ROWS = 16 << 10;

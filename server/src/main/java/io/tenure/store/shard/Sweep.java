@@ -1,14 +1,15 @@
 package io.tenure.store.shard;
 
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.List;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Machine;
-import java.util.function.Predicate;
 import io.tenure.wire.SweptRows;
 import io.tenure.wire.TransferCommand;
 import io.tenure.wire.TransferState;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
 /**
  * A leader at work deleting the rows that a transfer has left behind: in the source after a commit,
  * or in the target after an abort. It finds their keys and puts them into the log in batches.
@@ -43,9 +44,12 @@ final class Sweep implements AutoCloseable {
     this.scan = new ShareScan(parts, rules.shares(), KINDS, isLeftOver);
   }
 
-  /** Whether the log has dropped a batch. Those after it do not count, so a new sweep must begin. */
+  /**
+   * Whether the log has dropped a batch. Those after it do not count, so a new sweep must begin.
+   */
   boolean hasStalled() {
-    return proposed != rules.state().getSweeps() && loop.nanoTime() - proposedNanos > PATIENCE_NANOS;
+    return proposed != rules.state().getSweeps()
+        && loop.nanoTime() - proposedNanos > PATIENCE_NANOS;
   }
 
   void advance() {

@@ -1,15 +1,16 @@
 package io.tenure.store.shard;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
-import java.util.BitSet;
 import com.google.protobuf.ByteString;
-import java.util.List;
-import io.tenure.wire.RowChange;
-import io.tenure.wire.Shares;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.store.kv.Table;
+import io.tenure.wire.RowChange;
+import io.tenure.wire.Shares;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+
 /**
  * A shard's table, which can report every change to the rows of some shares. A transfer sends these
  * after its snapshot, and so needs no knowledge of what commits or claims do.
@@ -126,13 +127,21 @@ final class TappedTable implements Table {
 
   @Override
   public void scan(
-      byte[] series, byte[] from, byte[] to, boolean downwards, BiPredicate<byte[], byte[]> visitor) {
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor) {
     table.scan(series, from, to, downwards, visitor);
   }
 
   @Override
   public byte[] scanSlice(
-      byte[] series, byte[] from, byte[] to, boolean downwards, BiPredicate<byte[], byte[]> visitor) {
+      byte[] series,
+      byte[] from,
+      byte[] to,
+      boolean downwards,
+      BiPredicate<byte[], byte[]> visitor) {
     return table.scanSlice(series, from, to, downwards, visitor);
   }
 

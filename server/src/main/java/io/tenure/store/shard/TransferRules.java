@@ -1,23 +1,23 @@
 package io.tenure.store.shard;
 
+import io.tenure.raft.api.Records;
+import io.tenure.store.kv.Table;
 import io.tenure.wire.ArrivalRecord;
 import io.tenure.wire.ArrivalStatus;
-import java.util.BitSet;
 import io.tenure.wire.DepartureRecord;
+import io.tenure.wire.DepartureRecord.Step;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.Lease;
-import java.util.List;
-import io.tenure.raft.api.Records;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
 import io.tenure.wire.SweptRows;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.TransferCommand;
 import io.tenure.wire.TransferOrder;
 import io.tenure.wire.TransferPiece;
 import io.tenure.wire.TransferState;
 import io.tenure.wire.TransferVerdict;
-import io.tenure.wire.DepartureRecord.Step;
+import java.util.BitSet;
+import java.util.List;
 
 /**
  * What the log's commands for transfers of shares do, in the source and in the target. No rule

@@ -1,19 +1,19 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.Address;
-import io.tenure.wire.Answer;
-import java.util.function.BooleanSupplier;
-import io.tenure.wire.Command;
-import io.tenure.wire.DepartureRecord;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
+import io.tenure.store.trial.TrialLeases;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.Command;
+import io.tenure.wire.DepartureRecord;
+import io.tenure.wire.DepartureRecord.Step;
 import io.tenure.wire.Question;
 import io.tenure.wire.TransferCommand;
 import io.tenure.wire.TransferOrder;
 import io.tenure.wire.TransferPiece;
 import io.tenure.wire.TransferVerdict;
-import io.tenure.store.trial.TrialLeases;
-import io.tenure.wire.DepartureRecord.Step;
+import java.util.function.BooleanSupplier;
 
 /**
  * A shard leader's part in transfers of shares. As a source, it begins the transfer that the map

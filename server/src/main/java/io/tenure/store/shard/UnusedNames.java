@@ -10,10 +10,10 @@ import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Operation;
-import java.util.function.Consumer;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.TrialLease;
+import java.util.function.Consumer;
 
 /**
  * For a generated name, a shard does what the directory would for another. It says whether the name

@@ -1,6 +1,5 @@
 package io.tenure.store.trial;
 
-import java.util.function.Predicate;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
@@ -186,7 +185,8 @@ public final class TrialLeases {
   /** Whether a trial may be running for any of these names. */
   public boolean mayHoldAny(Predicate<String> isMeant) {
     return isAhead(unknownUntilNanos)
-        || names.entrySet().stream().anyMatch(it -> isHeld(it.getValue()) && isMeant.test(it.getKey()));
+        || names.entrySet().stream()
+            .anyMatch(it -> isHeld(it.getValue()) && isMeant.test(it.getKey()));
   }
 
   /**

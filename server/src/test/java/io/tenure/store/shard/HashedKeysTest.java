@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.ReadSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import io.tenure.wire.MoveCommand;
 import io.tenure.wire.MovePiece;
 import io.tenure.wire.MoveVerdict;
 import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.ReadSnapshot;
 import io.tenure.wire.Status;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -249,7 +249,10 @@ class HashedKeysTest {
       try (Snapshot snapshot = table.snapshot()) {
         ByteString from = ByteString.EMPTY;
         do {
-          pages.add(new ObjectExporter().read(snapshot, ReadSnapshot.newBuilder().setFrom(from).build()).orElseThrow());
+          pages.add(
+              new ObjectExporter()
+                  .read(snapshot, ReadSnapshot.newBuilder().setFrom(from).build())
+                  .orElseThrow());
           from = pages.getLast().getNext();
         } while (!from.isEmpty());
       }

@@ -1,18 +1,19 @@
 package io.tenure.store.shard;
 
-import java.util.BitSet;
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import io.tenure.wire.Lease;
 import io.tenure.raft.api.Records;
-import java.util.Set;
+import io.tenure.store.kv.Snapshot;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.Lease;
 import io.tenure.wire.ShareTable;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
-import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.TransferState;
+import java.util.BitSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+
 /** Shows tests what a shard's table says about its shares. */
 public record StoredShares(Table rows) {
   public ShareTable table() {
@@ -27,14 +28,14 @@ public record StoredShares(Table rows) {
     return !transfers().hasDeparture() && !transfers().hasArrival();
   }
 
-  /** The objects that have rows here, other than results, although they are not here themselves. */
+  /** Describes the rows, other than results, of objects that are not here. */
   public Set<String> leftovers() {
     BitSet kept = ShareTables.kept(table());
     Set<String> leftovers = new TreeSet<>();
-    Consumer<String> requireObject =
-        object -> {
+    BiConsumer<String, String> requireObject =
+        (object, kind) -> {
           if (Records.parse(Lease.parser(), rows.get(Rows.lease(object))).getSequence() == 0) {
-            leftovers.add(object);
+            leftovers.add(kind + " of " + object);
           }
         };
     try (Snapshot snapshot = rows.snapshot()) {
@@ -42,10 +43,11 @@ public record StoredShares(Table rows) {
           new byte[0],
           (key, _) -> {
             switch (RowKey.of(key)) {
-              case RowKey.LeaseRow(String it) when !kept.get(Shares.of(it)) -> leftovers.add(it);
-              case RowKey.SeriesRow row -> requireObject.accept(row.object());
-              case RowKey.HashedMarkRow row -> requireObject.accept(row.object());
-              case RowKey.KeyMarkRow row -> requireObject.accept(row.object());
+              case RowKey.LeaseRow(String it) when !kept.get(Shares.of(it)) ->
+                  leftovers.add("lease of " + it);
+              case RowKey.SeriesRow row -> requireObject.accept(row.object(), "rows");
+              case RowKey.HashedMarkRow row -> requireObject.accept(row.object(), "marks");
+              case RowKey.KeyMarkRow row -> requireObject.accept(row.object(), "marks");
               default -> {}
             }
             return true;
@@ -58,14 +60,16 @@ public record StoredShares(Table rows) {
     return leftovers;
   }
 
-  private void forEachName(byte[] index, int offset, Consumer<String> action) {
+  private void forEachName(byte[] index, int offset, BiConsumer<String, String> action) {
     rows.scan(
         index,
         new byte[0],
         Snapshot.end(),
         /* downwards= */ false,
         (key, _) -> {
-          action.accept(ByteString.copyFrom(key).substring(offset).toStringUtf8());
+          action.accept(
+              ByteString.copyFrom(key).substring(offset).toStringUtf8(),
+              ByteString.copyFrom(index).toStringUtf8());
           return true;
         });
   }

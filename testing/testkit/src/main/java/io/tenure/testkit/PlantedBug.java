@@ -47,6 +47,37 @@ public enum PlantedBug {
   /** A key's result is not looked for in the shards that its object has left. */
   MOVE_FORGETS_KEYS("host/idempotency/KeyCheck.java", "lease.getEarlierHomesList()", "List.of()"),
 
+  /** A transfer of shares ends while hosts still run some of their objects. */
+  TRANSFER_BEFORE_RELEASE("store/shard/OutgoingTransfer.java", "held.isEmpty() && ", ""),
+
+  /**
+   * Rows that are written while a snapshot of their shares is being sent never reach the target.
+   */
+  TRANSFER_DROPS_CHANGES("store/shard/TappedTable.java", "afterLeases.forEach(Runnable::run);", ""),
+
+  /** The results of idempotency keys stay behind when their shares move. */
+  TRANSFER_FORGETS_KEYS(
+      "store/shard/ShareCopy.java", "Rows.SERIES, Rows.KEY_RESULT", "Rows.SERIES"),
+
+  /** A late first piece begins a transfer that has long ended. */
+  TRANSFER_BEGINS_AGAIN(
+      "store/shard/TransferRules.java", "|| first.getTransfer() <= state().getLastArrival()", ""),
+
+  /**
+   * The target does not look for the alarms that it passed over while their shares were arriving.
+   */
+  TRANSFER_HIDES_ALARMS("store/shard/TransferRules.java", "ledger.alarms.searchAfresh();", ""),
+
+  /**
+   * A backup leaves out shares that have left their source, but that the target has yet to open.
+   */
+  BACKUP_MISSES_TRANSFER(
+      "store/shard/BackedUpShares.java", "(isCommitted ? counted : mixed)", "mixed"),
+
+  /** An object begins a move of its own while its share is being copied. */
+  MOVE_CROSSES_TRANSFER(
+      "store/shard/MoveRules.java", "ledger.transfers.isLeaving(object)", "false"),
+
   /** A GET takes the answer of an identical one that was already out. */
   READ_JOINS_EARLIER_CALL(
       "edge/Lane.java",

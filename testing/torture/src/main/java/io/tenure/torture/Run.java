@@ -74,6 +74,9 @@ record Run(
     Server server = bug == null ? Server.AS_BUILT : Server.with(bug, folder);
     try (var cluster = new Cluster(folder, layout, TUNING, server)) {
       cluster.giveThreads(threads);
+      if (faults.contains(Fault.MOVE_SHARES)) {
+        cluster.addFlags(List.of("--shards-per-store=2"));
+      }
       if (isSecure) {
         cluster.secure();
       }
@@ -88,6 +91,9 @@ record Run(
         load.startYjs();
         load.startMoves();
         load.startBank();
+        if (faults.contains(Fault.MOVE_SHARES)) {
+          load.startShareTransfers(Cluster.REGIONS);
+        }
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(cluster.lostIds());
       }

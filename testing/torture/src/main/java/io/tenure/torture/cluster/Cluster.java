@@ -78,7 +78,7 @@ public final class Cluster implements AutoCloseable {
     return everyNode.getLast();
   }
 
-  private void addFlags(List<String> more) {
+  public void addFlags(List<String> more) {
     flags.addAll(more);
     everyNode.forEach(node -> node.addFlags(more));
   }

@@ -42,6 +42,7 @@ public enum Fault {
   JOIN,
   DRAIN,
   MOVE_AND_FORGET,
+  MOVE_SHARES,
   /** An operator vouches for an old disk. No promise survives that, and the checks must say so. */
   FALSE_VOUCH;
 
@@ -61,7 +62,7 @@ public enum Fault {
 
   /** These are an operator's doing, and are played only when asked for too. */
   boolean isPlanned() {
-    return this == ROLLING_RESTART || this == JOIN || this == DRAIN;
+    return this == ROLLING_RESTART || this == JOIN || this == DRAIN || this == MOVE_SHARES;
   }
 
   /** Each of these starts a further node. */

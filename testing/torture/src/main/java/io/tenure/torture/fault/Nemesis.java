@@ -106,6 +106,8 @@ public final class Nemesis {
       case JOIN -> changes.join();
       case DRAIN -> changes.drain();
       case MOVE_AND_FORGET -> new FaultsDuringMoves(stage, cluster, changes).moveAndForget();
+      // Shares move throughout the run. This is a time in which nothing else happens.
+      case MOVE_SHARES -> stage.pause(10_000, 10_000);
       case TWO_AT_ONCE -> overlapTwo();
       default -> endure(fault, begin(fault));
     }

@@ -156,6 +156,14 @@ public final class Workload {
     }
   }
 
+  /** Keeps shares moving within each of these regions, which must have two shards or more. */
+  public void startShareTransfers(List<String> regions) {
+    for (String region : regions) {
+      var shuffler = new ShareShuffler(caller.recorder(), region, edges, random.split());
+      crew.start(() -> shuffler.run(crew));
+    }
+  }
+
   /** Adds transfers by calls, for a cluster that serves the mill's jar. */
   public void startBank() {
     start(new BankTransfers(caller, prefix, random.split()));
