@@ -105,6 +105,7 @@ final class SimCluster {
   private final Map<Address, Machine> unwrapped = new HashMap<>();
   private final int loopsPerHost;
   private int lanesPerEdge = 1;
+  private boolean areEffectsBrief;
 
   SimCluster(World world, Weather weather) {
     this(world, weather, 1);
@@ -332,7 +333,10 @@ final class SimCluster {
           if (effectThreads != null) {
             return effectThreads.start(task);
           }
-          context.loop().after(world.nanosBetween(0, world.chance(0.2) ? 5000 : 50), task);
+          context
+              .loop()
+              .after(
+                  world.nanosBetween(0, world.chance(0.2) && !areEffectsBrief ? 5000 : 50), task);
           return () -> {};
         };
     return new Host(
@@ -348,6 +352,11 @@ final class SimCluster {
         new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
         newHostLane(node, number, context),
         threads);
+  }
+
+  /** For a test whose fault has to come after an effect has ended. */
+  void makeEffectsBrief() {
+    areEffectsBrief = true;
   }
 
   private ObjectType watch(ObjectType type, SimNode host) {
