@@ -79,7 +79,7 @@ final class LeaseOracle {
     return describe(object).getLease().getEpoch() > 0;
   }
 
-  private ClaimResult describe(String object) {
+  ClaimResult describe(String object) {
     shard.receive(
         Address.member(NAME),
         Question.newBuilder()

@@ -27,6 +27,9 @@ final class PieceStream {
   /** An answer that takes this much longer than the quickest has waited in some queue. */
   private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** No distance explains a slower answer. The link is slow, and one piece is enough to fill it. */
+  private static final long LONGEST_ROUND_TRIP_NANOS = Duration.ofMillis(700).toNanos();
+
   /** The unconfirmed bytes of all of a shard's streams. Each may exceed the limit by one piece. */
   static final class Budget {
     private long usedBytes;
@@ -51,7 +54,7 @@ final class PieceStream {
   private int pieces;
   private long unconfirmedBytes;
   private long windowBytes;
-  private long quickestNanos = Long.MAX_VALUE;
+  private long quickestNanos = LONGEST_ROUND_TRIP_NANOS;
 
   /**
    * @param piecesTaken reads from an answer how many of this stream's pieces the target has
