@@ -1,6 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.store.shard.StoredShares;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -25,6 +24,7 @@ import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
+import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
@@ -105,6 +105,7 @@ final class SimCluster {
   private final Map<Address, Machine> unwrapped = new HashMap<>();
   private final int loopsPerHost;
   private int lanesPerEdge = 1;
+  private boolean areEffectsBrief;
 
   SimCluster(World world, Weather weather) {
     this(world, weather, 1);
@@ -244,7 +245,7 @@ final class SimCluster {
               world, network, id, members, stamped(partitions), (entry, _) -> note(entry)));
       return group.build();
     }
-    var oracle = new LeaseOracle(id);
+    var oracle = new LeaseOracle(id, weather.eventsKept());
     oracles.put(id, oracle);
     groups.add(
         new SimGroup(
@@ -332,7 +333,10 @@ final class SimCluster {
           if (effectThreads != null) {
             return effectThreads.start(task);
           }
-          context.loop().after(world.nanosBetween(0, world.chance(0.2) ? 5000 : 50), task);
+          context
+              .loop()
+              .after(
+                  world.nanosBetween(0, world.chance(0.2) && !areEffectsBrief ? 5000 : 50), task);
           return () -> {};
         };
     return new Host(
@@ -348,6 +352,11 @@ final class SimCluster {
         new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
         newHostLane(node, number, context),
         threads);
+  }
+
+  /** For a test whose fault has to come after an effect has ended. */
+  void makeEffectsBrief() {
+    areEffectsBrief = true;
   }
 
   private ObjectType watch(ObjectType type, SimNode host) {
@@ -387,7 +396,8 @@ final class SimCluster {
   Integer homeOf(String object) {
     int generated = layout.generatedHome(object);
     Integer home = generated != 0 ? Integer.valueOf(generated) : homes.get(object);
-    List<Integer> having = oracles.keySet().stream().filter(it -> oracles.get(it).has(object)).toList();
+    List<Integer> having =
+        oracles.keySet().stream().filter(it -> oracles.get(it).has(object)).toList();
     if (having.size() > 1) {
       throw new AssertionError("P0: %s is in the shards %s".formatted(object, having));
     } else if (hasTransfers() && having.size() == 1) {
@@ -446,7 +456,7 @@ final class SimCluster {
     if (home == null
         || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {
       throw new AssertionError(
-          "P0: %s acted for %s without its lease".formatted(host.id(), object));
+          "P0: %s acted for %s without its lease. Its home is %s, and the shards say %s".formatted(host.id(), object, home, oracles.values().stream().map(it -> it.describe(object).toString().replaceAll("\\s+", " ")).toList()));
     }
   }
 
@@ -460,7 +470,9 @@ final class SimCluster {
   /** Whether the name has a home or, if it is a generated one, has ever had a lease. */
   boolean isInUse(String object) {
     int generated = layout.generatedHome(object);
-    return generated == 0 ? homes.containsKey(object) : oracles.get(homeOf(object)).hasGranted(object);
+    return generated == 0
+        ? homes.containsKey(object)
+        : oracles.get(homeOf(object)).hasGranted(object);
   }
 
   Context context(SimNode node, Address address) {
