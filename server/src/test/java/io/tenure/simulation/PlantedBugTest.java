@@ -132,7 +132,7 @@ class PlantedBugTest {
   @ParameterizedTest
   @CsvSource({
     "TRANSFER_BEFORE_RELEASE, P0",
-    "TRANSFER_DROPS_CHANGES, P1",
+    "TRANSFER_DROPS_CHANGES, P4",
     "TRANSFER_FORGETS_KEYS, P4",
     "TRANSFER_BEGINS_AGAIN, transfers",
     "TRANSFER_HIDES_ALARMS, alarms",

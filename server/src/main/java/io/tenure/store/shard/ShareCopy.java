@@ -125,7 +125,14 @@ final class ShareCopy implements AutoCloseable {
   private void sendRows(List<ShareScan.Row> rows) {
     TransferPiece.Builder piece = TransferPiece.newBuilder();
     for (ShareScan.Row row : rows) {
-      noteIfLease(row.key(), row.contents());
+      if (row.key() instanceof RowKey.LeaseRow(String object)) {
+        Lease lease = Records.parse(Lease.parser(), row.contents().getValue());
+        hasMetMove |= lease.getIncomingPieces() > 0;
+        if (ledger.tenancies.find(lease.getTenancy()) != null) {
+          // The snapshot is older than the changes that have been noted, and must not undo those.
+          noteHolder(object, ledger.lease(object));
+        }
+      }
       piece.addRows(row.contents());
     }
     if (!rows.isEmpty() && !hasMetMove) {
@@ -136,20 +143,18 @@ final class ShareCopy implements AutoCloseable {
 
   private void changed(RowKey.Owned key, RowChange change) {
     assert !hasSentAll : "nothing changes in a frozen share once its leases are released";
-    noteIfLease(key, change);
+    if (key instanceof RowKey.LeaseRow(String object)) {
+      noteHolder(object, Records.parse(Lease.parser(), change.getValue()));
+    }
     changes.add(change);
     waitingBytes += change.getSerializedSize() + CHANGE_OVERHEAD_BYTES;
   }
 
-  private void noteIfLease(RowKey.Owned key, RowChange row) {
-    if (key instanceof RowKey.LeaseRow(String object)) {
-      Lease lease = Records.parse(Lease.parser(), row.getValue());
-      hasMetMove |= lease.getIncomingPieces() > 0;
-      if (ledger.tenancies.find(lease.getTenancy()) == null) {
-        tenancyByObject.remove(object);
-      } else {
-        tenancyByObject.put(object, lease.getTenancy());
-      }
+  private void noteHolder(String object, Lease lease) {
+    if (ledger.tenancies.find(lease.getTenancy()) == null) {
+      tenancyByObject.remove(object);
+    } else {
+      tenancyByObject.put(object, lease.getTenancy());
     }
   }
 
