@@ -47,7 +47,7 @@ final class Retirement {
                 comparing(Group.Builder::getIsRetiring)
                     .thenComparing(shard -> !shard.getFounded())
                     .thenComparing(Group.Builder::getIsExtension)
-                    .thenComparing(Group.Builder::getId)
+                    .thenComparingInt(Group.Builder::getId)
                     .reversed())
             .toList();
     for (int i = 0; i < firstToGo.size(); i++) {

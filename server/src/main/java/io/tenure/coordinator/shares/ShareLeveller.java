@@ -31,7 +31,9 @@ final class ShareLeveller {
 
   private static final double GAIN_TO_GO_ON = 0.002;
 
-  /** A shard may pass the mean by this much, if the transfer would not be worth making otherwise. */
+  /**
+   * A shard may pass the mean by this much, if the transfer would not be worth making otherwise.
+   */
   private static final double OVERSHOOT = 0.04;
 
   /** Differences far below this many calls a second are not worth moving anything for. */

@@ -23,7 +23,8 @@ final class HeldName {
   private long askedNanos;
   private boolean isReleased;
 
-  HeldName(Context context, Homes homes, String object, TrialLease.Builder tenancy, Timeouts timeouts) {
+  HeldName(
+      Context context, Homes homes, String object, TrialLease.Builder tenancy, Timeouts timeouts) {
     this.context = context;
     this.homes = homes;
     this.object = object;

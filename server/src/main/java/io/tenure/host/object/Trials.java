@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.TrialLease;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
@@ -14,6 +13,7 @@ import io.tenure.runtime.Turns;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Timeouts;
+import io.tenure.wire.TrialLease;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,7 +104,9 @@ public final class Trials {
     int home = shardOfGenerated(object);
     // The map may have changed since the read began, and now name a shard where the object runs.
     boolean isKeptApart = home != 0 && !shards.apply(home).runs(object);
-    return TrialLease.newBuilder().setShard(home).setTenancy(isKeptApart ? shards.apply(home).tenancyId() : 0);
+    return TrialLease.newBuilder()
+        .setShard(home)
+        .setTenancy(isKeptApart ? shards.apply(home).tenancyId() : 0);
   }
 
   /** Gives 0 for any other name. */

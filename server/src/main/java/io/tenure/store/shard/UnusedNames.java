@@ -56,7 +56,9 @@ final class UnusedNames {
     String object = trial.getObject();
     Lease lease = ledger.lease(object);
     TenancyRecord heir = ledger.heirs.heirTo(object, lease);
-    if (heir == null || (trial.getShard() == shard && heir.getId() == trial.getTenancy()) || Ledger.isInUse(lease)) {
+    if (heir == null
+        || (trial.getShard() == shard && heir.getId() == trial.getTenancy())
+        || Ledger.isInUse(lease)) {
       return true;
     }
     outbox.send(

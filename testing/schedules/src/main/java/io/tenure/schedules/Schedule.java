@@ -1,7 +1,5 @@
 package io.tenure.schedules;
 
-import io.tenure.schedules.clients.TicketClients;
-import java.util.Optional;
 import io.tenure.schedules.check.CatchUpCheck;
 import io.tenure.schedules.check.ConvergenceCheck;
 import io.tenure.schedules.check.LeakCheck;
@@ -9,6 +7,7 @@ import io.tenure.schedules.check.Observer;
 import io.tenure.schedules.check.ProgressCheck;
 import io.tenure.schedules.check.StabilityCheck;
 import io.tenure.schedules.check.Workload;
+import io.tenure.schedules.clients.TicketClients;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Topology;
 import io.tenure.schedules.fault.FaultModel;
@@ -20,6 +19,7 @@ import io.tenure.schedules.trace.Trace;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** One seed's run: a cluster forms, and then in each round suffers faults and must come to rest. */

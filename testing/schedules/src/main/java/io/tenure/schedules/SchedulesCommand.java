@@ -1,10 +1,10 @@
 package io.tenure.schedules;
 
-import io.tenure.schedules.patch.PlantedBug;
 import io.tenure.schedules.fault.DiskRule;
 import io.tenure.schedules.fault.Fault;
 import io.tenure.schedules.fault.Round;
 import io.tenure.schedules.fault.Rules;
+import io.tenure.schedules.patch.PlantedBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

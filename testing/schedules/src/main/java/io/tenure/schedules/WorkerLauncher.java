@@ -1,8 +1,8 @@
 package io.tenure.schedules;
 
-import io.tenure.schedules.patch.PlantedBug;
 import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.patch.PatchedClasses;
+import io.tenure.schedules.patch.PlantedBug;
 import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;

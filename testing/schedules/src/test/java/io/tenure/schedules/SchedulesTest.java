@@ -1,12 +1,12 @@
 package io.tenure.schedules;
 
-import io.tenure.schedules.patch.PlantedBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.schedules.fault.DiskRule;
 import io.tenure.schedules.fault.Fault;
 import io.tenure.schedules.fault.Round;
 import io.tenure.schedules.fault.Rules;
+import io.tenure.schedules.patch.PlantedBug;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Violation;
 import java.io.IOException;

@@ -1,8 +1,5 @@
 package io.tenure.schedules.check;
 
-import io.tenure.wire.TransferOrder;
-import io.tenure.wire.ShareTables;
-import java.util.BitSet;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.schedules.cluster.Cluster;
@@ -12,6 +9,9 @@ import io.tenure.schedules.trace.Trace;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.TransferOrder;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -56,7 +56,9 @@ public final class Observer {
     return observer;
   }
 
-  /** A shard that has retired owes no progress, though its replicas are still held to its history. */
+  /**
+   * A shard that has retired owes no progress, though its replicas are still held to its history.
+   */
   public List<GroupHistory> groups() {
     return groups.values().stream().filter(group -> !map.layout().hasRetired(group.id)).toList();
   }

@@ -1,7 +1,7 @@
 package io.tenure.schedules.clients;
 
-import io.tenure.api.DurableObject;
 import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
 
 /** Hands out the numbers from 1, each once. */
 public final class Ticket extends DurableObject {

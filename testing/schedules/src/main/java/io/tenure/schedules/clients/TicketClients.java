@@ -1,25 +1,25 @@
 package io.tenure.schedules.clients;
 
-import java.util.stream.IntStream;
-import java.util.regex.Pattern;
-import java.util.random.RandomGenerator;
-import java.util.jar.JarOutputStream;
-import java.util.jar.JarEntry;
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.InputStream;
-import java.io.IOException;
-import io.tenure.schedules.trace.Violation;
-import io.tenure.schedules.trace.Trace;
-import io.tenure.schedules.jvm.Scheduler;
-import io.tenure.schedules.jvm.Clock;
-import io.tenure.schedules.cluster.Node;
-import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.AdminClient.Response;
+import io.tenure.schedules.cluster.Cluster;
+import io.tenure.schedules.cluster.Node;
+import io.tenure.schedules.jvm.Clock;
+import io.tenure.schedules.jvm.Scheduler;
+import io.tenure.schedules.trace.Trace;
+import io.tenure.schedules.trace.Violation;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Clients that each draw numbers from {@link Ticket} objects of their own, and repeat every call

@@ -58,7 +58,8 @@ public record Topology(
   /** The same machines with two shards for each store, and an edge and host in two regions. */
   public Topology withApplication(Path jar) {
     List<Node.Identity> all = new ArrayList<>(founders);
-    List.of("a", "b").forEach(region -> all.add(new Node.Identity(region + "9", region, "edge,host")));
+    List.of("a", "b")
+        .forEach(region -> all.add(new Node.Identity(region + "9", region, "edge,host")));
     List<String> allFlags = new ArrayList<>(flags);
     allFlags.addAll(List.of("--shards-per-store=2", "--app=" + jar));
     return new Topology(all, spares, roundTripsMillis, syncTime, shrinkAfter, allFlags);

@@ -1,9 +1,9 @@
 package io.tenure.schedules.fault;
 
+import io.tenure.wire.Group;
+import io.tenure.wire.Shares;
 import java.time.Duration;
 import java.util.List;
-import io.tenure.wire.Shares;
-import io.tenure.wire.Group;
 
 /** An operator who keeps moving shares between the shards of each region, there and back. */
 record ShareTransfers(Stage stage) {
@@ -22,7 +22,10 @@ record ShareTransfers(Stage stage) {
       String path =
           "/v1/admin/shards/%d/transfer?to=%d&shares=%d-%d"
               .formatted(
-                  from.getId(), stage.dice.anyOf(siblings).getId(), first, first + SHARES_AT_ONCE - 1);
+                  from.getId(),
+                  stage.dice.anyOf(siblings).getId(),
+                  first,
+                  first + SHARES_AT_ONCE - 1);
       new OperatorActions(stage).keepAsking("move shares: " + path, "POST", path);
       stage.sleep(stage.dice.upTo(LONGEST_GAP));
     }

@@ -117,7 +117,9 @@ final class Stage {
     if (!changing.isEmpty() && dice.percent(80)) {
       return dice.anyOf(changing);
     }
-    return dice.percent(mix.focusPercent()) ? groups.get(focus % groups.size()) : dice.anyOf(groups);
+    return dice.percent(mix.focusPercent())
+        ? groups.get(focus % groups.size())
+        : dice.anyOf(groups);
   }
 
   /** From now on, every fault that needs a group is given this one. */

@@ -1,8 +1,8 @@
 package io.tenure.schedules.jvm;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
 import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs subclasses of {@link Thread}, which no virtual thread can be. The instance is never started.

@@ -1,6 +1,5 @@
 package io.tenure.schedules.patch;
 
-import io.tenure.schedules.jvm.ThreadSubclasses;
 import static io.tenure.schedules.patch.Patch.interceptMethod;
 import static io.tenure.schedules.patch.Patch.redirectCalls;
 import static io.tenure.schedules.patch.Patch.replaceMethod;
@@ -14,6 +13,7 @@ import io.tenure.schedules.cluster.DiskHooks;
 import io.tenure.schedules.cluster.TrackedFile;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.JdkHooks;
+import io.tenure.schedules.jvm.ThreadSubclasses;
 import io.tenure.schedules.net.SimulatedChannel;
 import io.tenure.schedules.net.SimulatedServerChannel;
 import java.util.List;
@@ -33,7 +33,8 @@ final class Patches {
   private Patches() {}
 
   static List<Patch> all() {
-    return Stream.of(time(), threads(), turnThreads(), processes(), network(), disks(), observation())
+    return Stream.of(
+            time(), threads(), turnThreads(), processes(), network(), disks(), observation())
         .flatMap(List::stream)
         .toList();
   }
@@ -72,10 +73,15 @@ final class Patches {
     String scheduling = "io/tenure/runtime/scheduling/";
     return List.of(
         redirectCalls(
-            scheduling + ANY, scheduling + "TurnThread.start\\(", Hook.of(ThreadSubclasses.class, "start")),
-        replaceMethod(scheduling + "TurnThread", "current(", Hook.of(ThreadSubclasses.class, "current")),
+            scheduling + ANY,
+            scheduling + "TurnThread.start\\(",
+            Hook.of(ThreadSubclasses.class, "start")),
+        replaceMethod(
+            scheduling + "TurnThread", "current(", Hook.of(ThreadSubclasses.class, "current")),
         redirectCalls(
-            scheduling + "LoopThread", ".*/LockSupport.unpark", Hook.of(ThreadSubclasses.class, "unpark")));
+            scheduling + "LoopThread",
+            ".*/LockSupport.unpark",
+            Hook.of(ThreadSubclasses.class, "unpark")));
   }
 
   /** What a real process has to itself, and simulated ones would otherwise share. */

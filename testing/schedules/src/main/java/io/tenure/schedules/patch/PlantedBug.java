@@ -1,7 +1,7 @@
 package io.tenure.schedules.patch;
 
-import java.util.Locale;
 import io.tenure.schedules.jvm.JdkHooks;
+import java.util.Locale;
 
 /** Bugs that a schedule has to catch. Each is one more patch, so the product has no switch. */
 public enum PlantedBug {

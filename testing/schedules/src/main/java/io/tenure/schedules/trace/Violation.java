@@ -22,7 +22,8 @@ public enum Violation {
   /** After one of these the replicas' histories cannot be compared, and the schedule ends. */
   public boolean breaksSafety() {
     return switch (this) {
-      case LOST_WRITE, STALE_READ, DIFFERENT_ENTRIES, WRONG_STATE, WRONG_ANSWER, TWO_LEADERS -> true;
+      case LOST_WRITE, STALE_READ, DIFFERENT_ENTRIES, WRONG_STATE, WRONG_ANSWER, TWO_LEADERS ->
+          true;
       default -> false;
     };
   }

@@ -1,8 +1,5 @@
 package io.tenure.system.commands;
 
-import io.tenure.testkit.Call;
-import java.util.ArrayList;
-import tools.jackson.databind.JsonNode;
 import static io.tenure.system.Quillroom.add;
 import static io.tenure.system.Quillroom.assertEvent;
 import static io.tenure.system.Quillroom.assertHello;
@@ -11,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.system.Clusters;
 import io.tenure.system.Newcomer;
+import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Cluster;
 import io.tenure.testkit.Keys;
@@ -19,10 +17,12 @@ import io.tenure.testkit.Patience;
 import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import io.tenure.testkit.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Nodes join a cluster that is in use, with no id of their own, and take their share of the old
@@ -73,7 +73,12 @@ class GrowthTest {
       String suffix =
           i % 2 == 0
               ? ""
-              : cluster.edge("b").insist(Call.of("POST", "/v1/names")).value().get("name").asString();
+              : cluster
+                  .edge("b")
+                  .insist(Call.of("POST", "/v1/names"))
+                  .value()
+                  .get("name")
+                  .asString();
       counters.add(new Name("counter", "b" + i + suffix));
       cluster.edge("b").insist(add(counters.getLast(), 0).withKey(Keys.timed()));
       rooms.add(Name.fresh("chat"));
@@ -116,7 +121,10 @@ class GrowthTest {
   }
 
   private List<JsonNode> shardsInB() {
-    return edge.get("/v1/admin/status").json().get("groups").valueStream()
+    return edge.get("/v1/admin/status")
+        .json()
+        .get("groups")
+        .valueStream()
         .filter(group -> group.hasNonNull("shares") && group.get("home").asString().equals("b"))
         .toList();
   }
@@ -132,7 +140,8 @@ class GrowthTest {
       assertThat(edge.send(post(room, "hello").withKey(Keys.timed()))).matches(Reply::isOk);
     }
     sockets.forEach(socket -> assertEvent(socket, rounds));
-    assertThat(edge.get("/v1/admin/objects/counter?limit=1000").value().get("names")).hasSize(counters.size());
+    assertThat(edge.get("/v1/admin/objects/counter?limit=1000").value().get("names"))
+        .hasSize(counters.size());
   }
 
   private long onNewHost(List<Name> objects) {
