@@ -1,6 +1,6 @@
 /*
- * Moving a share between two shards, there and back again. This is a design that the server does
- * not have yet. journal/shares-as-the-unit.md explains it.
+ * Moving a share between two shards, there and back again. TransferRules implements it, with
+ * pages that count only in order. journal/moving-shares.md explains it.
  *
  * Each shard's log is a single step here. Messages between the shards are never consumed, so each
  * may arrive at any later time, any number of times, or never. A transfer may be aborted at any

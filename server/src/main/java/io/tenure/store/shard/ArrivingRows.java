@@ -52,9 +52,12 @@ record ArrivingRows(Table table, Ledger ledger) {
       return false;
     }
     Lease theirs = Records.parse(Lease.parser(), row.getValue());
-    if (isObject(own) || own.getIncomingPieces() > 0) {
-      // Such a copy belongs to an aborted move, whose verdict will erase it.
+    if (isObject(own)) {
+      // Two copies cannot be merged. If a bug ever made them, the transfer is better aborted.
       return isObject(theirs);
+    } else if (own.getIncomingPieces() > 0) {
+      // In these cases the copy belongs to a move that has ended, and its verdict is on its way.
+      return isObject(theirs) || theirs.getMoves() > own.getMoves();
     }
     // A host that has claimed the name ahead would go on serving the empty state that it got.
     return ledger.tenancies.find(own.getTenancy()) != null
