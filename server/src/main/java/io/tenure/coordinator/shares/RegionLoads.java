@@ -120,7 +120,7 @@ final class RegionLoads {
         .filter(it -> holding.has(it.getShare()))
         .forEach(it -> large.put(it.getShare(), (double) it.getBytes()));
     double[] bytes = holding.spread((double) sizes.getTotalBytes(), large);
-    System.arraycopy(bytes, 0, holding.bytes, 0, Shares.COUNT);
+    Arrays.setAll(holding.bytes, share -> bytes[share]);
   }
 
   /** Takes a sample of the calls, from the reports of the hosts that serve each shard. */
