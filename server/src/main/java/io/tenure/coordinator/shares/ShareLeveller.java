@@ -110,12 +110,18 @@ final class ShareLeveller {
     Optional<Transfer> level(int measure, List<Integer> shards, Layout layout) {
       List<Integer> rising =
           shards.stream().sorted(comparingDouble(it -> levels.get(it)[measure])).toList();
+      // While a much fuller shard is busy, a gap is better left for that one to fill.
+      double fullestBusy =
+          levels.keySet().stream()
+              .filter(shard -> !shards.contains(shard))
+              .mapToDouble(shard -> levels.get(shard)[measure])
+              .reduce(1, Math::max);
       int tried = Math.min(SHARDS_TRIED, rising.size());
       for (int from : rising.reversed().subList(0, tried)) {
         for (int to : rising.subList(0, tried)) {
           double higher = levels.get(from)[measure];
           double lower = levels.get(to)[measure];
-          if (higher > 1 && lower < 1 && higher - lower > OVERSHOOT) {
+          if (higher > (1 + fullestBusy) / 2 && lower < 1 && higher - lower > OVERSHOOT) {
             Optional<Transfer> transfer = between(from, to, measure, layout);
             if (transfer.isPresent()) {
               return transfer;

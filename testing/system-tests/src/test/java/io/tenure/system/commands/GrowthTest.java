@@ -178,6 +178,6 @@ class GrowthTest {
   }
 
   private static List<Name> fresh(String type, int count) {
-    return Stream.generate(() -> Name.fresh(type)).limit(count).toList();
+    return new ArrayList<>(Stream.generate(() -> Name.fresh(type)).limit(count).toList());
   }
 }
