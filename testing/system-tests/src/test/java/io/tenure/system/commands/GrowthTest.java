@@ -75,7 +75,7 @@ class GrowthTest {
               ? ""
               : cluster
                   .edge("b")
-                  .insist(Call.of("POST", "/v1/names"))
+                  .send(Call.of("POST", "/v1/names"))
                   .value()
                   .get("name")
                   .asString();
