@@ -1,6 +1,7 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.tenure.store.kv.Folders;
 import io.tenure.store.kv.Rocks;
 import io.tenure.store.kv.RocksTable;
@@ -14,6 +15,7 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.OpenTenancy;
 import io.tenure.wire.Operation;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +38,8 @@ final class WriteCosts {
   private static final long CHECKPOINT_BYTES = 128 << 20;
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final int LOOKUPS = 20_000;
+  private static final int REPORT_SECONDS = 30;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final byte[] filler = new byte[1 << 24];
@@ -50,6 +54,8 @@ final class WriteCosts {
   private long entries;
   private long loggedBytes;
   private long checkpoints;
+  private long applyNanos;
+  private long applyGarbageBytes;
 
   private WriteCosts(Path folder, long windowMillis, double skewedShare) {
     this.folder = folder;
@@ -80,7 +86,7 @@ final class WriteCosts {
     }
     for (int second = 1; second <= seconds; second++) {
       writeForOneSecond();
-      if (second % 30 == 0) {
+      if (second % REPORT_SECONDS == 0) {
         report(second);
       }
     }
@@ -164,12 +170,17 @@ final class WriteCosts {
   }
 
   private void apply(Batch.Builder operations) throws IOException, InterruptedException {
-    Batch batch = operations.setTenancy(tenancy).setNumber(++entries).build();
-    if (ledger.apply(batch) != Verdict.APPLIED) {
+    ByteString logged = operations.setTenancy(tenancy).setNumber(++entries).build().toByteString();
+    applyNanos -= THREADS.getCurrentThreadCpuTime();
+    applyGarbageBytes -= THREADS.getCurrentThreadAllocatedBytes();
+
+    if (ledger.apply(LoggedBatch.of(logged)) != Verdict.APPLIED) {
       throw new IllegalStateException("batch " + entries + " was refused");
     }
     ledger.commit(entries);
-    loggedBytes += batch.getSerializedSize();
+    applyNanos += THREADS.getCurrentThreadCpuTime();
+    applyGarbageBytes += THREADS.getCurrentThreadAllocatedBytes();
+    loggedBytes += logged.size();
     if (loggedBytes / CHECKPOINT_BYTES > checkpoints) {
       table.checkpoint(folder.resolve("checkpoint-" + ++checkpoints));
       Folders.delete(folder.resolve("checkpoint-" + (checkpoints - 1)));
@@ -194,6 +205,14 @@ final class WriteCosts {
         writtenBytes() / writes,
         loggedBytes / writes,
         backgroundCpuNanos() / 1e3 / writes);
+    double lateWrites = REPORT_SECONDS * WRITES_PER_SECOND;
+    System.out.printf(
+        Locale.ROOT,
+        "        lately %.2f us and %.0f B of garbage to decode and apply one%n",
+        applyNanos / 1e3 / lateWrites,
+        applyGarbageBytes / lateWrites);
+    applyNanos = 0;
+    applyGarbageBytes = 0;
   }
 
   /** Keys that were never written, which is what nearly every lookup is for. */
