@@ -62,6 +62,7 @@ public final class Shard implements Machine {
   private final Looks looks;
   private final TenancyAdmission admission;
   private final ShareSurvey survey;
+  private final DeploymentMark mark;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms, and moves none. */
@@ -104,6 +105,7 @@ public final class Shard implements Machine {
         new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.survey = new ShareSurvey(parts, ledger.shares);
+    this.mark = new DeploymentMark(parts.table(), leadership, batcher, ledger.tenancies);
     this.queries =
         new Queries(
             parts.table(),
@@ -140,6 +142,7 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question when !Lengths.fits(question.getObject()) -> {}
+      case Question question when mark.takes(question) -> mark.consider(from, question);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
       case Question question when ledger.shares.forwards(question) -> forward(from, question);
@@ -214,7 +217,7 @@ public final class Shard implements Machine {
   }
 
   private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
-    return BatchResult.newBuilder()
+    return mark.newResult()
         .setShard(parts.group())
         .setTenancy(batch.getTenancy())
         .setNumber(batch.getNumber())
@@ -342,6 +345,7 @@ public final class Shard implements Machine {
           mayHaveEnded = true;
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
+        case RAISE_MARK -> mark.raise(command.getRaiseMark());
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
         case MOVE -> ledger.moves.apply(command.getMove());
         case TRANSFER -> ledger.transfers.apply(parts.group(), command.getTransfer());

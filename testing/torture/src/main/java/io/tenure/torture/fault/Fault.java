@@ -43,6 +43,7 @@ public enum Fault {
   DRAIN,
   MOVE_AND_FORGET,
   MOVE_SHARES,
+  DEPLOY,
   /** An operator vouches for an old disk. No promise survives that, and the checks must say so. */
   FALSE_VOUCH;
 
@@ -62,7 +63,7 @@ public enum Fault {
 
   /** These are an operator's doing, and are played only when asked for too. */
   boolean isPlanned() {
-    return this == ROLLING_RESTART || this == JOIN || this == DRAIN || this == MOVE_SHARES;
+    return this == ROLLING_RESTART || this == JOIN || this == DRAIN || this == MOVE_SHARES || this == DEPLOY;
   }
 
   /** Each of these starts a further node. */
