@@ -296,7 +296,12 @@ public final class Host implements Receiver {
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
-      case Answer answer -> shared.asker().answered(answer);
+      case Answer answer -> {
+        if (answer.hasLook()) {
+          shared.fence().heard(answer.getLook());
+        }
+        shared.asker().answered(answer);
+      }
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->
           shared.subscriptions().remove(new Subscriptions.Id(from, end.getSubscription()));

@@ -463,7 +463,14 @@ final class SimCluster {
     if (home == null
         || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {
       throw new AssertionError(
-          "P0: %s acted for %s without its lease. Its home is %s, and the shards say %s".formatted(host.id(), object, home, oracles.values().stream().map(it -> it.describe(object).toString().replaceAll("\\s+", " ")).toList()));
+          "P0: %s acted for %s without its lease. Its home is %s, and the shards say %s"
+              .formatted(
+                  host.id(),
+                  object,
+                  home,
+                  oracles.values().stream()
+                      .map(it -> it.describe(object).toString().replaceAll("\\s+", " "))
+                      .toList()));
     }
   }
 

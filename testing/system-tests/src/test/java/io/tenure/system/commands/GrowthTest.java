@@ -73,12 +73,7 @@ class GrowthTest {
       String suffix =
           i % 2 == 0
               ? ""
-              : cluster
-                  .edge("b")
-                  .send(Call.of("POST", "/v1/names"))
-                  .value()
-                  .get("name")
-                  .asString();
+              : cluster.edge("b").send(Call.of("POST", "/v1/names")).value().get("name").asString();
       counters.add(new Name("counter", "b" + i + suffix));
       cluster.edge("b").insist(add(counters.getLast(), 0).withKey(Keys.timed()));
       rooms.add(Name.fresh("chat"));

@@ -63,7 +63,11 @@ public enum Fault {
 
   /** These are an operator's doing, and are played only when asked for too. */
   boolean isPlanned() {
-    return this == ROLLING_RESTART || this == JOIN || this == DRAIN || this == MOVE_SHARES || this == DEPLOY;
+    return this == ROLLING_RESTART
+        || this == JOIN
+        || this == DRAIN
+        || this == MOVE_SHARES
+        || this == DEPLOY;
   }
 
   /** Each of these starts a further node. */
