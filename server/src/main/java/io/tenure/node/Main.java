@@ -6,6 +6,7 @@ import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
 import io.tenure.admin.MoveSharesCommand;
 import io.tenure.admin.RemoveCommand;
+import io.tenure.admin.SqlCommand;
 import io.tenure.admin.StatusCommand;
 import io.tenure.admin.VouchCommand;
 import io.tenure.backup.BackupCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Command;
       MoveSharesCommand.class,
       VouchCommand.class,
       DeadLettersCommand.class,
+      SqlCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       CertCommand.class,

@@ -391,6 +391,7 @@ public final class Shard implements Machine {
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
+            .setPace(batcher.pace())
             .setLeaderNanos(loop.nanoTime());
     ledger.heirs.describe(batch.getTenancy(), result);
     for (Operation operation : batch.getOperationsList()) {

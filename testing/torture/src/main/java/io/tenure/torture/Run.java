@@ -94,6 +94,7 @@ record Run(
         if (faults.contains(Fault.MOVE_SHARES)) {
           load.startShareTransfers(Cluster.REGIONS);
         }
+        load.startSql();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(cluster.lostIds());
       }
