@@ -1,6 +1,7 @@
 # Shares as the unit of leases and of placement
 
-Nothing here is built. This records three models, and the rules that they show to be necessary.
+This records three models that were made before any of it was built, and the rules that they show to be necessary.
+[Moving shares](moving-shares.md) and [routing by share](routing-by-share.md) say where the server departs from them.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 /*
- * Bringing old names into their share: a name that is in use never looks new. This is a design that
- * the server does not have yet. journal/shares-as-the-unit.md explains it.
+ * Bringing old names into their share: a name that is in use never looks new. In the server, every
+ * transfer is such a merge. journal/shares-as-the-unit.md explains it.
  *
  * An earlier release put the name in shard OLD, and its directory row or its generated name says
  * so for ever. Its share belongs to one of two other shards, and moves between them. The old names
