@@ -128,6 +128,8 @@ public final class MessageRules {
     allow(Question.KindCase.MOVE_PIECE, REPLICA);
     allow(Question.KindCase.MOVE_VERDICT, REPLICA);
     allow(Question.KindCase.NEW_HOME, REPLICA);
+    allow(Question.KindCase.TRANSFER_PIECE, REPLICA);
+    allow(Question.KindCase.TRANSFER_VERDICT, REPLICA);
 
     // Deploys. These only prompt a host to look. It runs no code without the deployer's signature.
     allow(CodeRequest.class, EDGE);

@@ -37,12 +37,17 @@ final class Ledger {
 
   final ObjectImporter importer;
   final MoveRules moves;
+  final ShardShares shares;
+  final TransferRules transfers;
+  final TappedTable tap;
   private final Table table;
   final Leases leases;
   final Heirs heirs;
 
-  Ledger(Table table, int eventsKept, LongSupplier leaseCacheBytes) {
-    this.table = table;
+  Ledger(Table untapped, int eventsKept, LongSupplier leaseCacheBytes) {
+    this.tap = new TappedTable(untapped);
+    this.table = tap;
+    this.shares = new ShardShares(table);
     this.tenancies = new Tenancies(table);
     this.heirs = new Heirs(table, tenancies);
     this.contents = new Contents(table, eventsKept);
@@ -53,6 +58,8 @@ final class Ledger {
     this.leases = new Leases(table, leaseCacheBytes);
     this.importer = new ObjectImporter(table, leases, keys, alarms, names, deadLetters);
     this.moves = new MoveRules(table, this, leases, heirs);
+    this.transfers = new TransferRules(table, this);
+    alarms.hide(transfers::hides);
   }
 
   /** The verdict on a batch that no later log entry could change, if there is one yet. */
@@ -164,7 +171,7 @@ final class Ledger {
     TenancyRecord heir = heirs.heirTo(object, lease);
     boolean isOrphan = heirs.isOrphan(lease);
     boolean isAnothers = lease.getTenancy() != 0 && lease.getTenancy() != claimant && !isOrphan;
-    if (MoveRules.isBlocked(lease) || isAnothers || (heir != null && heir.getId() != claimant)) {
+    if (isBlocked(object, lease) || isAnothers || (heir != null && heir.getId() != claimant)) {
       assert claim.getInheritedEpoch() == 0 : "the fence passes only an inherited claim that wins";
       return;
     }
@@ -172,6 +179,13 @@ final class Ledger {
       heirs.takeOrphans(claimant, object);
     }
     leases.put(object, claimed(lease, tenancies.find(claimant)).build());
+  }
+
+  /**
+   * Whether the object has left, or is in a part of a move or a transfer in which it cannot run.
+   */
+  private boolean isBlocked(String object, Lease lease) {
+    return MoveRules.isBlocked(lease) || shares.isGone(object) || transfers.blocks(object, lease);
   }
 
   private static Lease.Builder claimed(Lease lease, TenancyRecord claimant) {
@@ -228,7 +242,11 @@ final class Ledger {
 
   /** Who holds an object now. */
   ClaimResult.Builder describe(String object) {
-    Lease lease = leases.committed(object);
+    if (shares.isGone(object)) {
+      Lease.Builder forward = Lease.newBuilder().setMovedTo(shares.forwardOf(object));
+      return ClaimResult.newBuilder().setObject(object).setLease(forward);
+    }
+    Lease lease = lease(object);
     TenancyRecord holder = tenancies.find(lease.getTenancy());
     TenancyRecord heir = MoveRules.isBlocked(lease) ? null : heirs.heirTo(object, lease);
     return ClaimResult.newBuilder()
@@ -239,7 +257,7 @@ final class Ledger {
   }
 
   Lease lease(String object) {
-    return leases.committed(object);
+    return transfers.shown(leases.committed(object));
   }
 
   /**

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -55,10 +56,12 @@ public final class Shard implements Machine {
   private final AlarmScheduler alarms;
   private final BackupRequests backups;
   private final Moves moves;
+  private final Transfers transfers;
   private final HomeProofs homes;
   private final UnusedNames unused;
   private final Looks looks;
   private final TenancyAdmission admission;
+  private final ShareSurvey survey;
   private final DeploymentMark mark;
   private long lastTickNanos;
 
@@ -98,7 +101,10 @@ public final class Shard implements Machine {
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
     this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
+    this.transfers =
+        new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
+    this.survey = new ShareSurvey(parts, ledger.shares);
     this.mark = new DeploymentMark(parts.table(), leadership, batcher, ledger.tenancies);
     this.queries =
         new Queries(
@@ -127,6 +133,10 @@ public final class Shard implements Machine {
     return ledger.deadLetters::count;
   }
 
+  public ShareReporter shareReporter() {
+    return survey;
+  }
+
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
@@ -135,6 +145,11 @@ public final class Shard implements Machine {
       case Question question when mark.takes(question) -> mark.consider(from, question);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
+      case Question question when ledger.shares.forwards(question) -> forward(from, question);
+      case Question question when Transfers.includes(question) ->
+          transfers.consider(from, question);
+      case Question question when transfers.holdsBack(question) ->
+          leadership.decline(from, question);
       case Question question when question.hasTrialLease() ->
           unused.trials.consider(from, question);
       case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
@@ -258,9 +273,17 @@ public final class Shard implements Machine {
   }
 
   private void query(Address asker, Question question) {
-    if (!queries.answer(asker, question, it -> answer(asker, question, it.build()))) {
+    Consumer<Answer.Builder> reply =
+        ledger.shares.unlessChanged(it -> answer(asker, question, it.build()));
+    if (ledger.shares.forwards(question)) {
+      forward(asker, question);
+    } else if (!queries.answer(asker, question, reply)) {
       leadership.decline(asker, question);
     }
+  }
+
+  private void forward(Address asker, Question question) {
+    leadership.answer(asker, question.getId(), ledger.shares.forward(question.getObject()));
   }
 
   private void sayWhetherInUse(Address asker, Question question) {
@@ -298,6 +321,7 @@ public final class Shard implements Machine {
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
     ledger.keys.useFormat(entry.getFormat());
+    ledger.moves.useFormat(entry.getFormat());
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
       switch (command.getKindCase()) {
@@ -324,6 +348,7 @@ public final class Shard implements Machine {
         case RAISE_MARK -> mark.raise(command.getRaiseMark());
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
         case MOVE -> ledger.moves.apply(command.getMove());
+        case TRANSFER -> ledger.transfers.apply(parts.group(), command.getTransfer());
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
@@ -332,6 +357,7 @@ public final class Shard implements Machine {
     backups.entryApplied();
     batcher.applied(entry);
     moves.entryApplied();
+    transfers.entryApplied();
     unused.trials.applied(entry.getTerm(), entry.getTrialLeasesList());
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
@@ -414,7 +440,9 @@ public final class Shard implements Machine {
     batcher.leaderChanged();
     backups.leaderChanged();
     moves.leaderChanged();
+    transfers.leaderChanged();
     homes.leaderChanged();
+    survey.leaderChanged();
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
@@ -441,6 +469,8 @@ public final class Shard implements Machine {
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
       alarms.tick();
       moves.tick();
+      transfers.tick();
+      survey.tick(backups.holdsSnapshot());
     }
   }
 

@@ -13,6 +13,7 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.TenancyRecord;
 import io.tenure.wire.TrialLease;
+import java.util.function.Consumer;
 
 /**
  * For a generated name, a shard does what the directory would for another. It says whether the name
@@ -55,7 +56,9 @@ final class UnusedNames {
     String object = trial.getObject();
     Lease lease = ledger.lease(object);
     TenancyRecord heir = ledger.heirs.heirTo(object, lease);
-    if (heir == null || heir.getId() == trial.getTenancy() || Ledger.isInUse(lease)) {
+    if (heir == null
+        || (trial.getShard() == shard && heir.getId() == trial.getTenancy())
+        || Ledger.isInUse(lease)) {
       return true;
     }
     outbox.send(
@@ -70,10 +73,14 @@ final class UnusedNames {
   }
 
   void sayWhetherInUse(String object, Address asker, long question) {
-    ledger.findAside(
-        object,
-        isInUse ->
-            leadership.answer(asker, question, Answer.newBuilder().setHome(isInUse ? shard : 0)));
+    Consumer<Answer.Builder> reply =
+        ledger.shares.unlessChanged(it -> leadership.answer(asker, question, it));
+    if (ledger.shares.isGone(object)) {
+      reply.accept(ledger.shares.forward(object));
+    } else {
+      ledger.findAside(
+          object, isInUse -> reply.accept(Answer.newBuilder().setHome(isInUse ? shard : 0)));
+    }
   }
 
   /** Whether a claim or a move, which would put the name to use, has to wait for a trial. */

@@ -7,6 +7,7 @@ import io.tenure.schedules.check.Observer;
 import io.tenure.schedules.check.ProgressCheck;
 import io.tenure.schedules.check.StabilityCheck;
 import io.tenure.schedules.check.Workload;
+import io.tenure.schedules.clients.TicketClients;
 import io.tenure.schedules.cluster.Cluster;
 import io.tenure.schedules.cluster.Topology;
 import io.tenure.schedules.fault.FaultModel;
@@ -18,6 +19,7 @@ import io.tenure.schedules.trace.Trace;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** One seed's run: a cluster forms, and then in each round suffers faults and must come to rest. */
@@ -43,6 +45,12 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
 
     cluster.startFounders();
     boolean isAtRest = convergence.await();
+    Optional<TicketClients> clients =
+        rounds.contains(Round.TRANSFERS)
+            ? Optional.of(new TicketClients(cluster, trace, random.split()))
+            : Optional.empty();
+    clients.ifPresent(TicketClients::start);
+    clients.ifPresent(TicketClients::awaitEveryObject);
     for (int round = 1; round <= rounds.size() && isAtRest; round++) {
       new Nemesis(cluster, observer, workload, trace, random.split(), rules, model)
           .run(rounds.get(round - 1));
@@ -50,6 +58,7 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
       isAtRest = convergence.await();
     }
     if (isAtRest) {
+      clients.ifPresent(TicketClients::awaitEveryObject);
       new LeakCheck(dataFolder, trace).check();
     }
     if (trace.isSafetyBroken()) {
@@ -57,7 +66,10 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
     }
   }
 
-  private static Topology tunedFor(List<Round> rounds, Topology drawn) {
+  private Topology tunedFor(List<Round> rounds, Topology drawn) {
+    if (rounds.contains(Round.TRANSFERS)) {
+      return drawn.withApplication(TicketClients.writeJar(dataFolder));
+    }
     if (rounds.contains(Round.LARGE_CHECKPOINT)) {
       return drawn.withDefaultTuning("--checkpoint-bytes=" + (128 << 10));
     }
