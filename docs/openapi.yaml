@@ -255,6 +255,15 @@ paths:
           $ref: "#/components/responses/Problem"
           description: The object writes faster than it can be copied, and stays where it is.
         default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/follow:
+    post:
+      summary: Let an object's home follow its callers
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+      responses:
+        "200": {description: It may follow them until an operator moves it. The request is safe to repeat.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/shards:
     get:
       summary: List the shards and the directory's partitions

@@ -27,6 +27,9 @@ public final class GeneratedNames {
   private static final int ENCODED_LENGTH = (HASHED_BYTES + HASH_BYTES) / 3 * 4;
   private static final Pattern ENCODED = Pattern.compile("[A-Za-z0-9_-]*");
 
+  /** Added to the shard's id if nobody asked for its region. Names have it from format 3 on. */
+  static final int MAY_FOLLOW = 1 << 30;
+
   private final byte[] clusterId;
 
   GeneratedNames(String clusterId) {
@@ -49,6 +52,15 @@ public final class GeneratedNames {
 
   /** Returns 0 for an ordinary name. The name may have its type in front. */
   public int shardOf(String name) {
+    return numberIn(name) & ~MAY_FOLLOW;
+  }
+
+  /** Whether the name's first home may follow its callers. */
+  boolean mayFollow(String name) {
+    return (numberIn(name) & MAY_FOLLOW) != 0;
+  }
+
+  private int numberIn(String name) {
     int start = name.length() - ENCODED_LENGTH;
     if (start < 1
         || name.charAt(start - 1) != MARK

@@ -1,5 +1,7 @@
 package io.tenure.cluster;
 
+import java.util.function.Consumer;
+import io.tenure.wire.Formats;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.wire.Question;
 import io.tenure.wire.TrialLease;
@@ -56,8 +58,12 @@ public final class Homes {
         answer -> then.accept(context.layout().shardOf(answer.getHome(), object)));
   }
 
-  /** Gives the name a home in this shard, unless it has one. */
-  public void create(String object, int shard, BooleanSupplier wanted, IntConsumer then) {
+  /**
+   * Gives the name a home in this shard, unless it has one.
+   *
+   * @param wasAskedFor whether a client chose the region. The home then does not follow its callers
+   */
+  public void create(String object, int shard, boolean wasAskedFor, BooleanSupplier wanted, IntConsumer then) {
     int generated = context.layout().generatedHome(object);
     if (generated != 0) {
       then.accept(context.layout().shardOf(generated, object));
@@ -65,8 +71,22 @@ public final class Homes {
     }
     share(
         new Lookup(object, true),
-        Question.newBuilder().setCreateHome(shard),
+        Question.newBuilder().setCreateHome(shard).setMayFollow(!wasAskedFor && context.layout().hasFormat(Formats.THIRD)),
         new Waiter(wanted, then));
+  }
+
+  /** Whether a name's first home may follow its callers. A replica that is behind says no. */
+  public void findWhetherItMayFollow(String object, BooleanSupplier wanted, Consumer<Boolean> then) {
+    Layout layout = context.layout();
+    if (layout.generatedHome(object) != 0) {
+      then.accept(layout.generatedHomeMayFollow(object));
+      return;
+    }
+    groupClient.ask(
+        layout.partitionOf(object),
+        Question.newBuilder().setObject(object).setFindHome(Question.Plain.getDefaultInstance()),
+        wanted,
+        answer -> then.accept(answer.getMayFollow()));
   }
 
   /** A miss is the truth at some moment after this call, so this one is never shared. */

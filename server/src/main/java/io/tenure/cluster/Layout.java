@@ -235,6 +235,16 @@ public final class Layout {
     return generatedNames.generate(unique -> shardForNew(unique, region), random);
   }
 
+  /** The same, for a client that has not chosen the region, so that the home may follow callers. */
+  public String generateFollowingName(String region, RandomGenerator random) {
+    int mark = hasFormat(Formats.THIRD) ? GeneratedNames.MAY_FOLLOW : 0;
+    return generatedNames.generate(unique -> shardForNew(unique, region) | mark, random);
+  }
+
+  public boolean generatedHomeMayFollow(String object) {
+    return generatedNames.mayFollow(object);
+  }
+
   /** The shard that a {@link GeneratedNames generated name} lives in, or 0 for any other name. */
   public int generatedHome(String object) {
     return generatedNames.shardOf(object);

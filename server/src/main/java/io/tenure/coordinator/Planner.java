@@ -1,5 +1,6 @@
 package io.tenure.coordinator;
 
+import io.tenure.coordinator.membership.DisplacedCallers;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
@@ -42,6 +43,7 @@ public final class Planner {
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
   private final ShardTraffic traffic = new ShardTraffic();
+  private final DisplacedCallers displacedCallers = new DisplacedCallers();
   private final StalledMoves stalls = new StalledMoves();
   private final FormatUpgrade formatUpgrade = new FormatUpgrade();
 
@@ -86,6 +88,7 @@ public final class Planner {
     Set<Integer> sound = noteLeaders(map, census, workforce);
     arrivals.observe(workforce.fit(Role.STORE).values(), census.nowNanos());
     traffic.note(map, census, workforce);
+    displacedCallers.note(map, workforce.layout, census);
 
     if (distances.areSettled(workforce.layout, census.nowNanos())) {
       new Placer(map, workforce, policy).addGroups(arrivals.areOver());

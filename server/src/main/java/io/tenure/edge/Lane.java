@@ -1,5 +1,6 @@
 package io.tenure.edge;
 
+import io.tenure.wire.Invitation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
@@ -54,6 +55,7 @@ public final class Lane implements Receiver {
   private final Hosts hosts;
   private final OpenCalls calls;
   private final Homes homes;
+  private final HomeFollower follower;
   private final Router router;
   private final Inspector inspector;
   private final FanOutQueue fanOut;
@@ -69,6 +71,7 @@ public final class Lane implements Receiver {
     hosts = new Hosts(context, rosters);
     calls = new OpenCalls(context, object -> ifOwnerSeemsAlive(hints.of(object)), budgets);
     homes = new Homes(context, groupClient, "edge");
+    this.follower = new HomeFollower(context, groupClient, homes);
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);
     inspector = new Inspector(context, groupClient, homes);
     fanOut = new FanOutQueue(context.loop());
@@ -174,7 +177,7 @@ public final class Lane implements Receiver {
     } else if (!home.isEmpty() && !layout.regions().contains(home)) {
       return Result.refusal(Code.BAD_REQUEST, "Tenure-Home must be one of " + layout.regions());
     }
-    String name = layout.generateName(home.isEmpty() ? context.self().getRegion() : home, random);
+    String name = home.isEmpty() ? layout.generateFollowingName(context.self().getRegion(), random) : layout.generateName(home, random);
     return new Result(
         Code.OK, ByteString.copyFromUtf8("{\"name\":\"" + name + "\"}"), "", 0, false);
   }
@@ -182,6 +185,12 @@ public final class Lane implements Receiver {
   /** Answers once the object lives in that region, or after a minute. */
   public void move(String object, String home, Consumer<Result> then) {
     new ObjectMover(context, groupClient, object, home, then).start(homes);
+  }
+
+  /** Lets the object's home follow its callers from now on. */
+  public void letFollow(String object, Consumer<Result> then) {
+    ticker.noteWork();
+    follower.letFollow(object, then);
   }
 
   public ObjectLister lister() {
@@ -209,6 +218,7 @@ public final class Lane implements Receiver {
       }
       case Echo echo -> calls.admission.lag.returned(echo);
       case Roster roster -> rosters.update(roster.getShard(), roster);
+      case Invitation invitation -> follower.consider(invitation);
       case Suspended suspended -> {
         rosters.check(suspended.getShard());
         isolation.ownerIsSuspended(suspended.getShard());

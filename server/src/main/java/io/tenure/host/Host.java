@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.host.usage.Invitations;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
@@ -84,6 +85,7 @@ public final class Host implements Receiver {
   private final WakeUps wakeUps;
   private final MethodMeters.Index methodMeters;
   private final HotObjects hotObjects;
+  private final Invitations invitations;
   private final LongSupplier clock;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
   private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
@@ -126,6 +128,7 @@ public final class Host implements Receiver {
             new Messaging(context, types, router, effectThreads, memory));
     this.admission = new HostAdmission(shared, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
+    this.invitations = new Invitations(context);
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
     this.guesses = new GuessCheck(shared, this::residenceOf);
@@ -336,7 +339,7 @@ public final class Host implements Receiver {
       var request =
           new Request(edge, call, typeName, work, this::finish, admission.deadlineOf(edge, call));
       request.bind(type, mistake);
-      observe(request);
+      observe(edge, request);
       admission.schedule(request);
     }
   }
@@ -391,11 +394,13 @@ public final class Host implements Receiver {
     return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
   }
 
-  private void observe(Request request) {
+  private void observe(Address edge, Request request) {
     Call call = request.call;
     if (!request.isJoin() && request.mistake() == null) {
       request.measure(methodMeters.of(request.typeName, call.getMethod()), clock);
-      hotObjects.count(call.getObject());
+      if (hotObjects.count(call.getObject())) {
+        invitations.count(edge, call);
+      }
     }
     if (call.hasTrace()) {
       request.traceWith(context.tracing());
@@ -467,6 +472,7 @@ public final class Host implements Receiver {
     shared.asker().tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
+    invitations.tick();
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);

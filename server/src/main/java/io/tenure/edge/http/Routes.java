@@ -200,6 +200,10 @@ final class Routes {
       String object = Inputs.object(segments[0], segments[1]);
       edge().move(object, Inputs.homeIn(bodyOf(request)), client::answer);
       return;
+    } else if (segments.length == 3 && segments[2].equals("follow")) {
+      allow(request, POST);
+      edge().letFollow(Inputs.object(segments[0], segments[1]), client::answer);
+      return;
     } else if (segments.length != 2) {
       throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
     }

@@ -35,12 +35,15 @@ public final class HotObjects {
     windowStartNanos = nowNanos;
   }
 
-  public void count(String object) {
+  /** Returns whether the call was sampled. */
+  public boolean count(String object) {
     int level = samples / SAMPLES_PER_LEVEL;
-    if (Long.numberOfLeadingZeros(++calls * GOLDEN_RATIO) >= level) {
+    boolean isSampled = Long.numberOfLeadingZeros(++calls * GOLDEN_RATIO) >= level;
+    if (isSampled) {
       samples++;
       estimates.merge(object, 1L << level, Long::sum);
     }
+    return isSampled;
   }
 
   /** Ends the window, if it is time to. */

@@ -1,5 +1,6 @@
 package io.tenure.security.peers;
 
+import io.tenure.wire.Invitation;
 import com.google.protobuf.Message;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Answer;
@@ -103,6 +104,7 @@ public final class MessageRules {
     allow(Reply.class, HOST);
     allow(Events.class, HOST);
     allow(Suspended.class, HOST);
+    allow(Invitation.class, HOST);
     allow(PresenceView.class, HOST);
     allow(ClaimAhead.class, EDGE.or(HOST));
     allow(Unsubscribe.class, EDGE.or(HOST));

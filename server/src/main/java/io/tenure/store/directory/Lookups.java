@@ -7,7 +7,7 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 
 /**
  * Answers lookups off the group's loop, so that one which waits for the disk holds up no entry and
@@ -20,10 +20,10 @@ final class Lookups {
 
   private final Machine.Parts parts;
   private final Leadership leadership;
-  private final ToIntFunction<String> homes;
+  private final Function<String, Answer.Builder> homes;
   private final List<Lookup> gathered = new ArrayList<>();
 
-  Lookups(Machine.Parts parts, Leadership leadership, ToIntFunction<String> homes) {
+  Lookups(Machine.Parts parts, Leadership leadership, Function<String, Answer.Builder> homes) {
     this.parts = parts;
     this.leadership = leadership;
     this.homes = homes;
@@ -47,7 +47,7 @@ final class Lookups {
   }
 
   private void answer(Lookup lookup) {
-    int home = homes.applyAsInt(lookup.question().getObject());
-    leadership.answer(lookup.asker(), lookup.question().getId(), Answer.newBuilder().setHome(home));
+    Answer.Builder home = homes.apply(lookup.question().getObject());
+    leadership.answer(lookup.asker(), lookup.question().getId(), home);
   }
 }

@@ -41,6 +41,9 @@ public final class Partition implements Machine {
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(5);
   private static final int MAX_WAITING = 100_000;
 
+  /** A first home's row is its shard, with one more byte if the home may follow its callers. */
+  private static final int FOLLOWING_ROW_BYTES = Integer.BYTES + 1;
+
   private record Waiter(Address asker, Question question, long entryNumber) {}
 
   private final Table table;
@@ -67,7 +70,7 @@ public final class Partition implements Machine {
     this.log = parts.log();
     this.leadership = new Leadership(parts);
     this.pacer = new Pacer(parts.loop(), ENTRY_INTERVAL, this::propose);
-    this.lookups = new Lookups(parts, leadership, this::homeOf);
+    this.lookups = new Lookups(parts, leadership, this::lookUp);
     this.snapshots = new HeldSnapshots(parts, leadership, HomeExporter::read);
     this.trials =
         new TrialLeases(parts, leadership, this::proposeTrial, this::answerTrial, _ -> true);
@@ -102,7 +105,7 @@ public final class Partition implements Machine {
         nextEntry
             .addHomesBuilder()
             .setObject(question.getObject())
-            .setShard(question.getCreateHome());
+            .setShard(question.getCreateHome()).setMayFollow(question.getMayFollow());
       }
       if (question.hasNewHome()) {
         nextEntry
@@ -218,9 +221,15 @@ public final class Partition implements Machine {
     nextEntry.clear();
   }
 
+  private Answer.Builder lookUp(String object) {
+    byte[] row = table.get(key(object));
+    return Answer.newBuilder()
+        .setHome(row == null ? 0 : ByteBuffer.wrap(row).getInt())
+        .setMayFollow(row != null && row.length == FOLLOWING_ROW_BYTES);
+  }
+
   private int homeOf(String object) {
-    byte[] shard = table.get(key(object));
-    return shard == null ? 0 : ByteBuffer.wrap(shard).getInt();
+    return lookUp(object).getHome();
   }
 
   /** The number of the move that gave the name its home: 0 for the first, and -1 if it has none. */
@@ -229,13 +238,13 @@ public final class Partition implements Machine {
     if (row == null) {
       return -1;
     }
-    return row.length == Integer.BYTES ? 0 : ByteBuffer.wrap(row).getLong(Integer.BYTES);
+    return row.length <= FOLLOWING_ROW_BYTES ? 0 : ByteBuffer.wrap(row).getLong(Integer.BYTES);
   }
 
   private static byte[] rowOf(DirectoryEntry.Home home) {
     ByteBuffer row = ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(home.getShard());
     return home.getMove() == 0
-        ? Arrays.copyOf(row.array(), Integer.BYTES)
+        ? Arrays.copyOf(row.array(), home.getMayFollow() ? FOLLOWING_ROW_BYTES : Integer.BYTES)
         : row.putLong(home.getMove()).array();
   }
 

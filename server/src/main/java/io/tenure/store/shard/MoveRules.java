@@ -149,6 +149,11 @@ final class MoveRules {
     long move = lease.getMoves() + 1;
     int target = request.getToShard();
     Lease.Builder next = lease.toBuilder().setMoves(move).setRequestedShard(target).clearIsFrozen();
+    if (request.hasFollowing()) {
+      next.setFollowing(request.getFollowing());
+    } else {
+      next.clearFollowing();
+    }
     leases.put(object, next.setLeavingTo(request.getStays() ? 0 : target).build());
     if (!request.getStays()) {
       save(MoveRecord.newBuilder().setObject(object).setMove(move).setToShard(target));

@@ -180,6 +180,9 @@ final class Moves {
             .setWasTooBusy(
                 tooBusy.contains(new MoveRules.Id(question.getObject(), lease.getMoves())))
             .setIsLeaving(lease.getLeavingTo() != 0);
+    if (lease.hasFollowing()) {
+      status.setFollowing(lease.getFollowing());
+    }
     leadership.answer(asker, question.getId(), Answer.newBuilder().setMoveStatus(status));
   }
 

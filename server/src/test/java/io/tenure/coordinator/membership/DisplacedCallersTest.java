@@ -1,0 +1,46 @@
+package io.tenure.coordinator.membership;
+
+import java.util.List;
+import io.tenure.wire.Role;
+import io.tenure.wire.Report;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Formats;
+import io.tenure.wire.ClusterMap;
+import io.tenure.cluster.Layout;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class DisplacedCallersTest {
+  private final List<NodeInfo> edges = List.of(edge("a1"), edge("b1"), edge("b2"));
+  private final ClusterMap.Builder map =
+      ClusterMap.newBuilder().setFormat(Formats.THIRD).addAllNodes(edges);
+  private final Census census = new Census(0);
+  private DisplacedCallers watch = new DisplacedCallers();
+
+  @Test
+  void oneOfARegionsEdgesIsSilent_nobodyIsDisplaced() {
+    assertThat(isMarkedAfter(60, edges.subList(0, 2))).isFalse();
+  }
+
+  @Test
+  void allOfARegionsEdgesAreSilent_theMarkOutlastsThatAndAChangeOfCoordinator() {
+    assertThat(isMarkedAfter(7, edges.subList(0, 1))).isTrue();
+    watch = new DisplacedCallers();
+
+    assertThat(isMarkedAfter(290, edges)).isTrue();
+    assertThat(isMarkedAfter(20, edges)).isFalse();
+  }
+
+  private boolean isMarkedAfter(int seconds, List<NodeInfo> reporting) {
+    for (int i = 0; i < seconds; i++) {
+      census.advanceTo(census.nowNanos() + 1_000_000_000);
+      reporting.forEach(node -> census.note(Report.newBuilder().setNode(node).build()));
+      watch.note(map, new Layout(map.build()), census);
+    }
+    return map.getAreCallersDisplaced();
+  }
+
+  private static NodeInfo edge(String id) {
+    return NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1)).addRoles(Role.EDGE).build();
+  }
+}

@@ -1,0 +1,85 @@
+package io.tenure.host.usage;
+
+import java.util.SplittableRandom;
+import java.util.BitSet;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Objects begin in region a. Each is called from a or b, and moves as soon as that is reported. */
+class RemoteCallersTest {
+  private static final boolean BY_CREDIT = Boolean.getBoolean("credit");
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final RemoteCallers inA = new RemoteCallers();
+  private final RemoteCallers inB = new RemoteCallers();
+  private final CreditPolicy credit = new CreditPolicy();
+  private final BitSet livesInB = new BitSet();
+  private long moves;
+  private long calls;
+  private long remoteCalls;
+
+  @AfterEach
+  void print(TestInfo test) {
+    System.out.printf(
+        "POLICY %s %s: %d moves, %.1f%% remote%n",
+        BY_CREDIT, test.getDisplayName(), moves, 100.0 * remoteCalls / calls);
+  }
+
+  @Test
+  void callersShift_everyObjectFollowsOnce() {
+    run(600, 500, () -> call(random.nextInt(100), random.nextInt(20) > 0));
+
+    assertThat(moves).isEqualTo(100);
+    assertThat(remoteCalls).isLessThan(calls / 10);
+  }
+
+  @Test
+  void callersAreSplitEvenly_nothingMoves() {
+    run(3600, 500, () -> call(random.nextInt(100), random.nextBoolean()));
+
+    assertThat(moves).isZero();
+  }
+
+  /** An object's calls fall with its rank, and the users of every other object are in b. */
+  @Test
+  void aMillionObjectsWereImported_theBusyOnesWhoseUsersAreElsewhereMove() {
+    run(
+        600,
+        5000,
+        () -> {
+          int rank = (int) Math.pow(1_000_000, random.nextDouble());
+          call(rank, rank % 2 == 1);
+        });
+
+    assertThat(livesInB.stream()).hasSize((int) moves).allMatch(rank -> rank % 2 == 1);
+    assertThat(livesInB.get(0, 500).cardinality()).isEqualTo(250);
+  }
+
+  private void run(int seconds, int callsPerSecond, Runnable call) {
+    for (int window = 0; window < seconds / RemoteCallers.WINDOW_SECONDS; window++) {
+      for (int i = 0; i < callsPerSecond * RemoteCallers.WINDOW_SECONDS; i++) {
+        call.run();
+      }
+      inA.endWindow();
+      inB.endWindow();
+    }
+  }
+
+  private void call(int object, boolean isFromB) {
+    RemoteCallers host = livesInB.get(object) ? inB : inA;
+    String name = "chat/" + object;
+    calls++;
+    if (isFromB == livesInB.get(object)) {
+      host.countAtHome(name);
+      credit.countAtHome(name);
+      return;
+    }
+    remoteCalls++;
+    if (BY_CREDIT ? credit.countFromAfar(name) : host.countFrom(isFromB ? "b" : "a", name) > 0) {
+      livesInB.flip(object);
+      moves++;
+    }
+  }
+}
