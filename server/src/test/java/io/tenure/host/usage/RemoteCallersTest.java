@@ -9,23 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 /** Objects begin in region a. Each is called from a or b, and moves as soon as that is reported. */
 class RemoteCallersTest {
-  private static final boolean BY_CREDIT = Boolean.getBoolean("credit");
-
   private final SplittableRandom random = new SplittableRandom(1);
   private final RemoteCallers inA = new RemoteCallers();
   private final RemoteCallers inB = new RemoteCallers();
-  private final CreditPolicy credit = new CreditPolicy();
   private final BitSet livesInB = new BitSet();
   private long moves;
   private long calls;
   private long remoteCalls;
-
-  @AfterEach
-  void print(TestInfo test) {
-    System.out.printf(
-        "POLICY %s %s: %d moves, %.1f%% remote%n",
-        BY_CREDIT, test.getDisplayName(), moves, 100.0 * remoteCalls / calls);
-  }
 
   @Test
   void callersShift_everyObjectFollowsOnce() {
@@ -73,11 +63,10 @@ class RemoteCallersTest {
     calls++;
     if (isFromB == livesInB.get(object)) {
       host.countAtHome(name);
-      credit.countAtHome(name);
       return;
     }
     remoteCalls++;
-    if (BY_CREDIT ? credit.countFromAfar(name) : host.countFrom(isFromB ? "b" : "a", name) > 0) {
+    if (host.countFrom(isFromB ? "b" : "a", name) > 0) {
       livesInB.flip(object);
       moves++;
     }
