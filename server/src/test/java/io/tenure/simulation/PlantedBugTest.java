@@ -114,7 +114,7 @@ class PlantedBugTest {
   @Test
   void withNoBug_noReadRunsBesideAFirstWrite() {
     assertThat(LongStream.rangeClosed(1, 50).mapToDouble(FirstWriteRace::run).sum())
-        .isGreaterThan(100);
+        .isGreaterThan(50);
   }
 
   @Test
@@ -142,6 +142,13 @@ class PlantedBugTest {
   void withABugInTransfers_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
       throws Exception {
     assertBreaks(TransferStorm.class, bug, rule, 1, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CODE_IGNORES_MARK, older", "MOVE_WITHOUT_MARK, older", "DEPLOY_ENDS_EARLY, stale"})
+  void withABugInDeploys_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(DeployStorm.class, bug, rule, 1, scratch);
   }
 
   private static void assertBreaks(

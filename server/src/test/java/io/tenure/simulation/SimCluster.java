@@ -11,6 +11,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.code.CodeSource;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
@@ -27,6 +28,7 @@ import io.tenure.store.shard.Shard;
 import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
@@ -36,6 +38,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
+import io.tenure.wire.RegistryCalls;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -76,6 +80,9 @@ final class SimCluster {
 
   /** The types that hosts serve besides the tape and the lobby. */
   Function<String, Optional<ObjectType>> otherTypes = _ -> Optional.empty();
+
+  /** Unless it is null, it gives each host that starts its code, in place of those types. */
+  BiFunction<SimNode, CallRouter, CodeSource> deployedCode;
 
   /** Null unless a test runs the effects itself. */
   EffectThreads effectThreads;
@@ -312,21 +319,15 @@ final class SimCluster {
     ObjectType watched = watch(TAPE, node);
     // A turn takes time, and the host may be frozen before it starts or before it has finished.
     Turns turns =
-        (_, code, finished, _) ->
-            context
-                .loop()
-                .after(
-                    world.nanosBetween(0, 2),
-                    () -> {
-                      var outcome = code.get();
-                      long turnNanos =
-                          fixedTurnNanos > 0
-                              ? fixedTurnNanos
-                              : weather.hasFlood()
-                                  ? world.nanosBetween(5, 15)
-                                  : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
-                      context.loop().after(turnNanos, () -> finished.accept(outcome));
-                    });
+        new SimTurns(
+            context.loop(),
+            () -> world.nanosBetween(0, 2),
+            () ->
+                fixedTurnNanos > 0
+                    ? fixedTurnNanos
+                    : weather.hasFlood()
+                        ? world.nanosBetween(5, 15)
+                        : world.nanosBetween(0, world.chance(0.02) ? 300 : 2));
     // An effect takes up to a few seconds, and cannot be interrupted.
     EffectThreads threads =
         task -> {
@@ -339,18 +340,22 @@ final class SimCluster {
                   world.nanosBetween(0, world.chance(0.2) && !areEffectsBrief ? 5000 : 50), task);
           return () -> {};
         };
+    HostLane lane = newHostLane(node, number, context);
     return new Host(
         context,
-        type ->
-            switch (type) {
-              case "lobby" -> Optional.of(LOBBY);
-              case "tape" -> Optional.of(watched);
-              default -> otherTypes.apply(type).map(it -> watch(it, node));
-            },
+        deployedCode != null
+            ? deployedCode.apply(node, lane)
+            : CodeSource.fixed(
+                type ->
+                    switch (type) {
+                      case "lobby" -> Optional.of(LOBBY);
+                      case "tape" -> Optional.of(watched);
+                      default -> otherTypes.apply(type).map(it -> watch(it, node));
+                    }),
         turns,
         IdleRelease.after(weather.idleRelease()),
         new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
-        newHostLane(node, number, context),
+        lane,
         threads);
   }
 
@@ -368,7 +373,9 @@ final class SimCluster {
     Address address = Address.hostLane(node.id(), number);
     Outbox watched =
         (to, message) -> {
-          if (message instanceof Call call && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+          if (message instanceof Call call
+              && !call.getMethod().equals(Methods.RELEASE_ANSWERS)
+              && !call.getObject().equals(RegistryCalls.OBJECT)) {
 
             turnStarts(node, call.getOrigin().getObject());
           }
@@ -456,7 +463,14 @@ final class SimCluster {
     if (home == null
         || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {
       throw new AssertionError(
-          "P0: %s acted for %s without its lease. Its home is %s, and the shards say %s".formatted(host.id(), object, home, oracles.values().stream().map(it -> it.describe(object).toString().replaceAll("\\s+", " ")).toList()));
+          "P0: %s acted for %s without its lease. Its home is %s, and the shards say %s"
+              .formatted(
+                  host.id(),
+                  object,
+                  home,
+                  oracles.values().stream()
+                      .map(it -> it.describe(object).toString().replaceAll("\\s+", " "))
+                      .toList()));
     }
   }
 

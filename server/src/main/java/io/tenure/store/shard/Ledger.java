@@ -5,8 +5,8 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
+import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
@@ -76,7 +76,8 @@ final class Ledger {
   }
 
   /** Takes all of a batch or none of it. A resend changes nothing, and renews nothing. */
-  Verdict apply(Batch batch) {
+  Verdict apply(LoggedBatch logged) {
+    Batch batch = logged.outline();
     TenancyRecord tenancy = tenancies.find(batch.getTenancy());
     if (tenancy == null) {
       return Verdict.TENANCY_ENDED;
@@ -87,18 +88,19 @@ final class Ledger {
     if (batch.getNumber() > tenancy.getLastBatch() + 1) {
       return Verdict.GAP;
     }
-    if (!BatchCheck.canBeApplied(batch)) {
+    if (!BatchCheck.canBeApplied(logged)) {
       return Verdict.FENCED;
     }
-    leases.openAll(batch.getOperationsList());
-    if (!passesFence(batch, tenancy)) {
+    leases.openAll(logged.steps());
+    if (!passesFence(logged.steps(), tenancy)) {
       return Verdict.FENCED;
     }
     tenancies.renew(tenancy, batch.getNumber());
-    for (Operation operation : batch.getOperationsList()) {
-      String object = operation.getObject();
-      switch (operation.getKindCase()) {
-        case COMMIT -> write(object, operation.getCommit(), leases.of(object));
+    for (LoggedBatch.Step step : logged.steps()) {
+      String object = step.object();
+      Operation operation = step.other();
+      switch (step.commit() != null ? Operation.KindCase.COMMIT : operation.getKindCase()) {
+        case COMMIT -> write(object, step.commit());
         case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
         case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
@@ -116,23 +118,23 @@ final class Ledger {
     /** The tenancy does not hold the lease, or cannot know that it does. */
     static final Position NOWHERE = new Position(-1, -1);
 
-    boolean isFollowedBy(Commit commit) {
-      return !equals(NOWHERE) && commit.getEpoch() == epoch && commit.getSequence() == sequence + 1;
+    boolean isFollowedBy(LoggedCommit commit) {
+      return sequence >= 0 && commit.epoch() == epoch && commit.sequence() == sequence + 1;
     }
   }
 
-  private boolean passesFence(Batch batch, TenancyRecord tenancy) {
-    Map<String, Position> reached = HashMap.newHashMap(batch.getOperationsCount());
-    for (Operation operation : batch.getOperationsList()) {
-      String object = operation.getObject();
-      long inheritedEpoch = operation.getClaim().getInheritedEpoch();
+  private boolean passesFence(List<LoggedBatch.Step> steps, TenancyRecord tenancy) {
+    Map<String, Position> reached = HashMap.newHashMap(steps.size());
+    for (LoggedBatch.Step step : steps) {
+      String object = step.object();
+      long inheritedEpoch = step.other().getClaim().getInheritedEpoch();
       Position position = reached.get(object);
-      if (operation.hasCommit()) {
-        Commit commit = operation.getCommit();
+      LoggedCommit commit = step.commit();
+      if (commit != null) {
         if (!(position != null ? position : positionOf(object, tenancy)).isFollowedBy(commit)) {
           return false;
         }
-        reached.put(object, new Position(commit.getEpoch(), commit.getSequence()));
+        reached.put(object, new Position(commit.epoch(), commit.sequence()));
       } else if (inheritedEpoch != 0) {
         Lease lease = leases.of(object);
         if (position != null
@@ -149,7 +151,7 @@ final class Ledger {
   }
 
   private Position positionOf(String object, TenancyRecord tenancy) {
-    Lease lease = leases.of(object);
+    LeaseOrBuilder lease = leases.view(object);
     return lease.getTenancy() == tenancy.getId()
         ? new Position(lease.getEpoch(), lease.getSequence())
         : Position.NOWHERE;
@@ -212,21 +214,20 @@ final class Ledger {
     }
   }
 
-  private void write(String object, Commit commit, Lease lease) {
-    Lease.Builder next = lease.toBuilder().setSequence(commit.getSequence());
+  private void write(String object, LoggedCommit commit) {
+    Lease.Builder next = leases.edit(object).setSequence(commit.sequence());
     contents.write(object, commit, next);
     alarms.update(object, commit, next);
     names.update(object, commit, next);
     deadLetters.update(object, commit, next);
     if (commit.hasKey()) {
-      keys.add(object, commit.getKey(), next);
+      keys.add(object, commit.key(), next);
     }
-    if (commit.hasStrikes()) {
-      next.setStrikes(commit.getStrikes());
+    if (commit.rest().hasStrikes()) {
+      next.setStrikes(commit.rest().getStrikes());
     }
-    leases.put(object, next.build());
-    if (lease.getLeavingTo() != 0) {
-      moves.note(object, lease, commit);
+    if (next.getLeavingTo() != 0) {
+      moves.note(object, next, commit.toMessage());
     }
   }
 

@@ -7,7 +7,6 @@ import com.google.protobuf.Message;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Records;
 import io.tenure.raft.api.Scans;
 import io.tenure.raft.api.Watchers;
 import io.tenure.wire.Address;
@@ -32,6 +31,7 @@ import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -62,6 +62,7 @@ public final class Shard implements Machine {
   private final Looks looks;
   private final TenancyAdmission admission;
   private final ShareSurvey survey;
+  private final DeploymentMark mark;
   private long lastTickNanos;
 
   /** A shard that wakes no objects for their alarms, and moves none. */
@@ -104,6 +105,7 @@ public final class Shard implements Machine {
         new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
     this.survey = new ShareSurvey(parts, ledger.shares);
+    this.mark = new DeploymentMark(parts.table(), leadership, batcher, ledger.tenancies);
     this.queries =
         new Queries(
             parts.table(),
@@ -140,6 +142,7 @@ public final class Shard implements Machine {
     switch (message) {
       case Batch batch -> submit(from, batch);
       case Question question when !Lengths.fits(question.getObject()) -> {}
+      case Question question when mark.takes(question) -> mark.consider(from, question);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
       case Question question when ledger.shares.forwards(question) -> forward(from, question);
@@ -214,7 +217,7 @@ public final class Shard implements Machine {
   }
 
   private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
-    return BatchResult.newBuilder()
+    return mark.newResult()
         .setShard(parts.group())
         .setTenancy(batch.getTenancy())
         .setNumber(batch.getNumber())
@@ -312,7 +315,9 @@ public final class Shard implements Machine {
 
   @Override
   public void apply(long index, ByteString bytes) {
-    ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
+    LoggedEntry logged = LoggedEntry.of(bytes);
+    ShardEntry entry = logged.outline();
+    Iterator<LoggedBatch> batches = logged.batches().iterator();
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
     ledger.keys.useFormat(entry.getFormat());
@@ -321,7 +326,7 @@ public final class Shard implements Machine {
       String host = command.getHost();
       switch (command.getKindCase()) {
         case BATCH -> {
-          Verdict verdict = ledger.apply(command.getBatch());
+          Verdict verdict = ledger.apply(batches.next());
           if (verdict == Verdict.GAP) {
             batcher.forget(command.getBatch().getTenancy());
           }
@@ -340,6 +345,7 @@ public final class Shard implements Machine {
           mayHaveEnded = true;
         }
         case KEY_CLOCK -> ledger.keys.move(command.getKeyClock());
+        case RAISE_MARK -> mark.raise(command.getRaiseMark());
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
         case MOVE -> ledger.moves.apply(command.getMove());
         case TRANSFER -> ledger.transfers.apply(parts.group(), command.getTransfer());
@@ -404,6 +410,8 @@ public final class Shard implements Machine {
     homes.explain(outcome, won);
     if (won && outcome.getLease().getSequence() > 0) {
       outcome.setState(StateRows.inLease(ledger.lease(object)));
+      outcome.addAllKeys(
+          looks.findKeys(object, claim.getClaim().getKeysList(), outcome.getLease()));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
       boolean insists = claim.getClaim().getInsists();
       if (insists) {
