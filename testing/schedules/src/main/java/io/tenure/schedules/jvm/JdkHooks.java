@@ -1,5 +1,6 @@
 package io.tenure.schedules.jvm;
 
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.SynchronousQueue;
@@ -45,6 +46,10 @@ public final class JdkHooks {
       Object executor, Runnable task, long delay, TimeUnit unit) {
     SimulatedProcess owner = Scheduler.currentProcess();
     return Scheduler.after(unit.toNanos(delay), () -> owner.start("timer", task));
+  }
+
+  public static Executor delayedExecutor(long delay, TimeUnit unit) {
+    return task -> scheduleOnNewThread(null, task, delay, unit);
   }
 
   public static void timeOut(Object future, long delayNanos, Runnable task) {

@@ -103,6 +103,7 @@ final class Patches {
             ".*/ScheduledExecutorService.schedule\\(Ljava/lang/Runnable",
             jdk("scheduleOnNewThread")),
         replaceMethod("java/util/concurrent/CompletableFuture", "arrangeTimeout(", jdk("timeOut")),
+        redirectCalls(SERVER, ".*/CompletableFuture.delayedExecutor", jdk("delayedExecutor")),
         replaceMethod(JRAFT + "NodeManager", "add(", jdk("returnTrue")));
   }
 
