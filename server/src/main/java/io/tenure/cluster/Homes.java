@@ -1,8 +1,7 @@
 package io.tenure.cluster;
 
-import java.util.function.Consumer;
-import io.tenure.wire.Formats;
 import io.micrometer.core.instrument.Counter;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Question;
 import io.tenure.wire.TrialLease;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -63,7 +63,8 @@ public final class Homes {
    *
    * @param wasAskedFor whether a client chose the region. The home then does not follow its callers
    */
-  public void create(String object, int shard, boolean wasAskedFor, BooleanSupplier wanted, IntConsumer then) {
+  public void create(
+      String object, int shard, boolean wasAskedFor, BooleanSupplier wanted, IntConsumer then) {
     int generated = context.layout().generatedHome(object);
     if (generated != 0) {
       then.accept(context.layout().shardOf(generated, object));
@@ -71,12 +72,15 @@ public final class Homes {
     }
     share(
         new Lookup(object, true),
-        Question.newBuilder().setCreateHome(shard).setMayFollow(!wasAskedFor && context.layout().hasFormat(Formats.THIRD)),
+        Question.newBuilder()
+            .setCreateHome(shard)
+            .setMayFollow(!wasAskedFor && context.layout().hasFormat(Formats.THIRD)),
         new Waiter(wanted, then));
   }
 
   /** Whether a name's first home may follow its callers. A replica that is behind says no. */
-  public void findWhetherItMayFollow(String object, BooleanSupplier wanted, Consumer<Boolean> then) {
+  public void findWhetherItMayFollow(
+      String object, BooleanSupplier wanted, Consumer<Boolean> then) {
     Layout layout = context.layout();
     if (layout.generatedHome(object) != 0) {
       then.accept(layout.generatedHomeMayFollow(object));

@@ -1,10 +1,10 @@
 package io.tenure.coordinator;
 
-import io.tenure.coordinator.membership.DisplacedCallers;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
 import io.tenure.coordinator.membership.Census;
+import io.tenure.coordinator.membership.DisplacedCallers;
 import io.tenure.coordinator.membership.Distances;
 import io.tenure.coordinator.membership.FormatUpgrade;
 import io.tenure.coordinator.membership.ShrunkGroups;

@@ -1,22 +1,22 @@
 package io.tenure.edge;
 
-import java.time.Duration;
-import java.util.function.ObjIntConsumer;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import io.tenure.wire.Question;
-import io.tenure.wire.MoveStatus;
-import io.tenure.wire.MoveRequest;
-import io.tenure.wire.Lengths;
-import io.tenure.wire.Invitation;
-import io.tenure.wire.Formats;
-import io.tenure.wire.Following;
-import io.tenure.cluster.Layout;
-import io.tenure.cluster.Homes;
-import io.tenure.cluster.GroupClient;
-import io.tenure.cluster.Context;
 import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
+import io.tenure.cluster.Homes;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Following;
+import io.tenure.wire.Formats;
+import io.tenure.wire.Invitation;
+import io.tenure.wire.Lengths;
+import io.tenure.wire.MoveRequest;
+import io.tenure.wire.MoveStatus;
+import io.tenure.wire.Question;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Moves an object to this edge's region when its host says that most of its calls come from here.
@@ -57,7 +57,8 @@ public final class HomeFollower {
     int recent = Math.clamp(before.getRecentMoves() - forgotten, 0, MOST_DOUBLINGS);
     return seconds < FIRST_WAIT_SECONDS << recent
         ? Optional.empty()
-        : Optional.of(Following.newBuilder().setRecentMoves(recent + 1).setMovedMillis(nowMillis).build());
+        : Optional.of(
+            Following.newBuilder().setRecentMoves(recent + 1).setMovedMillis(nowMillis).build());
   }
 
   void consider(Invitation invitation) {
@@ -78,11 +79,13 @@ public final class HomeFollower {
     if (!context.layout().canServe()) {
       then.accept(Result.refusal(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet"));
     } else if (!context.layout().hasFormat(Formats.THIRD)) {
-      then.accept(Result.refusal(Code.REJECTED, "homes follow their callers only from format 3 on"));
+      then.accept(
+          Result.refusal(Code.REJECTED, "homes follow their callers only from format 3 on"));
     } else {
       var done = new CompletableFuture<Result>();
       done.thenAccept(then);
-      ByteString late = ByteString.copyFromUtf8("the object's shard has not confirmed it; ask again");
+      ByteString late =
+          ByteString.copyFromUtf8("the object's shard has not confirmed it; ask again");
       var timeout = new Result(Code.TIMEOUT, late, "", 0, /* mayHaveApplied= */ true);
       new Attempt(object, () -> done.complete(timeout)).letFollow(done);
     }
@@ -112,7 +115,10 @@ public final class HomeFollower {
           (status, shard) -> {
             Consumer<Boolean> moveIf =
                 mayFollow ->
-                    afterMove(status.getFollowing(), invitation.getSeconds(), context.loop().wallMillis())
+                    afterMove(
+                            status.getFollowing(),
+                            invitation.getSeconds(),
+                            context.loop().wallMillis())
                         .filter(_ -> mayFollow && !status.getIsLeaving())
                         .ifPresent(following -> moveHere(shard, status, following));
             if (status.getRequestedShard() == 0) {
@@ -158,7 +164,9 @@ public final class HomeFollower {
             if (status.hasFollowing()) {
               done.complete(new Result(Code.OK, ByteString.copyFromUtf8("{}"), "", 0, true));
             } else if (request.hasMoves() || status.getIsLeaving()) {
-              context.loop().after(POLL_NANOS, () -> letFollow(shard, MoveRequest.newBuilder(), done));
+              context
+                  .loop()
+                  .after(POLL_NANOS, () -> letFollow(shard, MoveRequest.newBuilder(), done));
             } else {
               MoveRequest.Builder stay = MoveRequest.newBuilder().setToShard(shard).setStays(true);
               stay.setMoves(status.getMoves()).setFollowing(Following.getDefaultInstance());

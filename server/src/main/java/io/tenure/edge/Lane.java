@@ -1,6 +1,5 @@
 package io.tenure.edge;
 
-import io.tenure.wire.Invitation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
@@ -29,6 +28,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Generations;
+import io.tenure.wire.Invitation;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Roster;
@@ -177,7 +177,10 @@ public final class Lane implements Receiver {
     } else if (!home.isEmpty() && !layout.regions().contains(home)) {
       return Result.refusal(Code.BAD_REQUEST, "Tenure-Home must be one of " + layout.regions());
     }
-    String name = home.isEmpty() ? layout.generateFollowingName(context.self().getRegion(), random) : layout.generateName(home, random);
+    String name =
+        home.isEmpty()
+            ? layout.generateFollowingName(context.self().getRegion(), random)
+            : layout.generateName(home, random);
     return new Result(
         Code.OK, ByteString.copyFromUtf8("{\"name\":\"" + name + "\"}"), "", 0, false);
   }

@@ -56,7 +56,12 @@ final class ObjectMover {
       var timeout = new Result(Code.TIMEOUT, late, "", 0, /* mayHaveApplied= */ true);
       context.loop().after(PATIENCE.toNanos(), () -> answer(timeout));
       // For a name that has a home, this only finds it.
-      homes.create(object, layout.homeForNew(object, home), /* wasAskedFor= */ true, () -> !isAnswered, this::lookAt);
+      homes.create(
+          object,
+          layout.homeForNew(object, home),
+          /* wasAskedFor= */ true,
+          () -> !isAnswered,
+          this::lookAt);
     }
   }
 

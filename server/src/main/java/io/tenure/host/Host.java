@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.host.usage.Invitations;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
@@ -22,6 +21,7 @@ import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.usage.HotObjects;
+import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;

@@ -1,23 +1,23 @@
 package io.tenure.simulation;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.ArrayList;
-import io.tenure.api.spi.JsonMapping;
-import io.tenure.edge.Result;
-import io.tenure.edge.Lane;
-import io.tenure.edge.Invocation;
-import io.tenure.edge.Code;
-import io.tenure.edge.Client;
-import io.tenure.wire.Formats;
-import io.tenure.cluster.Layout;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.cluster.Layout;
+import io.tenure.edge.Client;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Lane;
+import io.tenure.wire.Formats;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Objects that begin in region a, and are then called from region c, or from both. */
 class FollowingHomesTest {

@@ -1,13 +1,13 @@
 package io.tenure.coordinator.membership;
 
-import java.time.Duration;
-import java.util.OptionalLong;
-import java.util.List;
-import io.tenure.wire.Role;
-import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Formats;
-import io.tenure.wire.ClusterMap;
 import io.tenure.cluster.Layout;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Says in the map when some region's edges are all silent. That region's users then call through
@@ -46,6 +46,7 @@ public final class DisplacedCallers {
             .map(NodeInfo::getId)
             .filter(layout::isServing)
             .toList();
-    return !edges.isEmpty() && edges.stream().allMatch(it -> census.unheardNanos(it) > SILENCE.toNanos());
+    return !edges.isEmpty()
+        && edges.stream().allMatch(it -> census.unheardNanos(it) > SILENCE.toNanos());
   }
 }

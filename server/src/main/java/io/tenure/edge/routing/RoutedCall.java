@@ -334,7 +334,8 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     String region =
         invocation.home().isEmpty() ? router.context.self().getRegion() : invocation.home();
     int proposed = router.context.layout().homeForNew(object(), region);
-    router.homes.create(object(), proposed, !invocation.home().isEmpty(), () -> !isFinished(), this::settle);
+    router.homes.create(
+        object(), proposed, !invocation.home().isEmpty(), () -> !isFinished(), this::settle);
     int serving = router.context.layout().shardOf(proposed, object());
     ClaimAhead claim = ClaimAhead.newBuilder().setShard(serving).setObject(object()).build();
     router

@@ -1,16 +1,17 @@
 package io.tenure.host.usage;
 
-import java.time.Duration;
-import io.tenure.wire.Invitation;
-import io.tenure.wire.Formats;
-import io.tenure.wire.Call;
-import io.tenure.wire.Address;
-import io.tenure.cluster.Layout;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Address;
+import io.tenure.wire.Call;
+import io.tenure.wire.Formats;
+import io.tenure.wire.Invitation;
+import java.time.Duration;
 
 /** Tells an edge when an object would be better off in its region. That edge decides the rest. */
 public final class Invitations {
-  private static final long WINDOW_NANOS = Duration.ofSeconds(RemoteCallers.WINDOW_SECONDS).toNanos();
+  private static final long WINDOW_NANOS =
+      Duration.ofSeconds(RemoteCallers.WINDOW_SECONDS).toNanos();
 
   /** Between regions that are nearer than this, a move would gain too little. */
   private static final int LEAST_ROUND_TRIP_MILLIS = 10;

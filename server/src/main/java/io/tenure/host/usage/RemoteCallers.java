@@ -1,7 +1,7 @@
 package io.tenure.host.usage;
 
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Finds the objects that have been getting most of their calls from one other region.

@@ -1,6 +1,5 @@
 package io.tenure.security.peers;
 
-import io.tenure.wire.Invitation;
 import com.google.protobuf.Message;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Answer;
@@ -16,6 +15,7 @@ import io.tenure.wire.Echo;
 import io.tenure.wire.Events;
 import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
+import io.tenure.wire.Invitation;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.Leader;
 import io.tenure.wire.LossNotice;

@@ -105,7 +105,8 @@ public final class Partition implements Machine {
         nextEntry
             .addHomesBuilder()
             .setObject(question.getObject())
-            .setShard(question.getCreateHome()).setMayFollow(question.getMayFollow());
+            .setShard(question.getCreateHome())
+            .setMayFollow(question.getMayFollow());
       }
       if (question.hasNewHome()) {
         nextEntry

@@ -1,14 +1,15 @@
 package io.tenure.coordinator.membership;
 
-import java.util.List;
-import io.tenure.wire.Role;
-import io.tenure.wire.Report;
-import io.tenure.wire.NodeInfo;
-import io.tenure.wire.Formats;
-import io.tenure.wire.ClusterMap;
-import io.tenure.cluster.Layout;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Report;
+import io.tenure.wire.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class DisplacedCallersTest {
   private final List<NodeInfo> edges = List.of(edge("a1"), edge("b1"), edge("b2"));
@@ -41,6 +42,10 @@ class DisplacedCallersTest {
   }
 
   private static NodeInfo edge(String id) {
-    return NodeInfo.newBuilder().setId(id).setRegion(id.substring(0, 1)).addRoles(Role.EDGE).build();
+    return NodeInfo.newBuilder()
+        .setId(id)
+        .setRegion(id.substring(0, 1))
+        .addRoles(Role.EDGE)
+        .build();
   }
 }

@@ -1,11 +1,10 @@
 package io.tenure.host.usage;
 
-import java.util.SplittableRandom;
-import java.util.BitSet;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 /** Objects begin in region a. Each is called from a or b, and moves as soon as that is reported. */
 class RemoteCallersTest {
