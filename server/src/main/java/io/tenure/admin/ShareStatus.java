@@ -7,6 +7,7 @@ import io.tenure.wire.ShardLoad;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
 import io.tenure.wire.TransferOrder;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -31,9 +32,12 @@ public record ShareStatus(
     Map<String, Integer> sharesByRegion = new HashMap<>();
     for (Group home : layout.homes()) {
       sharesByRegion.merge(home.getHome(), Shares.COUNT, Integer::sum);
-      for (int share = 0; share < Shares.COUNT; share++) {
-        sharesByShard.merge(layout.shardOfShare(home.getId(), share), 1, Integer::sum);
-      }
+      BitSet gone = ShareTables.all();
+      gone.andNot(ShareTables.kept(home.getShareTable()));
+      sharesByShard.merge(home.getId(), Shares.COUNT - gone.cardinality(), Integer::sum);
+      gone.stream()
+          .map(share -> layout.shardOfShare(home.getId(), share))
+          .forEach(shard -> sharesByShard.merge(shard, 1, Integer::sum));
     }
     Map<Integer, ShardLoad> loads = new HashMap<>();
     overview.getLoadsList().forEach(load -> loads.put(load.getShard(), load));

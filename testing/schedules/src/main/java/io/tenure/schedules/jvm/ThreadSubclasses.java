@@ -1,6 +1,6 @@
 package io.tenure.schedules.jvm;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 
@@ -9,8 +9,8 @@ import java.util.concurrent.locks.LockSupport;
  * A simulated thread runs its code, and stands in for it wherever patched code asks.
  */
 public final class ThreadSubclasses {
-  private static final Map<Thread, Thread> STAND_INS = new IdentityHashMap<>();
-  private static final Map<Thread, Thread> ORIGINALS = new IdentityHashMap<>();
+  private static final Map<Thread, Thread> STAND_INS = new HashMap<>();
+  private static final Map<Thread, Thread> ORIGINALS = new HashMap<>();
 
   private ThreadSubclasses() {}
 
