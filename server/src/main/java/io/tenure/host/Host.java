@@ -21,6 +21,7 @@ import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.usage.HotObjects;
+import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
@@ -87,6 +88,7 @@ public final class Host implements Receiver {
   private final WakeUps wakeUps;
   private final MethodMeters.Index methodMeters;
   private final HotObjects hotObjects;
+  private final Invitations invitations;
   private final LongSupplier clock;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
   private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
@@ -144,6 +146,7 @@ public final class Host implements Receiver {
             fence);
     this.admission = new HostAdmission(shared, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
+    this.invitations = new Invitations(context);
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
     this.guesses = new GuessCheck(shared, this::residenceOf);
@@ -368,7 +371,7 @@ public final class Host implements Receiver {
       var request =
           new Request(edge, call, typeName, work, this::finish, admission.deadlineOf(edge, call));
       request.bind(type, mistake);
-      observe(request);
+      observe(edge, request);
       admission.schedule(request);
     }
   }
@@ -424,11 +427,13 @@ public final class Host implements Receiver {
     return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
   }
 
-  private void observe(Request request) {
+  private void observe(Address edge, Request request) {
     Call call = request.call;
     if (!request.isJoin() && request.mistake() == null) {
       request.measure(methodMeters.of(request.typeName, call.getMethod()), clock);
-      hotObjects.count(call.getObject());
+      if (hotObjects.count(call.getObject())) {
+        invitations.count(edge, call);
+      }
     }
     if (call.hasTrace()) {
       request.traceWith(context.tracing());
@@ -501,6 +506,7 @@ public final class Host implements Receiver {
     shared.fence().tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
+    invitations.tick();
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);

@@ -15,6 +15,7 @@ import io.tenure.wire.Echo;
 import io.tenure.wire.Events;
 import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
+import io.tenure.wire.Invitation;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.Leader;
 import io.tenure.wire.LossNotice;
@@ -105,6 +106,7 @@ public final class MessageRules {
     allow(Reply.class, HOST);
     allow(Events.class, HOST);
     allow(Suspended.class, HOST);
+    allow(Invitation.class, HOST);
     allow(PresenceView.class, HOST);
     allow(ClaimAhead.class, EDGE.or(HOST));
     allow(Unsubscribe.class, EDGE.or(HOST));
