@@ -21,6 +21,7 @@ import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.usage.HotObjects;
+import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
@@ -42,6 +43,7 @@ import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
@@ -86,6 +88,7 @@ public final class Host implements Receiver {
   private final WakeUps wakeUps;
   private final MethodMeters.Index methodMeters;
   private final HotObjects hotObjects;
+  private final Invitations invitations;
   private final LongSupplier clock;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
   private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
@@ -143,6 +146,7 @@ public final class Host implements Receiver {
             fence);
     this.admission = new HostAdmission(shared, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
+    this.invitations = new Invitations(context);
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
     this.guesses = new GuessCheck(shared, this::residenceOf);
@@ -154,6 +158,13 @@ public final class Host implements Receiver {
         .every(EXPIRY_SWEEP, () -> residences.values().forEach(ShardClient::dropExpiredCalls));
     context.loop().after(LONGEST_START.toNanos(), () -> isStarting = false);
     context.loop().every(Duration.ofSeconds(TRAFFIC_SECONDS), this::measureTraffic);
+  }
+
+  /** Says which of a {@link HostDispatcher}'s hosts this is. Call it before the first tick. */
+  public void serveLoop(int number, int loops) {
+    for (int share = 0; share < Shares.COUNT; share++) {
+      shared.loopShares().set(share, Shares.loopOf(share, loops) == number);
+    }
   }
 
   /** Lets the host see how many messages wait for its loop. Call it on that loop. */
@@ -288,7 +299,12 @@ public final class Host implements Receiver {
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
-      case Answer answer -> shared.asker().answered(answer);
+      case Answer answer -> {
+        if (answer.hasLook()) {
+          shared.fence().heard(answer.getLook());
+        }
+        shared.asker().answered(answer);
+      }
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->
           shared.subscriptions().remove(new Subscriptions.Id(from, end.getSubscription()));
@@ -355,7 +371,7 @@ public final class Host implements Receiver {
       var request =
           new Request(edge, call, typeName, work, this::finish, admission.deadlineOf(edge, call));
       request.bind(type, mistake);
-      observe(request);
+      observe(edge, request);
       admission.schedule(request);
     }
   }
@@ -411,11 +427,13 @@ public final class Host implements Receiver {
     return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
   }
 
-  private void observe(Request request) {
+  private void observe(Address edge, Request request) {
     Call call = request.call;
     if (!request.isJoin() && request.mistake() == null) {
       request.measure(methodMeters.of(request.typeName, call.getMethod()), clock);
-      hotObjects.count(call.getObject());
+      if (hotObjects.count(call.getObject())) {
+        invitations.count(edge, call);
+      }
     }
     if (call.hasTrace()) {
       request.traceWith(context.tracing());
@@ -476,6 +494,10 @@ public final class Host implements Receiver {
         // The cluster is being founded, so its stores have nothing to catch up with.
         shared.claimPolicy().awaitHomeLeaders(false);
       }
+      layout.map().getRetiredShardsList().stream()
+          .map(shard -> residences.remove(shard.getId()))
+          .filter(Objects::nonNull)
+          .forEach(ShardClient::shardRetired);
       layout.groups(Group.Kind.SHARD).stream()
           .filter(shard -> shard.getHostsList().contains(context.self().getId()))
           .forEach(shard -> residenceOf(shard.getId()));
@@ -484,6 +506,7 @@ public final class Host implements Receiver {
     shared.fence().tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
+    invitations.tick();
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);

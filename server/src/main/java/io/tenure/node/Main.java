@@ -4,6 +4,7 @@ import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
+import io.tenure.admin.MoveSharesCommand;
 import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.SqlCommand;
 import io.tenure.admin.StatusCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
       DeployCommand.class,
       DrainCommand.class,
       RemoveCommand.class,
+      MoveSharesCommand.class,
       VouchCommand.class,
       DeadLettersCommand.class,
       SqlCommand.class,

@@ -1,22 +1,26 @@
 package io.tenure.store.shard;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Lease;
-import io.tenure.wire.Operation;
+import io.tenure.wire.LeaseOrBuilder;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Every object's lease. Each commit is checked against one, so the recent ones stay in memory. */
 final class Leases {
+  private static final byte[] ALONE = {};
+
   /** A lease that the entry which is being applied has looked at. */
   private static final class Open {
     byte[] row;
-    Lease lease;
+    Lease.Builder lease;
     boolean isChanged;
   }
 
@@ -31,17 +35,29 @@ final class Leases {
 
   /** As the entry that is being applied has left it so far. */
   Lease of(String object) {
+    return open(object).lease.build();
+  }
+
+  /** The same without a copy, so it follows later edits. */
+  LeaseOrBuilder view(String object) {
     return open(object).lease;
   }
 
+  /** Changes to the result are changes to the lease, until the entry ends. */
+  Lease.Builder edit(String object) {
+    Open held = open(object);
+    held.isChanged = true;
+    return held.lease;
+  }
+
   /** Looks at the leases that a batch will need, which is quicker for all together. */
-  void openAll(List<Operation> operations) {
+  void openAll(List<LoggedBatch.Step> operations) {
     byte[][] rows = new byte[operations.size()][];
-    Arrays.setAll(rows, i -> Rows.lease(operations.get(i).getObject()));
+    Arrays.setAll(rows, i -> Rows.lease(operations.get(i).object()));
     cache.prefetch(rows);
     for (int i = 0; i < rows.length; i++) {
-      String object = operations.get(i).getObject();
-      if (operations.get(i).hasCommit() && !open.containsKey(object)) {
+      String object = operations.get(i).object();
+      if (operations.get(i).commit() != null && !open.containsKey(object)) {
         open(object, rows[i]);
       }
     }
@@ -50,6 +66,17 @@ final class Leases {
   /** As of the last commit. */
   Lease committed(String object) {
     return read(Rows.lease(object));
+  }
+
+  /** The same, for a lease that an entry will soon need. */
+  Lease keepCommitted(String object) {
+    byte[] row = Rows.lease(object);
+    byte[] value = cache.get(row);
+    if (value == null) {
+      value = Objects.requireNonNullElse(table.get(row), new byte[0]);
+      cache.put(row, value);
+    }
+    return Records.parse(Lease.parser(), value);
   }
 
   /** Reading a row leaves it in the table's own cache. */
@@ -71,9 +98,10 @@ final class Leases {
     return Records.parse(Lease.parser(), table.get(Rows.lease(object)));
   }
 
+  /** An empty lease deletes the row. */
   void put(String object, Lease lease) {
     Open held = open(object);
-    held.lease = lease;
+    held.lease = lease.toBuilder();
     held.isChanged = true;
   }
 
@@ -81,8 +109,8 @@ final class Leases {
   void stage() {
     for (Open held : open.values()) {
       if (held.isChanged) {
-        byte[] value = held.lease.toByteArray();
-        table.put(held.row, value);
+        byte[] value = held.lease.build().toByteArray();
+        table.putIn(held.row, ALONE, value.length == 0 ? null : value);
         cache.put(held.row, value);
       }
     }
@@ -98,13 +126,25 @@ final class Leases {
   private Open open(String object, byte[] row) {
     var held = new Open();
     held.row = row;
-    held.lease = read(row);
+    held.lease = Lease.newBuilder();
+    byte[] stored = find(row);
+    if (stored != null) {
+      try {
+        held.lease.mergeFrom(stored);
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException("a stored record is unreadable", e);
+      }
+    }
     open.put(object, held);
     return held;
   }
 
   private Lease read(byte[] row) {
+    return Records.parse(Lease.parser(), find(row));
+  }
+
+  private byte[] find(byte[] row) {
     byte[] cached = cache.get(row);
-    return Records.parse(Lease.parser(), cached != null ? cached : table.get(row));
+    return cached != null ? cached : table.get(row);
   }
 }

@@ -5,18 +5,21 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
+import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.Operation;
+import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -34,14 +37,19 @@ final class Ledger {
 
   final ObjectImporter importer;
   final MoveRules moves;
+  final ShardShares shares;
+  final TransferRules transfers;
+  final TappedTable tap;
   private final Table table;
   final Leases leases;
-  private final Heirs heirs;
+  final Heirs heirs;
 
-  Ledger(Table table, int eventsKept, LongSupplier leaseCacheBytes) {
-    this.table = table;
+  Ledger(Table untapped, int eventsKept, LongSupplier leaseCacheBytes) {
+    this.tap = new TappedTable(untapped);
+    this.table = tap;
+    this.shares = new ShardShares(table);
     this.tenancies = new Tenancies(table);
-    this.heirs = new Heirs(tenancies);
+    this.heirs = new Heirs(table, tenancies);
     this.contents = new Contents(table, eventsKept);
     this.keys = new KeyRecords(table);
     this.alarms = new AlarmIndex(table);
@@ -50,6 +58,8 @@ final class Ledger {
     this.leases = new Leases(table, leaseCacheBytes);
     this.importer = new ObjectImporter(table, leases, keys, alarms, names, deadLetters);
     this.moves = new MoveRules(table, this, leases, heirs);
+    this.transfers = new TransferRules(table, this);
+    alarms.hide(transfers::hides);
   }
 
   /** The verdict on a batch that no later log entry could change, if there is one yet. */
@@ -66,7 +76,8 @@ final class Ledger {
   }
 
   /** Takes all of a batch or none of it. A resend changes nothing, and renews nothing. */
-  Verdict apply(Batch batch) {
+  Verdict apply(LoggedBatch logged) {
+    Batch batch = logged.outline();
     TenancyRecord tenancy = tenancies.find(batch.getTenancy());
     if (tenancy == null) {
       return Verdict.TENANCY_ENDED;
@@ -77,47 +88,78 @@ final class Ledger {
     if (batch.getNumber() > tenancy.getLastBatch() + 1) {
       return Verdict.GAP;
     }
-    if (!BatchCheck.canBeApplied(batch)) {
+    if (!BatchCheck.canBeApplied(logged)) {
       return Verdict.FENCED;
     }
-    leases.openAll(batch.getOperationsList());
-    if (!passesFence(batch)) {
+    leases.openAll(logged.steps());
+    if (!passesFence(logged.steps(), tenancy)) {
       return Verdict.FENCED;
     }
     tenancies.renew(tenancy, batch.getNumber());
-    for (Operation operation : batch.getOperationsList()) {
-      String object = operation.getObject();
-      switch (operation.getKindCase()) {
-        case COMMIT -> write(object, operation.getCommit(), leases.of(object));
+    for (LoggedBatch.Step step : logged.steps()) {
+      String object = step.object();
+      Operation operation = step.other();
+      switch (step.commit() != null ? Operation.KindCase.COMMIT : operation.getKindCase()) {
+        case COMMIT -> write(object, step.commit());
         case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
         case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
+        case TAKE_SHARES -> heirs.take(batch.getTenancy(), operation.getTakeShares());
+        case SUCCEED_TO_SHARES ->
+            heirs.succeedTo(batch.getTenancy(), operation.getSucceedToShares());
         case KIND_NOT_SET -> throw new IllegalStateException("an operation of a later version");
       }
     }
     return Verdict.APPLIED;
   }
 
-  private boolean passesFence(Batch batch) {
-    // The sequence that each object has reached within the batch; -1 once its lease has changed.
-    Map<String, Long> reached = HashMap.newHashMap(batch.getOperationsCount());
-    for (Operation operation : batch.getOperationsList()) {
-      String object = operation.getObject();
-      if (!operation.hasCommit()) {
-        reached.put(object, -1L);
-        continue;
+  /** Where an object's commits have got to within one batch. */
+  private record Position(long epoch, long sequence) {
+    /** The tenancy does not hold the lease, or cannot know that it does. */
+    static final Position NOWHERE = new Position(-1, -1);
+
+    boolean isFollowedBy(LoggedCommit commit) {
+      return sequence >= 0 && commit.epoch() == epoch && commit.sequence() == sequence + 1;
+    }
+  }
+
+  private boolean passesFence(List<LoggedBatch.Step> steps, TenancyRecord tenancy) {
+    Map<String, Position> reached = HashMap.newHashMap(steps.size());
+    for (LoggedBatch.Step step : steps) {
+      String object = step.object();
+      long inheritedEpoch = step.other().getClaim().getInheritedEpoch();
+      Position position = reached.get(object);
+      LoggedCommit commit = step.commit();
+      if (commit != null) {
+        if (!(position != null ? position : positionOf(object, tenancy)).isFollowedBy(commit)) {
+          return false;
+        }
+        reached.put(object, new Position(commit.epoch(), commit.sequence()));
+      } else if (inheritedEpoch != 0) {
+        Lease lease = leases.of(object);
+        if (position != null
+            || !inherits(tenancy, object, lease)
+            || inheritedEpoch != nextEpoch(lease, tenancy)) {
+          return false;
+        }
+        reached.put(object, new Position(inheritedEpoch, lease.getSequence()));
+      } else {
+        reached.put(object, Position.NOWHERE);
       }
-      Commit commit = operation.getCommit();
-      Lease lease = leases.of(object);
-      long sequence = reached.getOrDefault(object, lease.getSequence());
-      if (!holds(lease, batch.getTenancy(), commit.getEpoch())
-          || sequence < 0
-          || commit.getSequence() != sequence + 1) {
-        return false;
-      }
-      reached.put(object, commit.getSequence());
     }
     return true;
+  }
+
+  private Position positionOf(String object, TenancyRecord tenancy) {
+    LeaseOrBuilder lease = leases.view(object);
+    return lease.getTenancy() == tenancy.getId()
+        ? new Position(lease.getEpoch(), lease.getSequence())
+        : Position.NOWHERE;
+  }
+
+  private boolean inherits(TenancyRecord tenancy, String object, Lease lease) {
+    TenancyRecord heir = heirs.heirTo(object, lease);
+    return heir != null && heir.getId() == tenancy.getId() && !MoveRules.isBlocked(lease);
   }
 
   private static boolean holds(Lease lease, long tenancy, long epoch) {
@@ -126,24 +168,41 @@ final class Ledger {
 
   private void claim(String object, long claimant, Claim claim) {
     Lease lease = leases.of(object);
-    if (MoveRules.isBlocked(lease)) {
+    TenancyRecord heir = heirs.heirTo(object, lease);
+    boolean isOrphan = heirs.isOrphan(lease);
+    boolean isAnothers = lease.getTenancy() != 0 && lease.getTenancy() != claimant && !isOrphan;
+    if (isBlocked(object, lease) || isAnothers || (heir != null && heir.getId() != claimant)) {
+      assert claim.getInheritedEpoch() == 0 : "the fence passes only an inherited claim that wins";
       return;
-    } else if (heirs.isOrphan(lease)) {
-      TenancyRecord heir = heirs.heirTo(object);
-      if (heir != null && heir.getId() != claimant) {
-        return;
-      } else if (heir == null && claim.getWantsShare()) {
-        heirs.grant(claimant, object);
-      }
-    } else if (lease.getTenancy() != 0 && lease.getTenancy() != claimant) {
-      return;
+    }
+    if (isOrphan && claim.getWantsShare()) {
+      heirs.takeOrphans(claimant, object);
     }
     leases.put(object, claimed(lease, tenancies.find(claimant)).build());
   }
 
+  /**
+   * Whether the object has left, or is in a part of a move or a transfer in which it cannot run.
+   */
+  private boolean isBlocked(String object, Lease lease) {
+    return MoveRules.isBlocked(lease) || shares.isGone(object) || transfers.blocks(object, lease);
+  }
+
   private static Lease.Builder claimed(Lease lease, TenancyRecord claimant) {
-    long lastEpoch = Math.max(lease.getEpoch(), claimant.getTerms().getEpochFloor());
-    return lease.toBuilder().setTenancy(claimant.getId()).setEpoch(lastEpoch + 1);
+    return lease.toBuilder().setTenancy(claimant.getId()).setEpoch(nextEpoch(lease, claimant));
+  }
+
+  private static long nextEpoch(Lease lease, TenancyRecord claimant) {
+    return Math.max(lease.getEpoch(), claimant.getTerms().getEpochFloor()) + 1;
+  }
+
+  /** Frees a tenancy's leases and passes on its shares, unless a later batch has renewed it. */
+  void end(long tenancy, long lastBatch) {
+    TenancyRecord before = tenancies.find(tenancy);
+    tenancies.end(tenancy, lastBatch);
+    if (before != null && tenancies.find(tenancy) == null) {
+      heirs.ended(before);
+    }
   }
 
   private void release(String object, long tenancy, long epoch) {
@@ -156,37 +215,40 @@ final class Ledger {
     }
   }
 
-  private void write(String object, Commit commit, Lease lease) {
-    Lease.Builder next = lease.toBuilder().setSequence(commit.getSequence());
+  private void write(String object, LoggedCommit commit) {
+    Lease.Builder next = leases.edit(object).setSequence(commit.sequence());
     contents.write(object, commit, next);
     alarms.update(object, commit, next);
     names.update(object, commit, next);
     deadLetters.update(object, commit, next);
     if (commit.hasKey()) {
-      keys.add(object, commit.getKey(), next);
+      keys.add(object, commit.key(), next);
     }
-    if (commit.hasStrikes()) {
-      next.setStrikes(commit.getStrikes());
+    if (commit.rest().hasStrikes()) {
+      next.setStrikes(commit.rest().getStrikes());
     }
-    leases.put(object, next.build());
-    if (lease.getLeavingTo() != 0) {
-      moves.note(object, lease, commit);
+    if (next.getLeavingTo() != 0) {
+      moves.note(object, next, commit.toMessage());
     }
   }
 
   /** Ends a log entry, and makes what it did readable. */
   void commit(long index) {
     tenancies.stage();
+    heirs.stage();
     leases.stage();
     table.commit(index);
   }
 
   /** Who holds an object now. */
   ClaimResult.Builder describe(String object) {
-    Lease lease = leases.committed(object);
+    if (shares.isGone(object)) {
+      Lease.Builder forward = Lease.newBuilder().setMovedTo(shares.forwardOf(object));
+      return ClaimResult.newBuilder().setObject(object).setLease(forward);
+    }
+    Lease lease = lease(object);
     TenancyRecord holder = tenancies.find(lease.getTenancy());
-    TenancyRecord heir =
-        heirs.isOrphan(lease) && !MoveRules.isBlocked(lease) ? heirs.heirTo(object) : null;
+    TenancyRecord heir = MoveRules.isBlocked(lease) ? null : heirs.heirTo(object, lease);
     return ClaimResult.newBuilder()
         .setHeir(heir == null ? "" : heir.getHost())
         .setObject(object)
@@ -195,45 +257,52 @@ final class Ledger {
   }
 
   Lease lease(String object) {
-    return leases.committed(object);
+    return transfers.shown(leases.committed(object));
   }
 
   /**
-   * Has the leases that a batch claims fetched from disk while it goes through the log. Those that
-   * its tenancy has inherited are passed on, from another thread, as the claims will leave them.
-   * The batch must not be {@linkplain #settled settled}.
+   * Has the leases that a batch claims fetched from disk while it goes through the log.
+   *
+   * @param onAnothers takes each claimed object that another heir must give up first, and that
+   *     heir's host. It is called on any thread, or never
    */
-  void prepare(Batch batch, Consumer<List<ClaimResult>> onInherited) {
-    TenancyRecord claimant = tenancies.find(batch.getTenancy());
-    List<String> inShares = new ArrayList<>();
-    List<String> others = new ArrayList<>();
+  void prepare(Batch batch, BiConsumer<String, String> onAnothers) {
+    List<String> claimed = new ArrayList<>(0);
+    List<String> inOthersShares = new ArrayList<>(0);
     for (Operation operation : batch.getOperationsList()) {
-      if (operation.hasClaim()) {
-        String object = operation.getObject();
-        (claimant != null && Heirs.inherits(claimant, object) ? inShares : others).add(object);
+      if (operation.hasClaim() && operation.getClaim().getInheritedEpoch() == 0) {
+        TenancyRecord heir = heirs.heirOf(Shares.of(operation.getObject()));
+        boolean isAnothers = heir != null && heir.getId() != batch.getTenancy();
+        (isAnothers ? inOthersShares : claimed).add(operation.getObject());
       }
     }
-    leases.fetchAhead(others);
-    if (!inShares.isEmpty()) {
-      // Only the heir can change an orphan, so one that is read later is still as it is now.
-      Predicate<Lease> isOrphan = heirs.orphansAsOfNow().and(lease -> !MoveRules.isBlocked(lease));
-      leases.readAside(
-          inShares,
-          found ->
-              onInherited.accept(
-                  IntStream.range(0, found.size())
-                      .filter(i -> isOrphan.test(found.get(i)))
-                      .mapToObj(i -> inherited(inShares.get(i), found.get(i), claimant))
-                      .toList()));
+    leases.fetchAhead(claimed);
+    if (!inOthersShares.isEmpty()) {
+      findFree(inOthersShares, onAnothers);
     }
   }
 
-  private static ClaimResult inherited(String object, Lease lease, TenancyRecord heir) {
-    return ClaimResult.newBuilder()
-        .setObject(object)
-        .setLease(claimed(lease, heir).clearSmallState())
-        .setState(StateRows.inLease(lease))
-        .build();
+  private void findFree(List<String> objects, BiConsumer<String, String> onFree) {
+    Set<Long> alive =
+        tenancies.alive().stream().map(TenancyRecord::getId).collect(Collectors.toSet());
+    List<String> hosts = objects.stream().map(it -> heirs.heirOf(Shares.of(it)).getHost()).toList();
+    leases.readAside(
+        objects,
+        found ->
+            IntStream.range(0, found.size())
+                .filter(i -> !alive.contains(found.get(i).getTenancy()))
+                .filter(i -> !MoveRules.isBlocked(found.get(i)))
+                .forEach(i -> onFree.accept(objects.get(i), hosts.get(i))));
+  }
+
+  /** The lease as the tenancy's claim will leave it. Empty unless that claim is certain to win. */
+  Optional<ClaimResult.Builder> inheritance(String object, Lease lease, TenancyRecord tenancy) {
+    return heirs.mayLookAt(object, tenancy.getId()) && inherits(tenancy, object, lease)
+        ? Optional.of(
+            ClaimResult.newBuilder()
+                .setObject(object)
+                .setLease(claimed(lease, tenancy).clearSmallState()))
+        : Optional.empty();
   }
 
   /** Says on another thread whether the name has ever had a lease here. It may also never say. */

@@ -7,7 +7,6 @@ import com.google.protobuf.Message;
 import io.tenure.loop.Loop;
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Records;
 import io.tenure.raft.api.Scans;
 import io.tenure.raft.api.Watchers;
 import io.tenure.wire.Address;
@@ -32,6 +31,7 @@ import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -56,9 +56,12 @@ public final class Shard implements Machine {
   private final AlarmScheduler alarms;
   private final BackupRequests backups;
   private final Moves moves;
+  private final Transfers transfers;
   private final HomeProofs homes;
   private final UnusedNames unused;
+  private final Looks looks;
   private final TenancyAdmission admission;
+  private final ShareSurvey survey;
   private final DeploymentMark mark;
   private long lastTickNanos;
 
@@ -97,7 +100,11 @@ public final class Shard implements Machine {
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
     this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
+    this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
+    this.transfers =
+        new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
     this.admission = new TenancyAdmission(ledger.tenancies, loop);
+    this.survey = new ShareSurvey(parts, ledger.shares);
     this.mark = new DeploymentMark(parts.table(), leadership, batcher, ledger.tenancies);
     this.queries =
         new Queries(
@@ -126,6 +133,10 @@ public final class Shard implements Machine {
     return ledger.deadLetters::count;
   }
 
+  public ShareReporter shareReporter() {
+    return survey;
+  }
+
   @Override
   public void receive(Address from, Message message) {
     switch (message) {
@@ -134,6 +145,11 @@ public final class Shard implements Machine {
       case Question question when mark.takes(question) -> mark.consider(from, question);
       case Question question when BackupRequests.includes(question) ->
           backups.consider(from, question);
+      case Question question when ledger.shares.forwards(question) -> forward(from, question);
+      case Question question when Transfers.includes(question) ->
+          transfers.consider(from, question);
+      case Question question when transfers.holdsBack(question) ->
+          leadership.decline(from, question);
       case Question question when question.hasTrialLease() ->
           unused.trials.consider(from, question);
       case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
@@ -173,30 +189,31 @@ public final class Shard implements Machine {
     } else {
       Command.Builder command = unused.commandFor(host.node(), batch, reservations);
       switch (batcher.offer(command, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
-        // Only a claim that is in the log is certain to win, and may be answered early.
-        case LOGGED -> ledger.prepare(command.getBatch(), earlyAnswerTo(host, batch));
+        // An heir that is asked now has made way by the time that the claim is repeated.
+        case LOGGED -> ledger.prepare(command.getBatch(), this::askHeirToMakeWay);
         case LOGGED_BEFORE -> {}
         case FOLLOWS_GAP -> report(host.node(), batch, Verdict.GAP);
       }
     }
   }
 
-  /** Says how far this replica has got now, since the host must judge whether that is enough. */
-  private Consumer<List<ClaimResult>> earlyAnswerTo(Address host, Batch batch) {
-    long index = parts.table().appliedIndex();
-    long lastAppliedBatch = ledger.tenancies.lastBatchOf(batch.getTenancy());
-    // The claim of a name that was never written may have been put off, and is not certain to win.
-    boolean needsCommit = homes.areRequired();
-    return inherited -> {
-      List<ClaimResult> claims =
-          inherited.stream().filter(it -> !needsCommit || it.getLease().getSequence() > 0).toList();
-      if (!claims.isEmpty()) {
-        BatchResult.Builder early = resultOf(batch, Verdict.INHERITED).addAllClaims(claims);
-        parts
-            .outbox()
-            .send(host, early.setIndex(index).setLastAppliedBatch(lastAppliedBatch).build());
-      }
-    };
+  /** The asker names the index of all that it knows to be applied, so no answer misses that. */
+  private void look(Address host, Question question) {
+    long tenancy = question.getLook().getTenancy();
+    if (parts.table().appliedIndex() < question.getMinIndex()) {
+      leadership.decline(host, question);
+    } else if (Looks.isSound(question.getLook()) && !isAnothers(tenancy, host)) {
+      looks.answer(
+          host,
+          question,
+          inherited -> {
+            BatchResult.Builder result =
+                resultOf(Batch.newBuilder().setTenancy(tenancy).build(), Verdict.INHERITED)
+                    .setIndex(parts.table().appliedIndex())
+                    .addAllClaims(inherited);
+            answer(host, question, Answer.newBuilder().setLook(result).build());
+          });
+    }
   }
 
   private BatchResult.Builder resultOf(Batch batch, Verdict verdict) {
@@ -222,6 +239,8 @@ public final class Shard implements Machine {
     } else if (!leadership.leads() && !question.hasReadEvents()) {
       // Events never change, so any replica that has them may hand them out.
       leadership.decline(asker, question);
+    } else if (question.hasLook()) {
+      look(asker, question);
     } else if (question.hasConfirmHome()) {
       batcher.afterNextEntry(() -> sayWhetherInUse(asker, question));
     } else if (question.hasOpenTenancy()
@@ -254,9 +273,17 @@ public final class Shard implements Machine {
   }
 
   private void query(Address asker, Question question) {
-    if (!queries.answer(asker, question, it -> answer(asker, question, it.build()))) {
+    Consumer<Answer.Builder> reply =
+        ledger.shares.unlessChanged(it -> answer(asker, question, it.build()));
+    if (ledger.shares.forwards(question)) {
+      forward(asker, question);
+    } else if (!queries.answer(asker, question, reply)) {
       leadership.decline(asker, question);
     }
+  }
+
+  private void forward(Address asker, Question question) {
+    leadership.answer(asker, question.getId(), ledger.shares.forward(question.getObject()));
   }
 
   private void sayWhetherInUse(Address asker, Question question) {
@@ -272,14 +299,15 @@ public final class Shard implements Machine {
         fits ? answer.toBuilder() : Answer.newBuilder().setDeclined(Leader.getDefaultInstance()));
   }
 
-  /** A batch that is still on its way voids this end, and the host then asks again. */
+  /** A batch that has yet to arrive voids this end, and the host then asks again. */
   private void endEarly(Address host, Question question) {
     TenancyRecord tenancy = ledger.tenancies.find(question.getEndTenancy());
     if (tenancy == null) {
       leadership.answer(host, question.getId(), Answer.newBuilder());
     } else if (!isAnothers(tenancy.getId(), host)) {
+      long lastBatch = Math.max(tenancy.getLastBatch(), batcher.lastLogged(tenancy.getId()));
       Command.End.Builder end =
-          Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(tenancy.getLastBatch());
+          Command.End.newBuilder().setTenancy(tenancy.getId()).setLastBatch(lastBatch);
       batcher.add(Command.newBuilder().setEnd(end));
       leadership.decline(host, question);
     }
@@ -287,15 +315,18 @@ public final class Shard implements Machine {
 
   @Override
   public void apply(long index, ByteString bytes) {
-    ShardEntry entry = Records.parse(ShardEntry.parser(), bytes);
+    LoggedEntry logged = LoggedEntry.of(bytes);
+    ShardEntry entry = logged.outline();
+    Iterator<LoggedBatch> batches = logged.batches().iterator();
     List<Runnable> answers = new ArrayList<>();
     boolean mayHaveEnded = false;
     ledger.keys.useFormat(entry.getFormat());
+    ledger.moves.useFormat(entry.getFormat());
     for (Command command : entry.getCommandsList()) {
       String host = command.getHost();
       switch (command.getKindCase()) {
         case BATCH -> {
-          Verdict verdict = ledger.apply(command.getBatch());
+          Verdict verdict = ledger.apply(batches.next());
           if (verdict == Verdict.GAP) {
             batcher.forget(command.getBatch().getTenancy());
           }
@@ -309,7 +340,7 @@ public final class Shard implements Machine {
           answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
         }
         case END -> {
-          ledger.tenancies.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
+          ledger.end(command.getEnd().getTenancy(), command.getEnd().getLastBatch());
           batcher.tenanciesEnded(id -> ledger.tenancies.find(id) == null);
           mayHaveEnded = true;
         }
@@ -317,6 +348,7 @@ public final class Shard implements Machine {
         case RAISE_MARK -> mark.raise(command.getRaiseMark());
         case IMPORT_PAGE -> answers.add(backups.applyImport(command));
         case MOVE -> ledger.moves.apply(command.getMove());
+        case TRANSFER -> ledger.transfers.apply(parts.group(), command.getTransfer());
         case SNAPSHOT -> backups.applyOrder(command.getSnapshot());
         case KIND_NOT_SET -> throw new IllegalStateException("a command of a later version");
       }
@@ -325,6 +357,7 @@ public final class Shard implements Machine {
     backups.entryApplied();
     batcher.applied(entry);
     moves.entryApplied();
+    transfers.entryApplied();
     unused.trials.applied(entry.getTerm(), entry.getTrialLeasesList());
     observe(parts.log().lastArrivalNanos(loop.nanoTime()));
     if (leadership.leads()) {
@@ -360,8 +393,11 @@ public final class Shard implements Machine {
             .setCommitMillis((int) NANOSECONDS.toMillis(batcher.commitNanos()))
             .setPace(batcher.pace())
             .setLeaderNanos(loop.nanoTime());
+    ledger.heirs.describe(batch.getTenancy(), result);
     for (Operation operation : batch.getOperationsList()) {
-      if (verdict == Verdict.APPLIED && operation.hasClaim()) {
+      if (verdict == Verdict.APPLIED
+          && operation.hasClaim()
+          && operation.getClaim().getInheritedEpoch() == 0) {
         result.addClaims(outcomeOf(operation, host, batch.getTenancy()));
       }
     }
@@ -375,6 +411,8 @@ public final class Shard implements Machine {
     homes.explain(outcome, won);
     if (won && outcome.getLease().getSequence() > 0) {
       outcome.setState(StateRows.inLease(ledger.lease(object)));
+      outcome.addAllKeys(
+          looks.findKeys(object, claim.getClaim().getKeysList(), outcome.getLease()));
     } else if (!won && claim.getClaim().getContests() && !outcome.getHolder().isEmpty()) {
       boolean insists = claim.getClaim().getInsists();
       if (insists) {
@@ -382,9 +420,14 @@ public final class Shard implements Machine {
       }
       contest(outcome.getHolder(), Contested.newBuilder().setObject(object).setInsists(insists));
     } else if (!outcome.getHeir().isEmpty()) {
-      contest(outcome.getHeir(), Contested.newBuilder().setObject(object).setIsShare(true));
+      askHeirToMakeWay(object, outcome.getHeir());
     }
     return outcome;
+  }
+
+  /** Any thread may call this. */
+  private void askHeirToMakeWay(String object, String heir) {
+    contest(heir, Contested.newBuilder().setObject(object).setIsShare(true));
   }
 
   private void contest(String host, Contested.Builder contested) {
@@ -397,7 +440,9 @@ public final class Shard implements Machine {
     batcher.leaderChanged();
     backups.leaderChanged();
     moves.leaderChanged();
+    transfers.leaderChanged();
     homes.leaderChanged();
+    survey.leaderChanged();
     if (leadership.leads()) {
       expiry.startGraceForLiving(ledger.tenancies.alive(), loop.nanoTime());
       ledger.tenancies.alive().forEach(tenancy -> leadership.tell(Address.host(tenancy.getHost())));
@@ -424,6 +469,8 @@ public final class Shard implements Machine {
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
       alarms.tick();
       moves.tick();
+      transfers.tick();
+      survey.tick(backups.holdsSnapshot());
     }
   }
 

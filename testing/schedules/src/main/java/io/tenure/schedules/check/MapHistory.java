@@ -9,6 +9,9 @@ import io.tenure.schedules.trace.Trace;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.TransferOrder;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,11 +25,16 @@ public final class MapHistory {
   private final Consumer<Group> beginsAgain;
   private final Set<Integer> everFounded = new HashSet<>();
   private ClusterMap map = ClusterMap.getDefaultInstance();
+  private Layout layout = Layout.NONE;
 
   MapHistory(Cluster cluster, Trace trace, Consumer<Group> beginsAgain) {
     this.cluster = cluster;
     this.beginsAgain = beginsAgain;
     this.trace = trace;
+  }
+
+  public Layout layout() {
+    return layout;
   }
 
   public boolean isDraining(Node node) {
@@ -41,15 +49,15 @@ public final class MapHistory {
 
   /** The nodes whose replicas of the group may vote, by the map. */
   public List<String> seatsOf(GroupHistory history) {
-    Group group =
-        history.id < map.getGroupsCount() ? map.getGroups(history.id) : Group.getDefaultInstance();
+    Group group = layout.group(history.id);
     return ReplicaNumbers.of(group).keySet().stream()
         .filter(it -> group.getMembersList().contains(it) || !group.getLearnersList().contains(it))
         .toList();
   }
 
   boolean isMoving(int group) {
-    return group >= map.getGroupsCount() || !map.getGroups(group).getLeaving().isEmpty();
+    return layout.group(group).getMembersCount() == 0
+        || !layout.group(group).getLeaving().isEmpty();
   }
 
   List<Group> groups() {
@@ -58,7 +66,7 @@ public final class MapHistory {
 
   /** Whether the map gives the node a replica of the group, of any kind. */
   boolean names(int id, Node node) {
-    Group group = id < map.getGroupsCount() ? map.getGroups(id) : Group.getDefaultInstance();
+    Group group = layout.group(id);
     return group.getMembersList().contains(node.id())
         || group.getLeaving().equals(node.id())
         || group.getLearnersList().contains(node.id());
@@ -76,14 +84,12 @@ public final class MapHistory {
       }
     }
     for (Group group : next.getGroupsList()) {
-      Group before =
-          group.getId() < map.getGroupsCount()
-              ? map.getGroups(group.getId())
-              : Group.getDefaultInstance();
+      Group before = layout.group(group.getId());
       if (!describe(before).equals(describe(group))) {
         trace.event("map %d: group %d: %s", next.getVersion(), group.getId(), describe(group));
         countMoves(before, group);
       }
+      noteTransfer(before, group);
       if (isRenewedBeforeUse(before, group)) {
         beginsAgain.accept(before);
       }
@@ -91,7 +97,14 @@ public final class MapHistory {
         everFounded.add(group.getId());
       }
     }
+    for (Group shard : next.getRetiredShardsList()) {
+      if (!layout.hasRetired(shard.getId())) {
+        trace.event("map %d: group %d retires", next.getVersion(), shard.getId());
+        trace.count(RarePath.SHARD_RETIRED);
+      }
+    }
     map = next;
+    layout = new Layout(next);
   }
 
   /**
@@ -101,7 +114,7 @@ public final class MapHistory {
   private boolean isRenewedBeforeUse(Group before, Group group) {
     return before.getMembersCount() > 0
         && !everFounded.contains(before.getId())
-        && new Layout(map).isUnused(before)
+        && layout.isUnused(before)
         && ReplicaNumbers.of(group).values().stream()
             .allMatch(number -> number > before.getLastReplicaNumber());
   }
@@ -114,6 +127,23 @@ public final class MapHistory {
         + (group.getLearnersCount() == 0 ? "" : ", learners " + group.getLearnersList())
         + (group.getFounded() ? "" : ", not founded")
         + (group.getHindrance().isEmpty() ? "" : " (" + group.getHindrance() + ")");
+  }
+
+  private void noteTransfer(Group before, Group shard) {
+    if (before.hasTransfer() == shard.hasTransfer()) {
+      return;
+    }
+    TransferOrder order = (shard.hasTransfer() ? shard : before).getTransfer();
+    BitSet shares = ShareTables.bits(order.getShares());
+    RarePath outcome =
+        shares.intersects(ShareTables.kept(shard.getShareTable()))
+            ? RarePath.TRANSFER_ABORTED
+            : RarePath.TRANSFER_COMMITTED;
+    RarePath step = shard.hasTransfer() ? RarePath.TRANSFER_ORDERED : outcome;
+    trace.event(
+        "group %d: %s: %d shares to group %d",
+        shard.getId(), step, shares.cardinality(), order.getToShard());
+    trace.count(step);
   }
 
   private void noteNewState(NodeInfo node) {

@@ -1,0 +1,177 @@
+package io.tenure.store.shard;
+
+import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.Snapshot;
+import io.tenure.store.kv.Table;
+import io.tenure.wire.ShareReport;
+import io.tenure.wire.ShareSizes;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.Shares;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * Measures how many bytes a shard has in each share, and keeps the report that its leader sends to
+ * the coordinator. It reads the table a slice at a time, so its cost has a fixed rate however large
+ * the table is. The results of idempotency keys are left out, since they soon expire.
+ */
+final class ShareSurvey implements ShareReporter {
+  private static final int SLICE_ROWS = 32_768;
+  private static final int SLICE_BYTES = 8 << 20;
+
+  /** The table may drop a read, which is then made again. */
+  private static final long READ_AGAIN_NANOS = Duration.ofSeconds(8).toNanos();
+
+  /** A share is reported by itself if it has this many times the mean. */
+  private static final int LARGE_FACTOR = 4;
+
+  private static final int MOST_LARGE = 32;
+
+  /** All of objects' lasting rows lie between these two keys. */
+  private static final byte[] FIRST_KEY = {'k'};
+
+  private static final byte[] END_KEY = {'p'};
+
+  /** One read, which happens on another thread. */
+  private static final class Slice {
+    final long[] bytesByShare = new long[Shares.COUNT];
+
+    /** Null if the table has ended. */
+    byte[] nextKey;
+
+    private int rows;
+    private long bytes;
+
+    boolean add(byte[] key, byte[] value) {
+      if (RowKey.of(key) instanceof RowKey.Owned owned) {
+        bytesByShare[Shares.of(owned.object())] += key.length + value.length;
+      }
+      bytes += key.length + value.length;
+      if (++rows == SLICE_ROWS || bytes >= SLICE_BYTES) {
+        nextKey = Table.keyAfter(key);
+      }
+      return nextKey == null;
+    }
+  }
+
+  private final Machine.Parts parts;
+  private final ShardShares shares;
+  private final long[] bytesByShare = new long[Shares.COUNT];
+
+  /** Null unless a pass is under way. */
+  private byte[] nextKey;
+
+  private long dueNanos;
+  private long revision;
+  private long survey;
+
+  /** The read whose result is awaited, or null. */
+  private Slice reading;
+
+  /** Null until a pass has ended at this revision. */
+  private ShareSizes sizes;
+
+  private volatile Optional<ShareReport> report = Optional.empty();
+
+  ShareSurvey(Machine.Parts parts, ShardShares shares) {
+    this.parts = parts;
+    this.shares = shares;
+  }
+
+  @Override
+  public Optional<ShareReport> report() {
+    return report;
+  }
+
+  @Override
+  public void measure(long wanted) {
+    parts.loop().execute(() -> beginUnlessBegun(wanted));
+  }
+
+  private void beginUnlessBegun(long wanted) {
+    if (wanted != survey) {
+      forget();
+      Arrays.fill(bytesByShare, 0);
+      survey = wanted;
+      revision = shares.table().getRevision();
+      nextKey = FIRST_KEY;
+      dueNanos = parts.loop().nanoTime();
+    }
+  }
+
+  /** The coordinator asks again if it still wants the sizes. */
+  private void forget() {
+    survey = 0;
+    sizes = null;
+    nextKey = null;
+    reading = null;
+  }
+
+  void leaderChanged() {
+    report = Optional.empty();
+    forget();
+  }
+
+  /** To be called only while this replica leads. */
+  void tick(boolean holdsSnapshot) {
+    ShareReport.Builder next = shares.report().setHoldsSnapshot(holdsSnapshot);
+    if (next.getRevision() != revision) {
+      forget();
+    }
+    report = Optional.of((sizes == null ? next : next.setSizes(sizes)).build());
+    if (nextKey != null && parts.loop().nanoTime() - dueNanos >= 0) {
+      dueNanos = parts.loop().nanoTime() + READ_AGAIN_NANOS;
+      readSlice();
+    }
+  }
+
+  private void readSlice() {
+    var slice = new Slice();
+    byte[] from = nextKey;
+    Snapshot snapshot = parts.table().snapshot();
+    reading = slice;
+    parts.loop().after(READ_AGAIN_NANOS, snapshot::close);
+    parts
+        .table()
+        .readAside(
+            () -> {
+              try (snapshot) {
+                if (snapshot.scanSlice(from, END_KEY, slice::add, cut -> slice.nextKey = cut)) {
+                  parts.loop().execute(() -> count(slice));
+                }
+              }
+            });
+  }
+
+  private void count(Slice slice) {
+    if (!slice.equals(reading)) {
+      return;
+    }
+    reading = null;
+    Arrays.setAll(bytesByShare, share -> bytesByShare[share] + slice.bytesByShare[share]);
+    nextKey = slice.nextKey;
+    dueNanos = parts.loop().nanoTime();
+    if (nextKey == null) {
+      sizes = summary();
+    }
+  }
+
+  /** The rows of a share that is gone may still await their removal, and do not count. */
+  private ShareSizes summary() {
+    BitSet kept = ShareTables.kept(shares.table());
+    long total = kept.stream().mapToLong(share -> bytesByShare[share]).sum();
+    long used = kept.stream().filter(share -> bytesByShare[share] > 0).count();
+    long threshold = used <= MOST_LARGE ? 0 : LARGE_FACTOR * total / used;
+    ShareSizes.Builder summary = ShareSizes.newBuilder().setSurvey(survey).setTotalBytes(total);
+    kept.stream()
+        .filter(share -> bytesByShare[share] > threshold)
+        .boxed()
+        .sorted(Comparator.comparingLong(share -> -bytesByShare[share]))
+        .limit(MOST_LARGE)
+        .forEach(share -> summary.addLargeBuilder().setShare(share).setBytes(bytesByShare[share]));
+    return summary.build();
+  }
+}
