@@ -39,6 +39,7 @@ Now the coordinator asks all of a region's shards at once, and then rests for th
 
 - Letting every transfer pass the mean by 4% moved 167 shares to spread eight hot objects. Allowing that only to make a transfer worthwhile moved 88, because a shard that had just reached the mean passed an object on while the fullest was busy. It now waits for that one, and fewer than 20 move.
 - On real processes, a new shard with an eighth of the names gave half of them to another new shard. It had received the busiest shares first, and so was a hair above the mean in calls. The two shards must now differ by 4% in the measure that chose them.
+- Nine stores that were drained within seconds of each other sent shares to shards that then had to retire too. Emptying now waits for five quiet seconds.
 - The first real run gave no wrong answer, but two hosts were fenced minutes after the last transfer. A host had kept an object through a move of its share and back: the source had read an old, free lease from its snapshot after it had seen the newer claim, and so did not wait for the release.
   A client that only writes cannot see this, since the fence holds. The warning in the log was the only sign.
 - A trial's request names the asker's tenancy, and may follow a share to a shard where that number is another host's. It now names its shard too.

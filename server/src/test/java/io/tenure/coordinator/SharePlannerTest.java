@@ -63,6 +63,22 @@ class SharePlannerTest {
   }
 
   @Test
+  void storesAreDrainedOneAfterAnother_noShareMovesTwice() {
+    found(1);
+    growTo(4);
+    int movedOut = shards.partsMoved;
+
+    for (String store : stores(1, 4).toList()) {
+      fleet.mark(store, NodeInfo.State.DRAINING);
+      fleet.run(1);
+    }
+    fleet.settle();
+
+    assertThat(fleet.shards()).hasSize(3);
+    assertThat(shards.partsMoved).isLessThanOrEqualTo(2 * movedOut);
+  }
+
+  @Test
   void foundedWithTwelveStores_homesRetireToo_andNewNamesKeepTheirHomes() {
     found(4);
     assertThat(shards.partsMoved).isZero();

@@ -12,7 +12,9 @@ import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Role;
 import io.tenure.wire.ShareTables;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -27,7 +29,11 @@ final class Retirement {
   /** Longer than any call or listing that began before the shard was empty. */
   private static final Duration GRACE = Duration.ofSeconds(12);
 
+  /** Stores are often drained one after another, and the next may take away a transfer's target. */
+  private static final long LULL_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final int shardsPerStore;
+  private final Map<String, Long> markedNanos = new HashMap<>();
   private final Announcements emptiness = new Announcements(GRACE);
 
   Retirement(int shardsPerStore) {
@@ -35,7 +41,7 @@ final class Retirement {
   }
 
   /** A region that has lost its last store keeps its shards, which would not fit into one. */
-  void mark(String region, List<Group.Builder> shards, Layout layout) {
+  void mark(String region, List<Group.Builder> shards, Layout layout, long nowNanos) {
     long stores =
         layout.nodesIn(region).stream()
             .filter(it -> layout.isServing(it.getId()) && it.getRolesList().contains(Role.STORE))
@@ -51,8 +57,15 @@ final class Retirement {
                     .reversed())
             .toList();
     for (int i = 0; i < firstToGo.size(); i++) {
+      if (i < surplus && !firstToGo.get(i).getIsRetiring()) {
+        markedNanos.put(region, nowNanos);
+      }
       firstToGo.get(i).setIsRetiring(i < surplus);
     }
+  }
+
+  boolean hasStoppedShrinking(String region, long nowNanos) {
+    return !markedNanos.containsKey(region) || nowNanos - markedNanos.get(region) >= LULL_NANOS;
   }
 
   /** Gives the shard's shares to the emptiest of the targets that may take any. */

@@ -261,11 +261,12 @@ public final class SharePlanner {
 
     private void planRegion(String name, List<Group.Builder> there, boolean mayLevel) {
       Region region = regions.get(name);
-      retirement.mark(name, there, layout);
+      retirement.mark(name, there, layout, nowNanos);
+      boolean mayEmpty = retirement.hasStoppedShrinking(name, nowNanos);
       List<Integer> staying =
           there.stream().filter(it -> !it.getIsRetiring()).map(Group.Builder::getId).toList();
       for (Group.Builder shard : there) {
-        if (shard.getIsRetiring() && free.contains(shard.getId()) && budget > 0) {
+        if (mayEmpty && shard.getIsRetiring() && free.contains(shard.getId()) && budget > 0) {
           List<Integer> targets = staying.stream().filter(free::contains).toList();
           Retirement.next(shard.getId(), targets, region.loads, layout).ifPresent(this::order);
         }
