@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /**
@@ -85,12 +86,7 @@ final class Candidates {
     long leastLagMillis =
         context.layout().group(shard).getHostsList().stream()
             .filter(host -> isUsable(shard, host))
-            .filter(
-                host ->
-                    declines.containsKey(new Seat(shard, host))
-                        || decliners.contains(host)
-                        || hosts.isFlapping(host))
-            .mapToLong(host -> lagMillisOf(shard, host))
+            .flatMapToLong(host -> knownLagMillisOf(shard, host, decliners).stream())
             .min()
             .orElse(0);
     long limitMillis = leastLagMillis + LAG_TOLERANCE_MILLIS;
@@ -98,6 +94,16 @@ final class Candidates {
         .layout()
         .crew(shard)
         .choose(object, host -> isUsable(shard, host) && lagMillisOf(shard, host) <= limitMillis);
+  }
+
+  /** A host may have declined this call while it was being sent to another shard's crew. */
+  private OptionalLong knownLagMillisOf(int shard, String host, List<String> decliners) {
+    if (declines.containsKey(new Seat(shard, host)) || hosts.isFlapping(host)) {
+      return OptionalLong.of(lagMillisOf(shard, host));
+    }
+    return decliners.contains(host)
+        ? OptionalLong.of(HANDICAP_OF_UNFIT_MILLIS)
+        : OptionalLong.empty();
   }
 
   /** What it last said, less the time that it has had since to work that off. */

@@ -208,6 +208,7 @@ public final class Tenancy {
 
   /** The shard has applied the oldest batch in flight. */
   void applied(BatchResult result) {
+    stream.keepPace(result.getPace());
     clock.renewed(stream.applied(result.getLeaderNanos()));
     lastResult = result;
     reach(result.getIndex());
@@ -244,6 +245,7 @@ public final class Tenancy {
       activation.close(NOT_HERE);
     } else if (claim.getHolder().isEmpty()) {
       // The claim was put off, an heir has yet to make way, or a move is in its last moments.
+      shared.claims().increment();
       claims.send(claim.getObject(), Claim.newBuilder());
     } else {
       activations.remove(activation);
