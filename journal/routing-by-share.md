@@ -43,3 +43,21 @@ Now the coordinator asks all of a region's shards at once, and then rests for th
 - The first real run gave no wrong answer, but two hosts were fenced minutes after the last transfer. A host had kept an object through a move of its share and back: the source had read an old, free lease from its snapshot after it had seen the newer claim, and so did not wait for the release.
   A client that only writes cannot see this, since the fence holds. The warning in the log was the only sign.
 - A trial's request names the asker's tenancy, and may follow a share to a shard where that number is another host's. It now names its shard too.
+
+## Measured
+
+Each row is one run of real processes on loopback. All of them shared three cores of a busy machine with their clients, so the waits say more about those cores than about transfers.
+Sixteen clients added to counters under keys, and repeated old keys. They also created names and listed generated ones, and checked every answer. None was wrong.
+
+| Run | Level, after the last store was ready | Back to the first shards, after the drains | Longest wait |
+|---|--:|--:|--:|
+| 3 to 12 nodes, 20,600 counters, with single moves all the while | 28 s | 44 s | 1.8 s |
+| The same from 3 to 6 nodes, filled by 0af4bc01 with two shards in each region, and with a store paused and killed during transfers | 36 s | 36 s | 2.0 s |
+| 3 to 12 nodes, 250,600 counters, nearly all in one region | 65 s | 86 s | 2.2 s |
+
+In the last run the stores took 77 s to start, and levelling began meanwhile. A transfer of 31,000 counters took about 11 s once they had. Every store's shards ended within 2% of the mean in bytes of objects.
+Their folders did not: 30 s later the founders had 17 to 31 MB and the others 10 to 12. Folders also hold logs, the directory, and deleted rows that await a merge. The p99 was 20 ms on three nodes, about 130 ms on twelve at rest, and up to 1.9 s while shares and replicas moved.
+
+On three nodes with two shards in each region, eight counters in one shard got 550 calls a second. Within 40 s the two shards had 261 and 260 by the coordinator's estimate, no call had waited over 130 ms, and nothing moved in the next 50 s.
+
+Four million objects, and the cost to `peak`, have not been measured.
