@@ -350,7 +350,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     lastView = view.number;
     // If every peer has changed, the whole view is the shorter frame.
     boolean isWritten =
-        wantsChanges && hasViewBefore && view.changed.size() < view.peers.size()
+        (wantsChanges && hasViewBefore && view.changed.size() < view.peers.size())
             ? writer.write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
             : writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers));
     if (!isWritten) {
