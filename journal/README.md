@@ -21,6 +21,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Clients](clients.md)
 - [A cold JVM under a sudden load](cold-jvms.md)
 - [Cold starts](cold-starts.md)
+- [A cold turn waits for its loads](cold-turns.md)
 - [The garbage collector](collector.md)
 - [The console](console.md)
 - [What the changes of 0.2.0 cost `peak`](cost-of-0.2.0.md)
@@ -28,6 +29,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Dead letters](dead-letters.md)
 - [Deleting and listing objects, and counting a map](deleting-and-listing.md)
 - [Rehearsing the runbook](deployment.md)
+- [Deploys](deploys.md)
 - [Routing round partial partitions](detours.md)
 - [The directory](directory.md)
 - [Finding where a follower's log diverges](divergent-logs.md)
@@ -38,6 +40,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Failover time](failover-time.md)
 - [Finding an object from 300 edges](finding-objects.md)
 - [The first five minutes](first-five-minutes.md)
+- [Homes that follow their callers](following-callers.md)
 - [Foreign web pages](foreign-pages.md)
 - [One format for a cluster, raised in two steps](formats.md)
 - [Only an operator founds a cluster, and names the stores that a vouch gives up](founding.md)
@@ -80,6 +83,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A review of growing and shrinking](review-of-growing.md)
 - [A review of the faster call path](review-of-the-call-path.md)
 - [An older jar reads a newer jar's values](rollbacks.md)
+- [Routing by share, and the planner that moves shares](routing-by-share.md)
 - [Running object code](running-object-code.md)
 - [Saying what is down](saying-what-is-down.md)
 - [Testing replication under seeded schedules](schedules.md)

@@ -49,6 +49,19 @@ a client wrote to other counters 200 times a second. One run.
 
 Exactly 100,000 turns ran. We did not try other sizes of window.
 
+## A window that grows
+
+With that fixed window, a million alarms made an unrelated one 95 to 230 s late, on idle cores. A larger fixed window would have put up to that many wake-ups
+ahead of every call. So `BackgroundWindow` doubles while the mean wait of a round stays near that of its fastest round, and shrinks when it does not. Single waits were no use for
+an outbox, whose receivers lie at different distances, and the same class serves both.
+
+A faster drain alone still leaves a later alarm behind a million others for half a minute. So during a backlog, a further search takes what has fallen due since the last tick, and the two lines take turns.
+With 100,000 alarms on three full cores, that made the bystanders' alarms 0.5 to 1.1 s late (one run).
+
+In the simulation the window at first stayed small, and rightly: one message in a hundred holds up its link for up to 200 ms, which at thousands of messages looks just like a queue. The test of the rate turns that off.
+
+An outbox had a second limit. It read 64 items in a turn, and loaded each new receiver's position by itself, starting the turn again each time. It now reads 512, with one load.
+
 ## Tests
 
 `AlarmTest` sets, resets, clears and fails alarms under the simulation's faults, and demands that each rings once. It also loses a

@@ -22,7 +22,7 @@ public final class Formats {
   /** Adds calls that are part of their turn, dead letters, and hashed marks of keys. */
   public static final int SECOND = 2;
 
-  /** Adds what docs/upgrading.md lists for release 0.3.0. */
+  /** Adds standing heirs, moving shares, following homes, deploys and filed Yjs deletions. */
   public static final int THIRD = 3;
 
   /** The highest that this build supports. It is computed, so that no class inlines it. */
