@@ -86,6 +86,9 @@ public final class Turn implements TurnState {
   private Outcome failure;
   private boolean calledOff;
 
+  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
+  private int touched;
+
   Turn(StateCache cache, long lastEventBefore) {
     this.cache = cache;
     this.lastEventBefore = lastEventBefore;
@@ -149,6 +152,7 @@ public final class Turn implements TurnState {
     byte[] lower = from.toByteArray();
     byte[] upper = to.toByteArray();
     List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(LEAST_TO_LOAD);
+    touched = cache.touchAround(lower);
     boolean hasLoaded = false;
     while (readKnown(lower, upper, Integer.MAX_VALUE, /* downwards= */ false, found) != null) {
       Vicinity around = vicinity.get();

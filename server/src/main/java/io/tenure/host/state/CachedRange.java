@@ -46,6 +46,18 @@ public final class CachedRange {
     return to.length + (entries.length == 0 ? 0 : entries[entries.length / 2].length);
   }
 
+  /** Reads a little of every entry. The sum means nothing. */
+  int touchAll() {
+    int sum = 0;
+    for (byte[] entry : entries) {
+      sum += entry.length;
+    }
+    for (byte[] entry : entries) {
+      sum += entry[entry.length / 2] + entry[entry.length - 1];
+    }
+    return sum;
+  }
+
   /** Returns null if there is no such key. */
   public ByteString get(byte[] key) {
     int index = search(key);

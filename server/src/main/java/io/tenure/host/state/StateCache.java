@@ -65,6 +65,15 @@ public final class StateCache {
     return first == null ? 0 : first.touch();
   }
 
+  /**
+   * Brings the entries around a key into the processor's cache. It waits for all of them at once,
+   * whereas a reader would wait for each in turn. The sum means nothing.
+   */
+  public int touchAround(byte[] key) {
+    CachedRange stretch = stretchAt(key);
+    return stretch == null ? 0 : stretch.touchAll();
+  }
+
   public void startTurn() {
     turn++;
   }
