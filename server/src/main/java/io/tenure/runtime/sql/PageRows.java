@@ -22,7 +22,7 @@ import java.util.Map;
  */
 final class PageRows {
   /** A longer chain saves bytes in the log, but makes each read of the page slower. */
-  private static final int MOST_ROWS = 1;
+  private static final int MOST_ROWS = 24;
 
   static final int MOST_ROW_BYTES = PAGE_BYTES * 3 / 2;
 
