@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Consumer;
 
 /**
  * Lets any thread see that another has been at one piece of work for too long. One thread at a time
@@ -39,8 +42,15 @@ public final class Stopwatch {
   /** A piece of work that has begun. */
   public record Lap(Worker worker, long startedNanos) {}
 
+  /** A piece of work that has ended, after 10 ms or more. */
+  public record SlowLap(Worker worker, long nanos) {}
+
+  private static final long SLOW_NANOS = Duration.ofMillis(10).toNanos();
+  private static final int MOST_SLOW_LAPS = 64;
+
   private static final Set<Stopwatch> ALL = Collections.newSetFromMap(new WeakHashMap<>());
 
+  private final Queue<SlowLap> slowLaps = new ArrayBlockingQueue<>(MOST_SLOW_LAPS);
   private volatile Lap lap;
 
   public Stopwatch() {
@@ -65,7 +75,19 @@ public final class Stopwatch {
   }
 
   public void stop() {
+    Lap ended = lap;
     lap = null;
+    long nanos = ended == null ? 0 : System.nanoTime() - ended.startedNanos;
+    if (nanos >= SLOW_NANOS) {
+      slowLaps.offer(new SlowLap(ended.worker, nanos));
+    }
+  }
+
+  /** Passes on those since the last call. Any thread may call this. */
+  public void takeSlowLaps(Consumer<SlowLap> each) {
+    for (SlowLap slow = slowLaps.poll(); slow != null; slow = slowLaps.poll()) {
+      each.accept(slow);
+    }
   }
 
   /** Empty between two pieces of work. */
