@@ -53,7 +53,7 @@ record SimTurns(Loop loop, LongSupplier delayNanos, LongSupplier turnNanos) impl
     thread.pause(
         () -> {
           var _ = answer.thenRun(() -> loop.execute(() -> thread.letRun(thread.resumed::release)));
-          loop.execute(task);
+          loop.after(turnNanos.getAsLong(), task);
         });
   }
 

@@ -19,6 +19,7 @@ class SqlMigrationTest {
   private static final String FIRST =
       "CREATE TABLE goods (id INTEGER PRIMARY KEY, price INTEGER, text TEXT)";
   private static final String DOUBLE = "UPDATE goods SET price = 2 * price";
+  private static final String ENDLESS = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) ";
   private static final String TOTAL = "SELECT sum(price) FROM goods";
 
   /** Its migrations come from its configuration, and one that starts with "!" is breaking. */
@@ -152,6 +153,30 @@ class SqlMigrationTest {
         .isEqualTo("[444]");
     assertThat(bench.insist(OBJECT, "check", Map.of()).value().toStringUtf8())
         .isEqualTo("[\"ok\"]");
+  }
+
+  @Test
+  void aMigrationThatInsertsWithoutEnd_fails() {
+    fill(1);
+
+    deploy(FIRST, ENDLESS + "INSERT INTO goods (text) SELECT zeroblob(100000) FROM n");
+
+    assertThat(read(TOTAL)).contains("may grow a database to 10 times");
+  }
+
+  @Test
+  void aMigrationThatComputesWithoutEnd_letsItsObjectGo() {
+    fill(1);
+    bench.cluster.fixedTurnNanos = 200_000_000;
+    var earlierCode = bench.cluster.otherTypes;
+    deploy(FIRST, ENDLESS + "SELECT count(*) FROM n");
+    bench.send(OBJECT, "read", Map.of("statement", TOTAL), "", _ -> {});
+    bench.world.runFor(2000);
+
+    bench.cluster.otherTypes = earlierCode;
+    bench.cluster.laneOf(bench.cluster.edges.getFirst()).move(OBJECT, "c", _ -> {});
+
+    assertThat(read(TOTAL)).isEqualTo("[1]");
   }
 
   private void deploy(String... scripts) {

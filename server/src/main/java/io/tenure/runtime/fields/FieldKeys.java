@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
  * 02 name                     a log's extent
  * 03 name                     shows that a map has been written, and may hold its size
  * 04                          the object's alarms
+ * 05, 06 and c0               its database; see {@link io.tenure.runtime.sql.SqlKeys}
  * 10 name                     the fingerprint of the type that wrote all of a map's entries, if one did
  * 40 length name key          a map's entry
  * 80 length name width index  a log's entry

@@ -20,6 +20,9 @@ public final class BrokenClasses {
   private static final String NOT_INITIALISED = "Could not initialize class ";
   private static final int MAX_CAUSES = 8;
 
+  /** Its classes load SQLite, so they are left alone until a type that uses SQL asks for them. */
+  private static final String SQL_PACKAGE = "io.tenure.runtime.sql.";
+
   /** The JVM keeps only a description of what the initialiser threw. */
   private static final Pattern ACCIDENT =
       Pattern.compile("StackOverflowError|OutOfMemoryError|InterruptedExc|\\$(Stopped|NoRoom)");
@@ -71,7 +74,9 @@ public final class BrokenClasses {
     try (Stream<Path> files = Files.walk(root.resolve(anchor.getPackageName().replace('.', '/')))) {
       for (Path file : files.filter(each -> each.toString().endsWith(".class")).toList()) {
         String name = root.relativize(file).toString().replace('/', '.');
-        Class.forName(name.substring(0, name.lastIndexOf('.')), true, anchor.getClassLoader());
+        if (!name.startsWith(SQL_PACKAGE) || anchor.getName().startsWith(SQL_PACKAGE)) {
+          Class.forName(name.substring(0, name.lastIndexOf('.')), true, anchor.getClassLoader());
+        }
       }
     }
   }

@@ -22,6 +22,9 @@ final class Connection {
   /** READWRITE, CREATE, URI, NOMUTEX and PRIVATECACHE. */
   private static final int OPEN_FLAGS = 0x2 | 0x4 | 0x40 | 0x8000 | 0x40000;
 
+  /** About two million of SQLite's instructions. */
+  private static final int PROGRESS_PER_CHECK = 1000;
+
   private static final long MOST_TEMP_BYTES = 256L << 20;
   private static final int MIGRATION_TEMP_BYTES_PER_PAGE = 4 * PageDiff.PAGE_BYTES;
 
@@ -36,6 +39,7 @@ final class Connection {
 
   private final boolean isForMigration;
   private long handle;
+  private long progress;
   private Database database;
   private InstantSource clock;
 
@@ -217,6 +221,13 @@ final class Connection {
       throw new Violation(reason);
     }
     throw new SqlException(reason, statement, extendedCode);
+  }
+
+  /** A migration that only computes would otherwise not learn that its object is wanted elsewhere. */
+  void noteProgress() {
+    if (isForMigration && ++progress % PROGRESS_PER_CHECK == 0) {
+      database.throwUnlessStillWanted();
+    }
   }
 
   long handle() {

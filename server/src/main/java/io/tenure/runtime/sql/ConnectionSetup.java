@@ -42,6 +42,7 @@ final class ConnectionSetup {
             Visit visit = Visit.current();
             try {
               StopCheck.checkLoop();
+              visit.connection().noteProgress();
             } catch (Throwable thrown) {
               visit.fail(thrown);
             }

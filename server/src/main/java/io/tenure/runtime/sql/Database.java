@@ -21,6 +21,11 @@ final class Database {
   private static final int MOST_UNSAVED_PAGES = 8192;
   private static final int PAGES_PER_STAGE = 512;
 
+  /** Without these two, a migration that inserts without end would fill its stores' disks. */
+  private static final long MOST_GROWTH = 10;
+
+  private static final int FURTHER_GROWTH_PAGES = 1 << 14;
+
   /** Counting on from a random start is cheap, and as unlikely to repeat as a random number. */
   private static final AtomicLong LAST_STAMP = new AtomicLong(new SecureRandom().nextLong() | 1);
 
@@ -109,6 +114,11 @@ final class Database {
   }
 
   private void stage() {
+    if (pages > MOST_GROWTH * storedPages + FURTHER_GROWTH_PAGES) {
+      throw new Violation(
+          "a migration may grow a database to %d times its size, and by %d MiB more"
+              .formatted(MOST_GROWTH, (FURTHER_GROWTH_PAGES * PAGE_BYTES) >> 20));
+    }
     boolean isFirst = !hasStaged;
     hasStaged = true;
     schema = isFirst ? schema.withAttempt(attempt) : schema;
@@ -124,6 +134,10 @@ final class Database {
                       attempt.concat(rows.baseOf(content))));
         });
     unsaved.clear();
+  }
+
+  void throwUnlessStillWanted() {
+    state.saveAhead(_ -> {});
   }
 
   /** Frees most of the space that a failed migration has taken. */

@@ -1,5 +1,6 @@
 package io.tenure.runtime.sql;
 
+import io.tenure.runtime.loading.BrokenClasses;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Sql;
 import io.tenure.api.spi.ClassFiles;
@@ -19,10 +20,13 @@ public final class TypeSql {
    * @throws ApplicationException if it does, and the library is missing or unfit
    */
   public TypeSql(Class<?> objectClass) {
-    if (callsSql(objectClass) && SqliteLibrary.problem().isPresent()) {
+    if (!callsSql(objectClass)) {
+      return;
+    } else if (SqliteLibrary.problem().isPresent()) {
       throw new ApplicationException(
           objectClass.getName() + " uses SQL, but " + SqliteLibrary.problem().orElseThrow());
     }
+    BrokenClasses.initialiseAllBeside(TypeSql.class);
   }
 
   static boolean callsSql(Class<?> type) {

@@ -17,7 +17,11 @@ function resultOf({ columns, rows, more }) {
   const lines = rows.map((row) => element("tr", "", ...row.map(cellOf)));
   return [
     element("table", "", element("thead", "", headings), element("tbody", "", ...lines)),
-    element("p", "muted", more ? `These are the first ${rows.length} rows.` : `Rows: ${rows.length}`),
+    element(
+      "p",
+      "muted",
+      more ? `These are the first ${rows.length} rows.` : `Rows: ${rows.length}`,
+    ),
   ];
 }
 
@@ -32,7 +36,10 @@ export function queryForm(path) {
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
     run.disabled = true;
-    const content = await read(`${path}/sql?${new URLSearchParams({ q: statement.value })}`, exactly)
+    const content = await read(
+      `${path}/sql?${new URLSearchParams({ q: statement.value })}`,
+      exactly,
+    )
       .then(resultOf)
       .catch((error) => [element("p", "error", error.message)]);
     result.replaceChildren(...content);
