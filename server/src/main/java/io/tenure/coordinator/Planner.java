@@ -4,6 +4,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
 import io.tenure.coordinator.membership.Census;
+import io.tenure.coordinator.membership.DisplacedCallers;
 import io.tenure.coordinator.membership.Distances;
 import io.tenure.coordinator.membership.FormatUpgrade;
 import io.tenure.coordinator.membership.ShrunkGroups;
@@ -18,6 +19,7 @@ import io.tenure.coordinator.placement.Refuges;
 import io.tenure.coordinator.placement.ShardTraffic;
 import io.tenure.coordinator.placement.Staffing;
 import io.tenure.coordinator.placement.StalledMoves;
+import io.tenure.coordinator.shares.SharePlanner;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
@@ -34,17 +36,20 @@ import java.util.TreeMap;
 
 /** Works out the next map from the present one and from what the nodes have reported. */
 public final class Planner {
+  final SharePlanner shares;
   private final Policy policy;
   private final Distances distances;
   private final StuckReplicas stuck;
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
   private final ShardTraffic traffic = new ShardTraffic();
+  private final DisplacedCallers displacedCallers = new DisplacedCallers();
   private final StalledMoves stalls = new StalledMoves();
   private final FormatUpgrade formatUpgrade = new FormatUpgrade();
 
   Planner(Policy policy) {
     this.policy = policy;
+    this.shares = new SharePlanner(policy.shardsPerStore());
     this.distances = new Distances(policy);
     this.stuck = new StuckReplicas(policy.repairAfter());
   }
@@ -83,6 +88,7 @@ public final class Planner {
     Set<Integer> sound = noteLeaders(map, census, workforce);
     arrivals.observe(workforce.fit(Role.STORE).values(), census.nowNanos());
     traffic.note(map, census, workforce);
+    displacedCallers.note(map, workforce.layout, census);
 
     if (distances.areSettled(workforce.layout, census.nowNanos())) {
       new Placer(map, workforce, policy).addGroups(arrivals.areOver());
@@ -101,6 +107,7 @@ public final class Planner {
       new Staffing(workforce).assignHosts(map);
     }
 
+    shares.plan(map, workforce.layout, census, sound, arrivals.areLongOver(census.nowNanos()));
     ClusterMap next = map.build();
     return next.equals(present) ? present : next;
   }

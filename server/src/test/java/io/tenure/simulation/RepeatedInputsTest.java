@@ -46,6 +46,7 @@ class RepeatedInputsTest {
   @BeforeEach
   void placeTheObjects() {
     isAnotherProcess = false;
+    bench.cluster.makeEffectsBrief();
     network.tap =
         message -> {
           if (message instanceof Batch batch) {

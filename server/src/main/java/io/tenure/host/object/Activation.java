@@ -151,7 +151,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return closed;
   }
 
-  boolean isRetiring() {
+  public boolean isRetiring() {
     return retiring;
   }
 

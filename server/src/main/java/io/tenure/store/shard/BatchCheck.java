@@ -10,6 +10,7 @@ import io.tenure.wire.DeadLetterHead;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.Operation;
 import io.tenure.wire.OutboxHead;
@@ -38,6 +39,9 @@ final class BatchCheck {
   /** The answer, which describes each claimed lease, has to fit into a frame too. */
   private static final int MOST_OPERATIONS = 8 << 10;
 
+  /** The answer has the result under each. An honest batch is full before it has so many. */
+  private static final int MOST_KEYS_OF_CLAIMS = 8 << 10;
+
   /** They stay in the lease, and so are part of the answer to each claim. */
   private static final int LARGEST_STRIKES_BYTES = 4 << 10;
 
@@ -58,7 +62,20 @@ final class BatchCheck {
     return batch.getOperationsCount() <= MOST_OPERATIONS
         && batch.getSerializedSize() <= LARGEST_BATCH_BYTES
         && all(batch.getOperationsList(), BatchCheck::mayBeLogged)
-        && clearsFewRanges(batch);
+        && clearsFewRanges(batch)
+        && claimsNameFewKeys(batch);
+  }
+
+  private static boolean claimsNameFewKeys(Batch batch) {
+    int count = 0;
+    for (Operation operation : batch.getOperationsList()) {
+      List<String> keys = operation.getClaim().getKeysList();
+      count += keys.size();
+      if (count > MOST_KEYS_OF_CLAIMS || !all(keys, key -> Keys.timeOf(key) != Keys.NO_TIME)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean clearsFewRanges(Batch batch) {
@@ -82,9 +99,9 @@ final class BatchCheck {
    * batch that no earlier version could apply. It passes one with an operation of a later version,
    * which has to stop the replica, because other replicas may have applied it.
    */
-  static boolean canBeApplied(Batch batch) {
-    return all(batch.getOperationsList(), BatchCheck::canBeApplied)
-        || batch.getOperationsList().stream().anyMatch(BatchCheck::isOfALaterVersion);
+  static boolean canBeApplied(LoggedBatch batch) {
+    return all(batch.steps(), BatchCheck::canBeApplied)
+        || batch.outline().getOperationsList().stream().anyMatch(BatchCheck::isOfALaterVersion);
   }
 
   private static boolean isOfALaterVersion(Operation operation) {
@@ -95,26 +112,26 @@ final class BatchCheck {
     return operation.getKindCase() == Operation.KindCase.KIND_NOT_SET;
   }
 
-  private static boolean canBeApplied(Operation operation) {
-    return !hasNoKind(operation)
-        && all(operation.getCommit().getWritesList(), BatchCheck::canBeIndexed);
+  private static boolean canBeApplied(LoggedBatch.Step step) {
+    return step.commit() == null
+        ? !hasNoKind(step.other())
+        : all(step.commit().writes(), it -> canBeIndexed(it.key(), it.hasValue(), it.value()));
   }
 
-  /** The {@link AlarmIndex} reads these two rows. */
-  private static boolean canBeIndexed(Entry write) {
-    if (write.getKey().equals(StateKeys.ALARMS)) {
-      return !write.hasValue() || write.getValue().size() >= Long.BYTES;
+  /** The {@link AlarmIndex} and the {@link DeadLetterIndex} read these rows. */
+  private static boolean canBeIndexed(ByteString key, boolean hasValue, ByteString value) {
+    if (key.equals(StateKeys.ALARMS)) {
+      return !hasValue || value.size() >= Long.BYTES;
     }
-    if (write.getKey().equals(StateKeys.DEAD_LETTER_HEAD)) {
-      return holds(write.getValue(), DeadLetterHead.parser(), _ -> true);
+    if (key.equals(StateKeys.DEAD_LETTER_HEAD)) {
+      return holds(value, DeadLetterHead.parser(), _ -> true);
     }
-    return !write.getKey().equals(StateKeys.OUTBOX_HEAD)
-        || holds(write.getValue(), OutboxHead.parser(), _ -> true);
+    return !key.equals(StateKeys.OUTBOX_HEAD) || holds(value, OutboxHead.parser(), _ -> true);
   }
 
   private static boolean mayBeLogged(Operation operation) {
     Commit commit = operation.getCommit();
-    return canBeApplied(operation)
+    return !hasNoKind(operation)
         && Lengths.fits(operation.getObject())
         && commit.getStrikes().getSerializedSize() <= LARGEST_STRIKES_BYTES
         && all(commit.getWritesList(), BatchCheck::mayBeLogged)
@@ -125,7 +142,9 @@ final class BatchCheck {
   /** The object's next host reads the lasting rows on its loop, and not in a turn. */
   private static boolean mayBeLogged(Entry write) {
     ByteString key = write.getKey();
-    if (!Lengths.fits(key) || key.startsWith(StateKeys.END)) {
+    if (!Lengths.fits(key)
+        || key.startsWith(StateKeys.END)
+        || !canBeIndexed(key, write.hasValue(), write.getValue())) {
       return false;
     }
     return switch (key.isEmpty() ? 0 : key.byteAt(0)) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Records;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.MoveCommand;
@@ -12,11 +13,16 @@ import io.tenure.wire.MoveRecord;
 import io.tenure.wire.MoveRecord.Step;
 import io.tenure.wire.MoveRequest;
 import io.tenure.wire.MoveVerdict;
+import io.tenure.wire.Shares;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What the log's commands for moves do, in the source and in the target. No rule reads a clock.
@@ -30,6 +36,9 @@ import java.util.Map;
  * <p>An object's moves are numbered, and the count travels in its lease. Each shard takes nothing
  * from a move with a lower number than it has seen. {@code testing/models/migration.pml} checks
  * these rules.
+ *
+ * <p>A move never crosses a transfer of its object's share. None begins in a share that is leaving,
+ * and the transfer copies nothing until those that had begun have ended.
  */
 final class MoveRules {
   record Id(String object, long move) {
@@ -46,7 +55,12 @@ final class MoveRules {
   private final Leases leases;
   private final Heirs heirs;
   private final Map<Id, MoveRecord> outgoing = new LinkedHashMap<>();
+
+  /** The objects that are arriving, as far as pieces have shown since this replica started. */
+  private final Set<String> incoming = new HashSet<>();
+
   private List<News> news = new ArrayList<>(0);
+  private boolean numbersForwards;
 
   MoveRules(Table table, Ledger ledger, Leases leases, Heirs heirs) {
     this.table = table;
@@ -74,6 +88,11 @@ final class MoveRules {
     return outgoing.values();
   }
 
+  boolean isAnyUnderWayIn(BitSet shares) {
+    return Stream.concat(incoming.stream(), outgoing.keySet().stream().map(Id::object))
+        .anyMatch(object -> shares.get(Shares.of(object)));
+  }
+
   /** Returns null once the move is finished. */
   MoveRecord find(Id id) {
     return outgoing.get(id);
@@ -94,9 +113,20 @@ final class MoveRules {
     return taken;
   }
 
+  /** To be called before each entry is applied, with its format. */
+  void useFormat(int format) {
+    numbersForwards = format >= Formats.THIRD;
+  }
+
   void apply(MoveCommand command) {
     String object = command.getObject();
     Lease lease = leases.of(object);
+    boolean wouldBegin = command.hasRequest() || command.getPiece().getNumber() == 1;
+    if (ledger.shares.isGone(object)
+        || ledger.transfers.blocks(object, lease)
+        || (wouldBegin && ledger.transfers.isLeaving(object))) {
+      return;
+    }
     switch (command.getKindCase()) {
       case REQUEST -> begin(object, lease, command.getRequest());
       case STEP -> take(object, lease, command.getStep());
@@ -119,6 +149,11 @@ final class MoveRules {
     long move = lease.getMoves() + 1;
     int target = request.getToShard();
     Lease.Builder next = lease.toBuilder().setMoves(move).setRequestedShard(target).clearIsFrozen();
+    if (request.hasFollowing()) {
+      next.setFollowing(request.getFollowing());
+    } else {
+      next.clearFollowing();
+    }
     leases.put(object, next.setLeavingTo(request.getStays() ? 0 : target).build());
     if (!request.getStays()) {
       save(MoveRecord.newBuilder().setObject(object).setMove(move).setToShard(target));
@@ -143,7 +178,8 @@ final class MoveRules {
         ledger.alarms.remove(object, lease);
         ledger.names.remove(object, lease);
         ledger.deadLetters.remove(object, lease);
-        leases.put(object, erased(object, lease).setMovedTo(record.getToShard()).build());
+        Lease.Builder forward = erased(object, lease).setMovedTo(record.getToShard());
+        leases.put(object, forward.setLeftByMove(numbersForwards ? record.getMove() : 0).build());
       }
       case ABORTED ->
           leases.put(object, lease.toBuilder().clearIsFrozen().clearLeavingTo().build());
@@ -162,7 +198,7 @@ final class MoveRules {
 
   /** An heir may be running the object although the log does not show that yet. */
   private boolean hasHeir(String object, Lease lease) {
-    return heirs.isOrphan(lease) && heirs.heirTo(object) != null;
+    return heirs.heirTo(object, lease) != null && (heirs.isOrphan(lease) || !isBlocked(lease));
   }
 
   private void save(MoveRecord.Builder builder) {
@@ -196,14 +232,15 @@ final class MoveRules {
     } else {
       return;
     }
+    incoming.add(object);
     ledger.importer.addRows(piece.getRowsList());
     ledger.keys.adoptMarks(object, piece.getKeyHashes());
     piece.getKeysList().forEach(key -> ledger.keys.adopt(object, key));
     for (ByteString bytes : piece.getCommitsList()) {
-      Commit commit = Records.parse(Commit.parser(), bytes);
+      LoggedCommit commit = LoggedCommit.of(bytes);
       ledger.contents.write(object, commit, next);
       if (commit.hasKey()) {
-        ledger.keys.add(object, commit.getKey(), next);
+        ledger.keys.add(object, commit.key(), next);
       }
     }
     if (piece.getNumber() > 1 && piece.hasLease()) {
@@ -220,7 +257,8 @@ final class MoveRules {
         .clearLeavingTo()
         .clearIsFrozen()
         .setEpoch(Math.max(theirs.getEpoch(), own.getEpoch()))
-        .setMovedTo(own.getMovedTo());
+        .setMovedTo(own.getMovedTo())
+        .setLeftByMove(own.getLeftByMove());
   }
 
   private void settle(String object, Lease lease, MoveVerdict verdict) {
@@ -228,11 +266,13 @@ final class MoveRules {
     if (isAwaited && verdict.getHasMoved()) {
       Lease open = lease.toBuilder().clearIncomingPieces().clearMovedTo().build();
       ledger.importer.addLease(object, open);
+      incoming.remove(object);
     } else if (isAwaited || verdict.getMove() > lease.getMoves()) {
       // Noting the number refuses a first piece that is still on its way.
       Lease.Builder left =
           lease.getIncomingPieces() > 0 ? erased(object, lease) : lease.toBuilder();
       leases.put(object, left.setMoves(verdict.getMove()).build());
+      incoming.remove(object);
     }
   }
 
@@ -240,10 +280,16 @@ final class MoveRules {
   private Lease.Builder erased(String object, Lease lease) {
     ledger.contents.erase(object, lease);
     ledger.keys.eraseMarks(object, lease);
+    return remainsOf(lease);
+  }
+
+  /** What a shard keeps of the lease of an object that lives elsewhere. */
+  static Lease.Builder remainsOf(Lease lease) {
     return Lease.newBuilder()
         .setEpoch(lease.getEpoch())
         .setMoves(lease.getMoves())
         .setMovedTo(lease.getMovedTo())
+        .setLeftByMove(lease.getLeftByMove())
         // An edge that still asks here for events then gets none, and is not told to reload.
         .setLastEvent(lease.getLastEvent())
         .setLastDeletedEvent(lease.getLastDeletedEvent());

@@ -37,8 +37,10 @@ sealed interface RowKey {
   record Unknown() implements RowKey {}
 
   static RowKey of(byte[] key) {
-    if (Arrays.equals(key, Rows.tenancies())
+    if (startsWith(key, Rows.tenancies())
         || Arrays.equals(key, Rows.keyClock())
+        || Arrays.equals(key, Rows.shareTable())
+        || Arrays.equals(key, Rows.transferState())
         || startsWith(key, Rows.alarms())
         || startsWith(key, Rows.deadLetters())
         || Arrays.equals(key, Rows.deadLetterCount())

@@ -19,8 +19,8 @@ public enum PlantedBug {
       "if (tenancy == null) {\n      return Verdict.TENANCY_ENDED;",
       """
       if (tenancy == null) {
-        for (Operation late : batch.getOperationsList()) {
-          if (late.hasCommit()) write(late.getObject(), late.getCommit(), leases.of(late.getObject()));
+        for (var late : logged.steps()) {
+          if (late.commit() != null) write(late.object(), late.commit());
         }
         return Verdict.TENANCY_ENDED;""",
       "store/shard/ProposalBatcher.java",
@@ -60,6 +60,37 @@ public enum PlantedBug {
   /** A key's result is not looked for in the shards that its object has left. */
   MOVE_FORGETS_KEYS("host/idempotency/KeyCheck.java", "lease.getEarlierHomesList()", "List.of()"),
 
+  /** A transfer of shares ends while hosts still run some of their objects. */
+  TRANSFER_BEFORE_RELEASE("store/shard/OutgoingTransfer.java", "held.isEmpty() && ", ""),
+
+  /**
+   * Rows that are written while a snapshot of their shares is being sent never reach the target.
+   */
+  TRANSFER_DROPS_CHANGES("store/shard/TappedTable.java", "afterLeases.forEach(Runnable::run);", ""),
+
+  /** The results of idempotency keys stay behind when their shares move. */
+  TRANSFER_FORGETS_KEYS(
+      "store/shard/ShareCopy.java", "Rows.SERIES, Rows.KEY_RESULT", "Rows.SERIES"),
+
+  /** A late first piece begins a transfer that has long ended. */
+  TRANSFER_BEGINS_AGAIN(
+      "store/shard/TransferRules.java", "|| first.getTransfer() <= state().getLastArrival()", ""),
+
+  /**
+   * The target does not look for the alarms that it passed over while their shares were arriving.
+   */
+  TRANSFER_HIDES_ALARMS("store/shard/TransferRules.java", "ledger.alarms.searchAfresh();", ""),
+
+  /**
+   * A backup leaves out shares that have left their source, but that the target has yet to open.
+   */
+  BACKUP_MISSES_TRANSFER(
+      "store/shard/BackedUpShares.java", "(isCommitted ? counted : mixed)", "mixed"),
+
+  /** An object begins a move of its own while its share is being copied. */
+  MOVE_CROSSES_TRANSFER(
+      "store/shard/MoveRules.java", "ledger.transfers.isLeaving(object)", "false"),
+
   /** A GET takes the answer of an identical one that was already out. */
   READ_JOINS_EARLIER_CALL(
       "edge/Lane.java",
@@ -93,6 +124,14 @@ public enum PlantedBug {
   SHARE_NOT_EXCLUSIVE(
       "store/shard/Ledger.java", "heir != null && heir.getId() != claimant", "false"),
 
+  /** An heir starts an object on the answer to a look, although it has given up the share since. */
+  LOOK_OUTLIVES_SHARE("host/lease/Claims.java", "!look.voidShares.get(wanted.share())", "true"),
+  /** A share also covers the leases that living hosts hold. */
+  SHARE_COVERS_HELD_LEASE("store/shard/Heirs.java", ": isOrphan(lease))", ": true)"),
+  /** Any host may read a generated name as unwritten, while its heir may be starting it. */
+  TRIAL_IGNORES_HEIR("store/shard/UnusedNames.java", "heir.getId() == trial.getTenancy()", "true"),
+  /** An heir reads a generated name as unwritten, although it has just started that object. */
+  TRIAL_BESIDE_OWN_OBJECT("host/object/Trials.java", "shards.apply(home).runs(object)", "false"),
   /** A receiver takes a copy of a message for a new one. */
   MESSAGE_APPLIED_AGAIN(
       "host/outbox/IncomingMessage.java",

@@ -13,6 +13,7 @@ import io.tenure.schedules.cluster.DiskHooks;
 import io.tenure.schedules.cluster.TrackedFile;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.JdkHooks;
+import io.tenure.schedules.jvm.ThreadSubclasses;
 import io.tenure.schedules.net.SimulatedChannel;
 import io.tenure.schedules.net.SimulatedServerChannel;
 import java.util.List;
@@ -32,7 +33,8 @@ final class Patches {
   private Patches() {}
 
   static List<Patch> all() {
-    return Stream.of(time(), threads(), processes(), network(), disks(), observation())
+    return Stream.of(
+            time(), threads(), turnThreads(), processes(), network(), disks(), observation())
         .flatMap(List::stream)
         .toList();
   }
@@ -66,6 +68,22 @@ final class Patches {
         replaceMethod(VIRTUAL_THREAD, "parkOnCarrierThread(", jdk("refuseToBlockScheduler")));
   }
 
+  /** A host runs its loops on threads of a class of its own. */
+  private static List<Patch> turnThreads() {
+    String scheduling = "io/tenure/runtime/scheduling/";
+    return List.of(
+        redirectCalls(
+            scheduling + ANY,
+            scheduling + "TurnThread.start\\(",
+            Hook.of(ThreadSubclasses.class, "start")),
+        replaceMethod(
+            scheduling + "TurnThread", "current(", Hook.of(ThreadSubclasses.class, "current")),
+        redirectCalls(
+            scheduling + "LoopThread",
+            ".*/LockSupport.unpark",
+            Hook.of(ThreadSubclasses.class, "unpark")));
+  }
+
   /** What a real process has to itself, and simulated ones would otherwise share. */
   private static List<Patch> processes() {
     return List.of(
@@ -85,6 +103,7 @@ final class Patches {
             ".*/ScheduledExecutorService.schedule\\(Ljava/lang/Runnable",
             jdk("scheduleOnNewThread")),
         replaceMethod("java/util/concurrent/CompletableFuture", "arrangeTimeout(", jdk("timeOut")),
+        redirectCalls(SERVER, ".*/CompletableFuture.delayedExecutor", jdk("delayedExecutor")),
         replaceMethod(JRAFT + "NodeManager", "add(", jdk("returnTrue")));
   }
 
