@@ -19,7 +19,8 @@ class SqlMigrationTest {
   private static final String FIRST =
       "CREATE TABLE goods (id INTEGER PRIMARY KEY, price INTEGER, text TEXT)";
   private static final String DOUBLE = "UPDATE goods SET price = 2 * price";
-  private static final String ENDLESS = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) ";
+  private static final String ENDLESS =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) ";
   private static final String TOTAL = "SELECT sum(price) FROM goods";
 
   /** Its migrations come from its configuration, and one that starts with "!" is breaking. */

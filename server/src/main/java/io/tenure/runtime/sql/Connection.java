@@ -223,7 +223,9 @@ final class Connection {
     throw new SqlException(reason, statement, extendedCode);
   }
 
-  /** A migration that only computes would otherwise not learn that its object is wanted elsewhere. */
+  /**
+   * A migration that only computes would otherwise not learn that its object is wanted elsewhere.
+   */
   void noteProgress() {
     if (isForMigration && ++progress % PROGRESS_PER_CHECK == 0) {
       database.throwUnlessStillWanted();

@@ -1,10 +1,10 @@
 package io.tenure.runtime.sql;
 
-import io.tenure.runtime.loading.BrokenClasses;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Sql;
 import io.tenure.api.spi.ClassFiles;
 import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.loading.BrokenClasses;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

@@ -34,7 +34,9 @@ public final class SqlCosts {
 
   private static void measure(int count, int rows) {
     List<LiveObject> objects =
-        Stream.generate(() -> new LiveObject(ClaimResult.getDefaultInstance(), 0, 0)).limit(count).toList();
+        Stream.generate(() -> new LiveObject(ClaimResult.getDefaultInstance(), 0, 0))
+            .limit(count)
+            .toList();
     var random = new SplittableRandom();
     long startNanos = System.nanoTime();
     objects.forEach(object -> run(object, "SELECT count(*) FROM orders"));
@@ -47,7 +49,10 @@ public final class SqlCosts {
     }
     long insertedNanos = System.nanoTime();
     for (int i = 0; i < QUERIES; i++) {
-      run(objects.get(random.nextInt(count)), "SELECT note FROM orders WHERE id = ?", 1 + random.nextLong(rows));
+      run(
+          objects.get(random.nextInt(count)),
+          "SELECT note FROM orders WHERE id = ?",
+          1 + random.nextLong(rows));
     }
     System.out.printf(
         "create %.0f us, insert %.1f us and %d bytes, query %.1f us%n",

@@ -45,6 +45,10 @@ class SqliteLibraryTest {
             .start();
 
     assertThat(new String(host.getInputStream().readAllBytes(), UTF_8))
-        .contains("serves [without-sql]", "Heir uses SQL, but", "absent.so cannot be loaded", "libsqlite3-0");
+        .contains(
+            "serves [without-sql]",
+            "Heir uses SQL, but",
+            "absent.so cannot be loaded",
+            "libsqlite3-0");
   }
 }
