@@ -1,0 +1,40 @@
+# Keeping many pages on their way
+
+## The problem
+
+A move, a backup and a restore each had one page of 512 KiB on its way. A page of a move takes two round trips, one to the target and one through its log, so over 80 ms a move could not pass 3 MiB/s.
+A backup also compressed on the thread that read.
+
+## What was built
+
+- **Between shards,** `PieceStream` carries both single moves and [transfers of shares](moving-shares.md). The target already took pieces only in order, so it needed no change, and an older release can be the target.
+  A lost piece makes the stream go back to it. The window follows the delay, because pieces share the target's log with ordinary commits. All of a shard's streams together have at most 16 MiB unconfirmed, which is half of what a log
+  takes before it refuses. That caps a move at 100 MiB/s if both round trips take 80 ms. Pieces use the connection for checkpoints, so that calls do not wait behind them.
+- **A backup** cannot ask for a page until it knows where the last one ended. It now asks a replica where the next 32 pages begin, and then for all of them. That reads the table twice, and leaves the replica with no state, so any replica can still take over.
+  Files are compressed four at a time, at gzip's fastest level.
+- **A restore** sends four batches of each of its eight files at once.
+
+The commands speak HTTP from a process of their own, so they do not use `PieceStream`.
+
+## Measured
+
+Three nodes with all roles, the client and the command shared four cores of a busy machine, with 80 ms between all regions. One object had rows of 1,000 bytes, and took 100 writes a second while it moved. Other objects took 200 a second.
+Times include the command's start, and a restore's check of the whole backup. Every row was read back. Each figure is from one run.
+
+| MiB/s | Backup | Move | Restore |
+|---|--:|--:|--:|
+| 0af4bc01, 95 MiB of random text | 4.2 | 2.4 | 7.2 |
+| With the windows, 286 MiB of random text | 12.8 | 28 | 17 |
+| And the optimizing compiler in the commands, 572 MiB of random text | 27 | 41 | 27 |
+| The same, 954 MiB of repetitive text, beside an idle cluster | 46 | 33 | 25 |
+
+**That misses the target of 50 MiB/s.** All four cores were busy during the backups and the moves. A move costs about 0.11 s of processor time for each MiB over the three nodes, so by that figure 50 MiB/s needs two cores in each. We did not try more cores.
+In the last two runs the moving object's longest wait was 211 and 261 ms. The others' p99 rose from about 100 ms to 204 and 240 ms, and in one early run to 1.5 s.
+
+An object of 10 GB was not tried. Its commits still wait in memory until its rows are across, up to 32 MiB. At 40 MiB/s that allows 100 writes a second of about 1.3 kB each.
+
+## Wrong guesses
+
+- We took the backup to be limited by round trips. With the window it ran at only 13 MiB/s, and over half of its samples in Java were in SHA-256: the script ran every command but `node` without the optimizing compiler.
+  What remains is gzip. A faster codec would change the format of the files, and was not tried.
+- At first the window opened after any answer that was as quick as the quickest. On a link that needs ten seconds for a piece, the object was then frozen with a piece still crossing, and the move was aborted each time. No window opens now if answers take over 0.75 s.
