@@ -1,8 +1,5 @@
 package io.tenure.loop;
 
-import java.util.function.Consumer;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.Queue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,8 +7,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Consumer;
 
 /**
  * Lets any thread see that another has been at one piece of work for too long. One thread at a time
@@ -43,15 +43,15 @@ public final class Stopwatch {
   public record Lap(Worker worker, long startedNanos) {}
 
   /** A piece of work that has ended, after 10 ms or more. */
-public record SlowLap(Worker worker, long nanos) {}
+  public record SlowLap(Worker worker, long nanos) {}
 
-private static final long SLOW_NANOS = Duration.ofMillis(10).toNanos();
-private static final int MOST_SLOW_LAPS = 64;
+  private static final long SLOW_NANOS = Duration.ofMillis(10).toNanos();
+  private static final int MOST_SLOW_LAPS = 64;
 
-private static final Set<Stopwatch> ALL = Collections.newSetFromMap(new WeakHashMap<>());
+  private static final Set<Stopwatch> ALL = Collections.newSetFromMap(new WeakHashMap<>());
 
   private final Queue<SlowLap> slowLaps = new ArrayBlockingQueue<>(MOST_SLOW_LAPS);
-private volatile Lap lap;
+  private volatile Lap lap;
 
   public Stopwatch() {
     synchronized (ALL) {
@@ -75,16 +75,20 @@ private volatile Lap lap;
   }
 
   public void stop() {
-Lap ended = lap;
-lap = null;
-long nanos = ended == null ? 0 : System.nanoTime() - ended.startedNanos;
-if (nanos >= SLOW_NANOS) { slowLaps.offer(new SlowLap(ended.worker, nanos)); }
-}
+    Lap ended = lap;
+    lap = null;
+    long nanos = ended == null ? 0 : System.nanoTime() - ended.startedNanos;
+    if (nanos >= SLOW_NANOS) {
+      slowLaps.offer(new SlowLap(ended.worker, nanos));
+    }
+  }
 
-/** Passes on those since the last call. Any thread may call this. */
-public void takeSlowLaps(Consumer<SlowLap> each) {
-for (SlowLap slow = slowLaps.poll(); slow != null; slow = slowLaps.poll()) { each.accept(slow); }
-}
+  /** Passes on those since the last call. Any thread may call this. */
+  public void takeSlowLaps(Consumer<SlowLap> each) {
+    for (SlowLap slow = slowLaps.poll(); slow != null; slow = slowLaps.poll()) {
+      each.accept(slow);
+    }
+  }
 
   /** Empty between two pieces of work. */
   public Optional<Lap> lap() {

@@ -39,7 +39,10 @@ final class BriefStalls {
   Optional<String> takeSummary() {
     String summary =
         millisByThread.entrySet().stream()
-            .map(it -> "%s %d (up to %d ms)".formatted(it.getKey(), it.getValue().getCount(), it.getValue().getMax()))
+            .map(
+                it ->
+                    "%s %d (up to %d ms)"
+                        .formatted(it.getKey(), it.getValue().getCount(), it.getValue().getMax()))
             .collect(joining(", "));
     millisByThread.clear();
     return summary.isEmpty() ? Optional.empty() : Optional.of(summary);

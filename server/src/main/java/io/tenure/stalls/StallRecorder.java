@@ -49,20 +49,20 @@ public final class StallRecorder implements AutoCloseable {
   private static final long ENDLESS_NANOS = SECONDS.toNanos(5);
 
   /** While the recorder wakes on time, the counters that would explain a delay hardly move. */
-private static final long BASELINE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long BASELINE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-private static final long PUNCTUAL_NANOS = MILLISECONDS.toNanos(2);
-private static final long REVIEW_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long PUNCTUAL_NANOS = MILLISECONDS.toNanos(2);
+  private static final long REVIEW_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long LOG_FILE_BYTES = 2 << 20;
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final StallLog log;
 
-/** Brief stalls can be many, and must not push the records of the long ones out. */
-private final StallLog briefLog;
+  /** Brief stalls can be many, and must not push the records of the long ones out. */
+  private final StallLog briefLog;
 
-private final BriefStalls brief;
+  private final BriefStalls brief;
   private final MeterRegistry meters;
   private final Thread thread = Thread.ofPlatform().name("stalls").daemon().unstarted(this::run);
   private final List<Probe> probes = new CopyOnWriteArrayList<>();
@@ -71,12 +71,18 @@ private final BriefStalls brief;
   private volatile boolean closed;
   private Surroundings lastReview;
   private long cpuNanosAtReview;
-  private boolean isIdle; private ThreadUsage usageBefore; private JvmPauses pausesBefore; private long nextBaselineNanos = System.nanoTime();
+  private boolean isIdle;
+  private ThreadUsage usageBefore;
+  private JvmPauses pausesBefore;
+  private long nextBaselineNanos = System.nanoTime();
   private long nextDumpNanos = System.nanoTime();
 
   private StallRecorder(Path file, MeterRegistry meters) {
     this.log = new StallLog(file, LOG_FILE_BYTES);
-    this.briefLog = new StallLog(file.resolveSibling(file.getFileName() + ".brief"), LOG_FILE_BYTES); this.brief = new BriefStalls(STALL_NANOS, meters); this.meters = meters;
+    this.briefLog =
+        new StallLog(file.resolveSibling(file.getFileName() + ".brief"), LOG_FILE_BYTES);
+    this.brief = new BriefStalls(STALL_NANOS, meters);
+    this.meters = meters;
   }
 
   public static StallRecorder start(Path file, MeterRegistry meters) {
@@ -100,7 +106,8 @@ private final BriefStalls brief;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    log.close(); briefLog.close();
+    log.close();
+    briefLog.close();
   }
 
   private void run() {
@@ -172,14 +179,17 @@ private final BriefStalls brief;
 
   private void sleep(long nanos) {
     if (System.nanoTime() - nextBaselineNanos >= 0) {
-usageBefore = ThreadUsage.readTimes(Worker.current()); pausesBefore = JvmPauses.read();
-nextBaselineNanos = System.nanoTime() + BASELINE_INTERVAL_NANOS;
-}
+      usageBefore = ThreadUsage.readTimes(Worker.current());
+      pausesBefore = JvmPauses.read();
+      nextBaselineNanos = System.nanoTime() + BASELINE_INTERVAL_NANOS;
+    }
     long dueNanos = System.nanoTime() + nanos;
     LockSupport.parkNanos(nanos);
     long lateNanos = System.nanoTime() - dueNanos;
-    if (lateNanos >= PUNCTUAL_NANOS) { nextBaselineNanos = dueNanos; }
-if (lateNanos >= STALL_NANOS) {
+    if (lateNanos >= PUNCTUAL_NANOS) {
+      nextBaselineNanos = dueNanos;
+    }
+    if (lateNanos >= STALL_NANOS) {
       var evidence =
           new Evidence(
               lateNanos,
@@ -209,9 +219,14 @@ if (lateNanos >= STALL_NANOS) {
   /** Takes the readings that the next stall's are compared with, and sets the pace. */
   private void review() {
     Surroundings now = Surroundings.read();
-Stopwatch.all().forEach(stopwatch -> stopwatch.takeSlowLaps(brief::add));
-Instant time = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-brief.takeSummary().map(summary -> "%s brief stalls: %s\n%s\n".formatted(time, summary, now.describeSince(lastReview))).ifPresent(briefLog::append);
+    Stopwatch.all().forEach(stopwatch -> stopwatch.takeSlowLaps(brief::add));
+    Instant time = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    brief
+        .takeSummary()
+        .map(
+            summary ->
+                "%s brief stalls: %s\n%s\n".formatted(time, summary, now.describeSince(lastReview)))
+        .ifPresent(briefLog::append);
     long cpuNanos = system.getProcessCpuTime();
     isIdle = cpuNanos - cpuNanosAtReview < IDLE_CORES * (now.atNanos() - lastReview.atNanos());
     cpuNanosAtReview = cpuNanos;

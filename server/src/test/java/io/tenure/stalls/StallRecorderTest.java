@@ -1,6 +1,5 @@
 package io.tenure.stalls;
 
-import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,20 +49,23 @@ class StallRecorderTest {
     }
   }
 
-  @Test void loopStandsStillBriefly_itIsListedAndCounted() throws Exception {
-Path brief = folder.resolve("stalls.log.brief");
-try (var recorder = StallRecorder.start(folder.resolve("stalls.log"), meters); var loop = new ThreadLoop("halting-loop")) {
-while (!Files.exists(brief) || !Files.readString(brief).contains("halting-loop")) {
-CompletableFuture.runAsync(() -> LockSupport.parkNanos(12_000_000), loop).join();
-Thread.sleep(20);
-}
+  @Test
+  void loopStandsStillBriefly_itIsListedAndCounted() throws Exception {
+    Path brief = folder.resolve("stalls.log.brief");
+    try (var recorder = StallRecorder.start(folder.resolve("stalls.log"), meters);
+        var loop = new ThreadLoop("halting-loop")) {
+      while (!Files.exists(brief) || !Files.readString(brief).contains("halting-loop")) {
+        CompletableFuture.runAsync(() -> LockSupport.parkNanos(12_000_000), loop).join();
+        Thread.sleep(20);
+      }
 
-assertThat(brief).content().containsPattern("halting-loop \\d+ \\(up to [1-4]\\d ms\\)");
-assertThat(meters.get("tenure.brief.stalls").timer().count()).isPositive();
-}
-}
+      assertThat(brief).content().containsPattern("halting-loop \\d+ \\(up to [1-4]\\d ms\\)");
+      assertThat(meters.get("tenure.brief.stalls").timer().count()).isPositive();
+    }
+  }
 
-@Test @EnabledOnOs(OS.LINUX)
+  @Test
+  @EnabledOnOs(OS.LINUX)
   void threadComputes_itsOwnCountersShowIt() {
     ThreadUsage before = ThreadUsage.read(Worker.current());
     while (ThreadUsage.read(Worker.current()).since(before).cpuNanos() < 20_000_000) {

@@ -65,12 +65,13 @@ final class BatchClock {
   private long periodNanos(long tookNanos) {
     // Half as much again, since a beat rounds down.
     long partNanos = tookNanos / BATCHES_PER_ROUND_TRIP * 3 / 2;
-    
+
     return switch (pace) {
       case AT_ONCE -> EAGER_BEAT_NANOS;
       // Its entries are well filled, so a slower beat would spare it little.
       case QUICK ->
-          Math.clamp(partNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS / (backoff.isNeeded() ? 1 : 2));
+          Math.clamp(
+              partNanos, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS / (backoff.isNeeded() ? 1 : 2));
       case USUAL, UNRECOGNIZED ->
           backoff.isNeeded() && tookNanos >= 2 * BatchBackoff.BEAT_NANOS
               ? BatchBackoff.BEAT_NANOS

@@ -22,8 +22,6 @@ final class EntryPace {
   private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LONGEST_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
-  
-
   private static final double LIGHT_OPERATIONS_PER_SECOND = 2000;
 
   // What a quick beat must gather: this much for its entry, and this for each batch in it.
@@ -46,13 +44,13 @@ final class EntryPace {
     return pace;
   }
 
-  /** The least time between two entries. */ long intervalNanos() { return
-        switch (pace) {
-          case AT_ONCE -> 0;
-          case QUICK -> LONGEST_INTERVAL_NANOS / 2;
-          case USUAL, UNRECOGNIZED -> LONGEST_INTERVAL_NANOS;
-        };
-    
+  /** The least time between two entries. */
+  long intervalNanos() {
+    return switch (pace) {
+      case AT_ONCE -> 0;
+      case QUICK -> LONGEST_INTERVAL_NANOS / 2;
+      case USUAL, UNRECOGNIZED -> LONGEST_INTERVAL_NANOS;
+    };
   }
 
   /** Notes a batch. {@code senders} is how many tenancies have batches on their way. */

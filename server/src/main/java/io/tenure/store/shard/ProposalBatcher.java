@@ -32,8 +32,6 @@ final class ProposalBatcher {
   private static final Duration WAIT_FOR_OTHER_LOOPS = Duration.ofNanos(300_000);
   private static final Duration WAIT_FOR_OTHER_HOSTS = Duration.ofNanos(1_200_000);
 
-  
-
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int MOST_BARRIERS = 100_000;
 
@@ -125,11 +123,9 @@ final class ProposalBatcher {
       return Duration.ZERO;
     }
     String one = latestByTenancy.values().iterator().next().host();
-    return
-        latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
-            ? WAIT_FOR_OTHER_LOOPS
-            : WAIT_FOR_OTHER_HOSTS;
-    
+    return latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
+        ? WAIT_FOR_OTHER_LOOPS
+        : WAIT_FOR_OTHER_HOSTS;
   }
 
   /** Whatever was proposed before this entry has been applied by now, or never will be. */

@@ -61,15 +61,18 @@ class SlackTest {
     assertThat(slack.syncIntervalNanos()).isEqualTo(MILLI);
   }
 
-@Test void followersAreAlmostEquallyNear_oneWaitsOnlyWhileCoresAreBusyAndTheOtherKeepsUp() {
-slack.answeredHeartbeat("far", 30 * MILLI + 2000);
-assertThat(slack.sendIntervalNanos("far", /* hasSpareCpu= */ true)).isEqualTo(1000);
-assertThat(intervalTo("far")).isEqualTo(8 * MILLI);
-assertThat(intervalTo("near")).isZero();
+  @Test
+  void followersAreAlmostEquallyNear_oneWaitsOnlyWhileCoresAreBusyAndTheOtherKeepsUp() {
+    slack.answeredHeartbeat("far", 30 * MILLI + 2000);
+    assertThat(slack.sendIntervalNanos("far", /* hasSpareCpu= */ true)).isEqualTo(1000);
+    assertThat(intervalTo("far")).isEqualTo(8 * MILLI);
+    assertThat(intervalTo("near")).isZero();
 
-slack.saved("far", 11);
-assertThat(intervalTo("far")).isZero();
-}
+    slack.saved("far", 11);
+    assertThat(intervalTo("far")).isZero();
+  }
 
-private long intervalTo(String peer) { return slack.sendIntervalNanos(peer, /* hasSpareCpu= */ false); }
+  private long intervalTo(String peer) {
+    return slack.sendIntervalNanos(peer, /* hasSpareCpu= */ false);
+  }
 }

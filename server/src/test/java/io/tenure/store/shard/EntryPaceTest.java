@@ -36,8 +36,6 @@ class EntryPaceTest {
     assertThat(paceAt(2200, 3)).isEqualTo(Pace.AT_ONCE);
   }
 
-  
-
   private Pace paceAt(int operationsPerSecond, int senders) {
     for (int i = 0; i < 100; i++) {
       nowNanos += 10 * MILLISECOND;
