@@ -5,6 +5,7 @@ import { Servers } from "./servers.mjs";
 
 const OPTIONS = {
   systems: ["tenure,workerd,restate,etcd,etcd-grpc", "which systems to measure"],
+  jobs: ["zipf,hot", "which jobs to measure: many counters, or one"],
   "server-cores": ["0-3", "cores for all of a system's processes"],
   "client-cores": ["4-7", "cores for the client"],
   port: ["7600", "the first of 20 ports"],
@@ -37,7 +38,8 @@ async function measure(name) {
   const firstWarmUpSeconds =
     options["warm-up"] === "best" ? system.WARM_UP_SECONDS : Number(options["warm-up"]);
   let warmUpSeconds = firstWarmUpSeconds;
-  for (const [job, names] of Object.entries({ zipf: Number(options.names), hot: 1 })) {
+  const jobs = Object.entries({ zipf: Number(options.names), hot: 1 });
+  for (const [job, names] of jobs.filter(([each]) => options.jobs.split(",").includes(each))) {
     const counts = options.clients === "best" ? [system.CLIENTS[job]] : options.clients.split(",");
     for (const clients of counts.map(Number)) {
       const prefix = `${job}-${Date.now().toString(36)}-`;
