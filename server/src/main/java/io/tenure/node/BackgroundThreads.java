@@ -1,0 +1,118 @@
+package io.tenure.node;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+
+/**
+ * Has the threads that compute for long, and that no call waits for, give way to those that wake.
+ *
+ * <p>Linux lets a running thread finish its slice of some milliseconds, and a write meets that wait
+ * at each of its dozen changes of thread. A thread in the batch class never interrupts another, and
+ * since Linux 6.12 one that asks for a long slice is interrupted by any with a shorter one. Their
+ * share of the CPU stays as it is, so an overloaded node still collects and flushes in time.
+ *
+ * <p>The JVM and RocksDB start most of these threads, so they are found by name. See
+ * journal/the-tail-at-peak.md.
+ */
+final class BackgroundThreads {
+  private static final Pattern NAMES =
+      Pattern.compile("\\d+ \\((ZWorker|C[12] Compiler|table-writer|rocksdb:high|heap-pages)");
+  private static final File TASKS = new File("/proc/self/task");
+  private static final Duration LOOK_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration SLICE = Duration.ofMillis(5);
+
+  /** The number of the system call, which most C libraries have no function for. 0 if unknown. */
+  private static final long SCHED_SETATTR =
+      Map.of("Linux amd64", 314, "Linux aarch64", 274)
+          .getOrDefault(System.getProperty("os.name") + " " + System.getProperty("os.arch"), 0);
+
+  private static final int SCHED_OTHER = 0;
+  static final int SCHED_BATCH = 3;
+
+  // Linux's struct sched_attr.
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final int POLICY_AT = 4;
+  private static final int NICENESS_AT = 16;
+  private static final int SLICE_AT = 24;
+
+  // The fields of a thread's stat file, counted from the one after its name.
+  private static final int NICENESS_FIELD = 16;
+  static final int POLICY_FIELD = 38;
+
+  private final MethodHandle systemCall =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+              Linker.Option.firstVariadicArg(1));
+  private final Set<String> seen = new HashSet<>();
+
+  /** Does nothing on other systems. */
+  static void start() {
+    if (SCHED_SETATTR != 0) {
+      Thread.ofPlatform().name("thread-classes").daemon().start(BackgroundThreads::keepLooking);
+    }
+  }
+
+  private static void keepLooking() {
+    var threads = new BackgroundThreads();
+    while (true) {
+      threads.classifyNewThreads();
+      LockSupport.parkNanos(LOOK_INTERVAL.toNanos());
+    }
+  }
+
+  void classifyNewThreads() {
+    String[] listed = TASKS.list();
+    Set<String> ids = listed == null ? Set.of() : Set.copyOf(List.of(listed));
+    seen.retainAll(ids);
+    ids.stream().filter(seen::add).forEach(this::classify);
+  }
+
+  private void classify(String id) {
+    try {
+      String stat = Files.readString(TASKS.toPath().resolve(id, "stat"), ISO_8859_1);
+      if (NAMES.matcher(stat).lookingAt() && field(stat, POLICY_FIELD) == SCHED_OTHER) {
+        giveWay(Long.parseLong(id), field(stat, NICENESS_FIELD));
+      }
+    } catch (IOException _) {
+      // The thread has ended.
+    }
+  }
+
+  static int field(String stat, int index) {
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(") ") + 2).split(" ", -1)[index]);
+  }
+
+  /** If the kernel refuses, the thread stays as it is. */
+  private void giveWay(long threadId, int niceness) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+      attributes.set(JAVA_INT, POLICY_AT, SCHED_BATCH);
+      attributes.set(JAVA_INT, NICENESS_AT, niceness);
+      attributes.set(JAVA_LONG, SLICE_AT, SLICE.toNanos());
+      long _ = (long) systemCall.invokeExact(SCHED_SETATTR, threadId, attributes, 0L);
+    } catch (Throwable e) {
+      throw new LinkageError("sched_setattr", e);
+    }
+  }
+}
