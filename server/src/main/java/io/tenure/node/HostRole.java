@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.host.ResultRouter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -73,7 +74,8 @@ final class HostRole {
     var buffers = HostBudgets.ofHeap();
     var hints = new Hints(HINTS);
     var laneBudgets = Budgets.ofHeap();
-    var rollCall = new RollCall(threads);
+    var results = new ResultRouter(threads);
+var rollCall = new RollCall(threads);
     loops = new HostLoops("host", threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
@@ -93,7 +95,7 @@ final class HostRole {
           wiring.build(
               address,
               loop,
-              tagged(wiring.meters, number),
+              tagged(wiring.meters, number), outbox -> results.watch(number, outbox),
               context ->
                   new Host(
                       context,
@@ -127,7 +129,7 @@ final class HostRole {
               Duration.ofMillis(250), () -> it.host().standAside(repair.impairment().isPresent()));
     }
     wiring.transport.register(
-        address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
+        address, new HostDispatcher(running.stream().map(Running::mailbox).toList(), results));
   }
 
   private Optional<ObjectType> typeNamed(String name) {

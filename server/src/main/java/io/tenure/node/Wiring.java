@@ -1,5 +1,7 @@
 package io.tenure.node;
 
+import io.tenure.wire.Outbox;
+import java.util.function.UnaryOperator;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -68,9 +70,12 @@ final class Wiring {
   }
 
   /** Builds logic on its loop, the only thread that may touch it. It can send, but not receive. */
-  <R> R build(Address address, Loop loop, MeterRegistry ownMeters, Function<Context, R> logic) {
+  <R> R build(Address address, Loop loop, MeterRegistry ownMeters, Function<Context, R> logic) { return build(address, loop, ownMeters, UnaryOperator.identity(), logic); }
+
+/** The same, for logic whose messages pass through something else on their way out. */
+<R> R build(Address address, Loop loop, MeterRegistry ownMeters, UnaryOperator<Outbox> wrapper, Function<Context, R> logic) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
-    var outbox = new GatheringOutbox(loop, transport.outbox(address));
+    var outbox = new GatheringOutbox(loop, wrapper.apply(transport.outbox(address)));
     var context =
         new Context(self, address, loop, outbox, random, this::layout, ownMeters, tracing);
     return CompletableFuture.supplyAsync(() -> logic.apply(context), loop).join();
