@@ -1,8 +1,8 @@
 package io.tenure.host;
 
-import io.tenure.wire.BatchResult;
 import com.google.protobuf.Message;
 import io.tenure.wire.Address;
+import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Contested;
@@ -16,9 +16,12 @@ import java.util.List;
  * Puts several {@link Host}s behind one address, so that a process can use several cores. Each has
  * a loop and tenancies of its own, and a fixed share of the names. Any thread may call this.
  */
-public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter results) implements Receiver {
-/** One that hands every batch's result to all loops. */
-public HostDispatcher(List<? extends Receiver> hosts) { this(hosts, new ResultRouter(hosts.size())); }
+public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter results)
+    implements Receiver {
+  /** One that hands every batch's result to all loops. */
+  public HostDispatcher(List<? extends Receiver> hosts) {
+    this(hosts, new ResultRouter(hosts.size()));
+  }
 
   /** What names no object goes to all. It carries an id that only one of them knows. */
   @Override
@@ -29,10 +32,18 @@ public HostDispatcher(List<? extends Receiver> hosts) { this(hosts, new ResultRo
       case Contested contested -> hostOf(contested.getObject()).receive(from, message);
       case WakeUp wakeUp -> hostOf(wakeUp.getObject()).receive(from, message);
       case Ping _ -> hosts.getFirst().receive(from, message);
-      case BatchResult result -> results.loopOf(from, result).ifPresentOrElse(loop -> hosts.get(loop).receive(from, message), () -> tellAll(from, message));
-default -> tellAll(from, message); } }
+      case BatchResult result ->
+          results
+              .loopOf(from, result)
+              .ifPresentOrElse(
+                  loop -> hosts.get(loop).receive(from, message), () -> tellAll(from, message));
+      default -> tellAll(from, message);
+    }
+  }
 
-private void tellAll(Address from, Message message) { hosts.forEach(host -> host.receive(from, message)); }
+  private void tellAll(Address from, Message message) {
+    hosts.forEach(host -> host.receive(from, message));
+  }
 
   @Override
   public void linkLost(String node) {

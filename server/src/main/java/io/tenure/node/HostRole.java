@@ -1,6 +1,5 @@
 package io.tenure.node;
 
-import io.tenure.host.ResultRouter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -11,6 +10,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.ResultRouter;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.net.Mailbox;
@@ -75,7 +75,7 @@ final class HostRole {
     var hints = new Hints(HINTS);
     var laneBudgets = Budgets.ofHeap();
     var results = new ResultRouter(threads);
-var rollCall = new RollCall(threads);
+    var rollCall = new RollCall(threads);
     loops = new HostLoops("host", threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
@@ -95,7 +95,8 @@ var rollCall = new RollCall(threads);
           wiring.build(
               address,
               loop,
-              tagged(wiring.meters, number), outbox -> results.watch(number, outbox),
+              tagged(wiring.meters, number),
+              outbox -> results.watch(number, outbox),
               context ->
                   new Host(
                       context,

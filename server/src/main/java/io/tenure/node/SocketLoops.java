@@ -35,7 +35,8 @@ final class SocketLoops {
           "Running without epoll, so vanished clients and lossy routes are noticed late or never: {}",
           Epoll.unavailabilityCause().toString());
     }
-    SpareCpu.watch(); BackgroundThreads.start();
+    SpareCpu.watch();
+    BackgroundThreads.start();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
     http = Sockets.newNappingLoops("http", httpThreads, this::patienceNanosOf);
     boolean isSmallEdge = httpThreads == 1 && options.roles.stream().allMatch(Role.EDGE::equals);

@@ -1,7 +1,5 @@
 package io.tenure.node;
 
-import io.tenure.wire.Outbox;
-import java.util.function.UnaryOperator;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -15,11 +13,13 @@ import io.tenure.stalls.StallRecorder;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** What a node's roles share, and how their logic is joined to it. Any thread may use it. */
 final class Wiring {
@@ -70,10 +70,17 @@ final class Wiring {
   }
 
   /** Builds logic on its loop, the only thread that may touch it. It can send, but not receive. */
-  <R> R build(Address address, Loop loop, MeterRegistry ownMeters, Function<Context, R> logic) { return build(address, loop, ownMeters, UnaryOperator.identity(), logic); }
+  <R> R build(Address address, Loop loop, MeterRegistry ownMeters, Function<Context, R> logic) {
+    return build(address, loop, ownMeters, UnaryOperator.identity(), logic);
+  }
 
-/** The same, for logic whose messages pass through something else on their way out. */
-<R> R build(Address address, Loop loop, MeterRegistry ownMeters, UnaryOperator<Outbox> wrapper, Function<Context, R> logic) {
+  /** The same, for logic whose messages pass through something else on their way out. */
+  <R> R build(
+      Address address,
+      Loop loop,
+      MeterRegistry ownMeters,
+      UnaryOperator<Outbox> wrapper,
+      Function<Context, R> logic) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var outbox = new GatheringOutbox(loop, wrapper.apply(transport.outbox(address)));
     var context =

@@ -36,7 +36,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,9 +106,7 @@ public final class RaftCalls {
 
   /** Every call carries one, so that an entry that is damaged on its way is not saved. */
   public static int checksum(ByteString body) {
-    CRC32C crc = new CRC32C();
-    body.asReadOnlyByteBufferList().forEach(crc::update);
-    return (int) crc.getValue();
+    return BodyChecksum.of(body);
   }
 
   /** The listener is told how many appends JRaft may have outstanding, and must only store that. */

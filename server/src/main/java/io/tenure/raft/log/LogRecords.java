@@ -3,6 +3,7 @@ package io.tenure.raft.log;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import io.tenure.store.kv.Scratch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -16,9 +17,14 @@ public final class LogRecords {
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+  private static final Scratch SCRATCH = new Scratch(512 << 10);
+
   private LogRecords() {}
 
-  /** Puts the records end to end, and notes the length of each. */
+  /**
+   * Puts the records end to end, and notes the length of each. They last until this thread's next
+   * call.
+   */
   static ByteBuffer encode(List<LogEntry> entries, int[] lengths) {
     byte[][] bodies = new byte[entries.size()][];
     int totalBytes = 0;
@@ -27,7 +33,7 @@ public final class LogRecords {
       lengths[i] = HEADER_BYTES + bodies[i].length;
       totalBytes += lengths[i];
     }
-    ByteBuffer records = ByteBuffer.allocate(totalBytes);
+    ByteBuffer records = SCRATCH.take(totalBytes);
     for (byte[] body : bodies) {
       records.putInt(body.length).putInt(checksum(body)).put(body);
     }

@@ -22,11 +22,14 @@ final class RocksBatch {
   private static final byte PUT = 5;
   private static final byte DELETE_RANGE = 14;
 
+  /** So a thread may build only one batch at a time. */
+  private static final Scratch SCRATCH = new Scratch(6 << 20);
+
   private ByteBuffer out;
   private int count;
 
   RocksBatch(int expectedBytes) {
-    out = ByteBuffer.allocate(HEADER_BYTES + expectedBytes).position(HEADER_BYTES);
+    out = SCRATCH.take(HEADER_BYTES + expectedBytes).putLong(0).putInt(0);
   }
 
   /** The value follows the key. */
