@@ -11,9 +11,13 @@ public interface Loop extends Executor {
   /** Wall-clock time, which may be wrong and may jump. No promise rests on it. */
   long wallMillis();
 
-  /** Whether cores are idle, so that work had better not wait for company. See {@link SpareCpu}. */
+  /** Only the choice between waiting for company and spending CPU may depend on this. */
+  default CpuLoad cpuLoad() {
+    return CpuLoad.MODERATE;
+  }
+
   default boolean hasSpareCpu() {
-    return false;
+    return cpuLoad() == CpuLoad.LIGHT;
   }
 
   /** Runs the task after those already waiting. Any thread may call this. */

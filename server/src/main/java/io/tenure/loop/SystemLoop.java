@@ -13,8 +13,8 @@ public interface SystemLoop extends Loop {
   }
 
   @Override
-  default boolean hasSpareCpu() {
-    return SpareCpu.exists();
+  default CpuLoad cpuLoad() {
+    return CpuLoad.current();
   }
 
   @Override

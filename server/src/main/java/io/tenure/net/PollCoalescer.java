@@ -4,7 +4,7 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
-import io.tenure.loop.SpareCpu;
+import io.tenure.loop.CpuLoad;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
@@ -21,7 +21,8 @@ final class PollCoalescer implements IoHandler {
   /** {@code patienceNanos} says, on the loop's thread, how long a request may be left to wait. */
   PollCoalescer(IoHandler sockets, LongSupplier patienceNanos) {
     this.sockets = sockets;
-    this.pace = new PollPace(patienceNanos, SpareCpu::exists, System.nanoTime());
+    this.pace =
+        new PollPace(patienceNanos, () -> CpuLoad.current() == CpuLoad.LIGHT, System.nanoTime());
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.tenure.node;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
-import io.tenure.loop.SpareCpu;
+import io.tenure.loop.CpuLoad;
 import io.tenure.net.Sockets;
 import io.tenure.wire.Role;
 import java.util.HashSet;
@@ -35,7 +35,7 @@ final class SocketLoops {
           "Running without epoll, so vanished clients and lossy routes are noticed late or never: {}",
           Epoll.unavailabilityCause().toString());
     }
-    SpareCpu.watch();
+    CpuLoad.watch();
     BackgroundThreads.start();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
     http = Sockets.newNappingLoops("http", httpThreads, this::patienceNanosOf);

@@ -2,6 +2,7 @@ package io.tenure.raft;
 
 import com.google.protobuf.Message;
 import io.tenure.flow.ByteBudget;
+import io.tenure.loop.CpuLoad;
 import io.tenure.loop.Loop;
 import io.tenure.loop.Stopwatch;
 import io.tenure.loop.ThreadLoop;
@@ -128,8 +129,8 @@ final class MachineRunner implements Receiver, AutoCloseable {
     }
 
     @Override
-    public boolean hasSpareCpu() {
-      return loop.hasSpareCpu();
+    public CpuLoad cpuLoad() {
+      return loop.cpuLoad();
     }
 
     @Override

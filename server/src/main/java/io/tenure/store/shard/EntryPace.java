@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.loop.CpuLoad;
 import io.tenure.wire.BatchResult.Pace;
 import java.time.Duration;
 
@@ -13,14 +14,15 @@ import java.time.Duration;
  * <ul>
  *   <li>A light load on idle cores does not wait. Its cost is bounded because the load is.
  *   <li>A heavy load waits half as long as usual, since that is enough to fill an entry.
- *   <li>Any other load waits for the usual beat.
+ *   <li>Any other load waits for the usual beat. On full cores a heavy one does too, and its
+ *       entries are kept twice as far apart.
  * </ul>
  *
  * <p>Only speed depends on this, never safety. It reads no clock. See journal/batching.md.
  */
 final class EntryPace {
   private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
-  private static final long LONGEST_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long USUAL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final double LIGHT_OPERATIONS_PER_SECOND = 2000;
 
@@ -33,6 +35,7 @@ final class EntryPace {
   private static final double MARGIN = 1.25;
 
   private Pace pace = Pace.USUAL;
+  private boolean savesCpu;
   private long windowBegunNanos;
   private long operations;
 
@@ -48,28 +51,32 @@ final class EntryPace {
   long intervalNanos() {
     return switch (pace) {
       case AT_ONCE -> 0;
-      case QUICK -> LONGEST_INTERVAL_NANOS / 2;
-      case USUAL, UNRECOGNIZED -> LONGEST_INTERVAL_NANOS;
+      case QUICK -> USUAL_INTERVAL_NANOS / 2;
+      case USUAL, UNRECOGNIZED -> savesCpu ? 2 * USUAL_INTERVAL_NANOS : USUAL_INTERVAL_NANOS;
     };
   }
 
   /** Notes a batch. {@code senders} is how many tenancies have batches on their way. */
-  void logged(int batchOperations, int senders, boolean hasSpareCpu, long nowNanos) {
+  void logged(int batchOperations, int senders, CpuLoad cpu, long nowNanos) {
     operations += batchOperations;
     long passedNanos = nowNanos - windowBegunNanos;
     if (passedNanos >= WINDOW_NANOS) {
-      pace = paceFor(operations * 1e9 / passedNanos, senders, hasSpareCpu);
+      double perSecond = operations * 1e9 / passedNanos;
+      pace = paceFor(perSecond, senders, cpu);
+      // A few clients that each wait for their answer would only be slowed down.
+      savesCpu = cpu == CpuLoad.FULL && perSecond > 2 * LIGHT_OPERATIONS_PER_SECOND;
       windowBegunNanos = nowNanos;
       operations = 0;
     }
   }
 
-  private Pace paceFor(double perSecond, int senders, boolean hasSpareCpu) {
+  private Pace paceFor(double perSecond, int senders, CpuLoad cpu) {
     double light = LIGHT_OPERATIONS_PER_SECOND * (pace == Pace.AT_ONCE ? MARGIN : 1);
-    if (hasSpareCpu && perSecond < light) {
+    if (cpu == CpuLoad.LIGHT && perSecond < light) {
       return Pace.AT_ONCE;
     }
     double heavy = QUICK_BEATS_PER_SECOND * (OPERATIONS_PER_ENTRY + OPERATIONS_PER_BATCH * senders);
-    return perSecond * (pace == Pace.QUICK ? MARGIN : 1) > heavy ? Pace.QUICK : Pace.USUAL;
+    boolean isHeavy = perSecond * (pace == Pace.QUICK ? MARGIN : 1) > heavy;
+    return isHeavy && cpu != CpuLoad.FULL ? Pace.QUICK : Pace.USUAL;
   }
 }

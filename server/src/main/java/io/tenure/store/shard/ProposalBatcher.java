@@ -70,7 +70,7 @@ final class ProposalBatcher {
       latestByTenancy.put(
           batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));
       entryPace.logged(
-          batch.getOperationsCount(), latestByTenancy.size(), loop.hasSpareCpu(), loop.nanoTime());
+          batch.getOperationsCount(), latestByTenancy.size(), loop.cpuLoad(), loop.nanoTime());
       add(command);
       boolean isFirstCopy = highestByTenancy.getOrDefault(batch.getTenancy(), 0L) < expected;
       highestByTenancy.merge(batch.getTenancy(), expected, Math::max);

@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.loop.CpuLoad;
 import io.tenure.wire.BatchResult.Pace;
 import org.junit.jupiter.api.Test;
 
@@ -9,7 +10,7 @@ class EntryPaceTest {
   private static final long MILLISECOND = 1_000_000;
 
   private long nowNanos = -300 * MILLISECOND;
-  private boolean hasSpareCpu = true;
+  private CpuLoad cpu = CpuLoad.LIGHT;
   private final EntryPace pace = new EntryPace(nowNanos);
 
   @Test
@@ -17,7 +18,7 @@ class EntryPaceTest {
     assertThat(paceAt(1000, 3)).isEqualTo(Pace.AT_ONCE);
     assertThat(pace.intervalNanos()).isZero();
 
-    hasSpareCpu = false;
+    cpu = CpuLoad.MODERATE;
     assertThat(paceAt(1000, 3)).isEqualTo(Pace.USUAL);
     assertThat(pace.intervalNanos()).isEqualTo(2 * MILLISECOND);
   }
@@ -36,10 +37,20 @@ class EntryPaceTest {
     assertThat(paceAt(2200, 3)).isEqualTo(Pace.AT_ONCE);
   }
 
+  @Test
+  void onFullCores_onlyManyWritersGetFewerEntries() {
+    cpu = CpuLoad.FULL;
+    assertThat(paceAt(20_000, 3)).isEqualTo(Pace.USUAL);
+    assertThat(pace.intervalNanos()).isEqualTo(4 * MILLISECOND);
+
+    paceAt(2000, 3);
+    assertThat(pace.intervalNanos()).isEqualTo(2 * MILLISECOND);
+  }
+
   private Pace paceAt(int operationsPerSecond, int senders) {
     for (int i = 0; i < 100; i++) {
       nowNanos += 10 * MILLISECOND;
-      pace.logged(operationsPerSecond / 100, senders, hasSpareCpu, nowNanos);
+      pace.logged(operationsPerSecond / 100, senders, cpu, nowNanos);
     }
     return pace.pace();
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SpareCpuTest {
+class CpuLoadTest {
   @Test
   void onlyTheAllowedCoresCount_andAWaitForTheDiskIsIdle() {
     var usage = new CoreUsage(List.of("Name:\tjava", "Cpus_allowed_list:\t0,2-3"));
@@ -29,9 +29,16 @@ class SpareCpuTest {
 
   @Test
   void theLoadThatNotWaitingAdds_doesNotEndIt() {
-    assertThat(SpareCpu.isSpare(0.25, /* wasSpare= */ false)).isTrue();
-    assertThat(SpareCpu.isSpare(0.4, /* wasSpare= */ true)).isTrue();
-    assertThat(SpareCpu.isSpare(0.4, /* wasSpare= */ false)).isFalse();
-    assertThat(SpareCpu.isSpare(0.6, /* wasSpare= */ true)).isFalse();
+    assertThat(CpuLoad.MODERATE.after(0.25)).isEqualTo(CpuLoad.LIGHT);
+    assertThat(CpuLoad.LIGHT.after(0.4)).isEqualTo(CpuLoad.LIGHT);
+    assertThat(CpuLoad.MODERATE.after(0.4)).isEqualTo(CpuLoad.MODERATE);
+    assertThat(CpuLoad.LIGHT.after(0.6)).isEqualTo(CpuLoad.MODERATE);
+  }
+
+  @Test
+  void theLoadThatWaitingSaves_doesNotEndItEither() {
+    assertThat(CpuLoad.LIGHT.after(0.95)).isEqualTo(CpuLoad.FULL);
+    assertThat(CpuLoad.FULL.after(0.85)).isEqualTo(CpuLoad.FULL);
+    assertThat(CpuLoad.MODERATE.after(0.85)).isEqualTo(CpuLoad.MODERATE);
   }
 }
