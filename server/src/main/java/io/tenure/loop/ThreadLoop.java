@@ -25,7 +25,7 @@ public final class ThreadLoop implements SystemLoop, AutoCloseable {
   private final Queue<Timer> timers = new PriorityQueue<>();
   private final Stopwatch working = new Stopwatch();
   private final Thread thread;
-  private long timersMade; private final java.util.concurrent.locks.ReentrantLock turn = new java.util.concurrent.locks.ReentrantLock();
+  private long timersMade;
   private volatile boolean sleeping;
   private volatile boolean closed;
 
@@ -40,25 +40,16 @@ public final class ThreadLoop implements SystemLoop, AutoCloseable {
       return;
     }
     tasks.add(task);
-    if (sleeping && !turn.isHeldByCurrentThread()) { LockSupport.unpark(thread); } }
-
-  /** Runs the task, and those that it leaves, on the caller's thread if the loop has nothing to do. */
-  public void executeHere(Runnable task) {
-    if (closed || !tasks.isEmpty() || turn.isHeldByCurrentThread() || !turn.tryLock()) { execute(task); return; }
-    long timersBefore = timersMade;
-    perform(task);
-    Runnable next;
-    for (int i = 0; i < 8 && !closed && (next = tasks.poll()) != null; i++) { perform(next); }
-    boolean hasNewTimers = timersMade != timersBefore;
-    turn.unlock();
-    if (hasNewTimers || !tasks.isEmpty()) { LockSupport.unpark(thread); }
+    if (sleeping) {
+      LockSupport.unpark(thread);
+    }
   }
-
 
   @Override
   public void after(long delayNanos, Runnable task) {
     long dueNanos = nanoTime() + delayNanos;
-    if (turn.isHeldByCurrentThread()) { addTimer(dueNanos, task);
+    if (Thread.currentThread().equals(thread)) {
+      addTimer(dueNanos, task);
     } else {
       execute(() -> addTimer(dueNanos, task));
     }
@@ -85,7 +76,7 @@ public final class ThreadLoop implements SystemLoop, AutoCloseable {
 
   private void run() {
     while (!closed) {
-      turn.lock(); working.start();
+      working.start();
       Runnable task;
       for (int i = 0; i < TASKS_PER_PASS && !closed && (task = tasks.poll()) != null; i++) {
         perform(task);
@@ -94,19 +85,21 @@ public final class ThreadLoop implements SystemLoop, AutoCloseable {
       while (!closed && !timers.isEmpty() && timers.peek().dueNanos - now < 0) {
         perform(timers.remove().task);
       }
-      working.stop(); Timer first = timers.peek(); turn.unlock(); sleep(first);
+      working.stop();
+      sleep();
     }
     tasks.clear();
     timers.clear();
   }
 
-  private void sleep(Timer first) {
+  private void sleep() {
     sleeping = true;
     if (tasks.isEmpty() && !closed) {
       Thread.interrupted(); // An interrupt left over from a task would make parking spin.
-      if (first == null) { LockSupport.park(this);
+      if (timers.isEmpty()) {
+        LockSupport.park(this);
       } else {
-        LockSupport.parkNanos(this, first.dueNanos - nanoTime());
+        LockSupport.parkNanos(this, timers.peek().dueNanos - nanoTime());
       }
     }
     sleeping = false;

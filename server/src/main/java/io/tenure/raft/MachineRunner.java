@@ -33,7 +33,7 @@ final class MachineRunner implements Receiver, AutoCloseable {
   MachineRunner(String name, ByteBudget inboxBudget) {
     loop = new ThreadLoop(name);
     inbox =
-        new Inbox(deliveries -> loop.executeHere(() -> inOneTurnAtTheLock(deliveries)), inboxBudget);
+        new Inbox(deliveries -> loop.execute(() -> inOneTurnAtTheLock(deliveries)), inboxBudget);
   }
 
   /** Replaces the machine. Its table's failures blow this fuse. */

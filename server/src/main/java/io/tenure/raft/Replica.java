@@ -61,7 +61,7 @@ final class Replica {
     int group = placement.group();
     this.placement = new AtomicReference<>(placement);
     loop = new ThreadLoop(shared.node() + "-raft-" + group);
-    inbox = new Inbox(loop::executeHere, shared.inboxBudget());
+    inbox = new Inbox(loop, shared.inboxBudget());
     MachineRunner runner =
         new MachineRunner(shared.node() + "-machine-" + group, shared.inboxBudget());
     ReplicaId self = placement.replicaOn(shared.node());
