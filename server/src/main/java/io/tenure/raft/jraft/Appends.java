@@ -92,8 +92,7 @@ final class Appends {
           .setCommittedIndex(append.getCommittedIndex());
     }
     waiting.callbacks.add(done);
-    long waitNanos =
-        sentNanos + slack.sendIntervalNanos(peer, loop.hasSpareCpu()) - loop.nanoTime();
+    long waitNanos = sentNanos + slack.sendIntervalNanos(peer) - loop.nanoTime();
     if (waitNanos < LEAST_WAIT_NANOS || waiting.request.getData().size() >= MOST_BYTES) {
       flush();
     } else if (isFirst) {

@@ -16,13 +16,6 @@ public final class Slack {
   /** What a commit can lose when the nearest follower fails it. */
   private static final long MOST_NANOS = Duration.ofMillis(25).toNanos();
 
-  /**
-   * Followers that are equally near leave no time to spare. While cores are idle both get each
-   * entry at once, and hide each other's hiccups. Otherwise a commit may lose this much instead,
-   * which spares a third of the syncs and half of the messages.
-   */
-  private static final long THRIFTY_NANOS = Duration.ofMillis(8).toNanos();
-
   /** A round trip is believed at once if it is shorter, and slowly if it is longer. */
   private static final long MOST_RISE_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -57,7 +50,7 @@ public final class Slack {
   }
 
   /** How far apart messages to this peer may be: zero unless a nearer one is at least as far on. */
-  public synchronized long sendIntervalNanos(String peer, boolean hasSpareCpu) {
+  public synchronized long sendIntervalNanos(String peer) {
     if (learners.contains(peer)) {
       return MOST_NANOS;
     }
@@ -69,8 +62,7 @@ public final class Slack {
         spareNanos = Math.max(spareNanos, ownNanos - other.getValue());
       }
     }
-    return Math.clamp(
-        spareNanos / 2, spareNanos == 0 || hasSpareCpu ? 0 : THRIFTY_NANOS, MOST_NANOS);
+    return Math.min(spareNanos / 2, MOST_NANOS);
   }
 
   /** How far apart the leader's own syncs may be. An entry can wait for two such intervals. */

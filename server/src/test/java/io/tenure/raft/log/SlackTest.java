@@ -22,8 +22,8 @@ class SlackTest {
 
   @Test
   void nearFollowerKeepsUp_onlyTheFarOneAndTheLeadersDiskMayWait() {
-    assertThat(intervalTo("near")).isZero();
-    assertThat(intervalTo("far")).isEqualTo(20 * MILLI);
+    assertThat(slack.sendIntervalNanos("near")).isZero();
+    assertThat(slack.sendIntervalNanos("far")).isEqualTo(20 * MILLI);
     assertThat(slack.syncIntervalNanos()).isEqualTo(10 * MILLI);
   }
 
@@ -34,23 +34,23 @@ class SlackTest {
     slack.answeredHeartbeat("learner", 2 * MILLI);
     slack.saved("learner", 11);
 
-    assertThat(intervalTo("near")).isZero();
-    assertThat(intervalTo("learner")).isEqualTo(25 * MILLI);
+    assertThat(slack.sendIntervalNanos("near")).isZero();
+    assertThat(slack.sendIntervalNanos("learner")).isEqualTo(25 * MILLI);
   }
 
   @Test
   void farFollowerOvertakes_neitherWaits() {
     slack.saved("far", 11);
 
-    assertThat(intervalTo("far")).isZero();
-    assertThat(intervalTo("near")).isZero();
+    assertThat(slack.sendIntervalNanos("far")).isZero();
+    assertThat(slack.sendIntervalNanos("near")).isZero();
   }
 
   @Test
   void oneHeartbeatIsVeryLate_littleChanges() {
     slack.answeredHeartbeat("near", 400 * MILLI);
 
-    assertThat(intervalTo("near")).isZero();
+    assertThat(slack.sendIntervalNanos("near")).isZero();
     assertThat(slack.syncIntervalNanos()).isLessThan(11 * MILLI);
   }
 
@@ -59,20 +59,5 @@ class SlackTest {
     slack.answeredHeartbeat("near", 3 * MILLI);
 
     assertThat(slack.syncIntervalNanos()).isEqualTo(MILLI);
-  }
-
-  @Test
-  void followersAreAlmostEquallyNear_oneWaitsOnlyWhileCoresAreBusyAndTheOtherKeepsUp() {
-    slack.answeredHeartbeat("far", 30 * MILLI + 2000);
-    assertThat(slack.sendIntervalNanos("far", /* hasSpareCpu= */ true)).isEqualTo(1000);
-    assertThat(intervalTo("far")).isEqualTo(8 * MILLI);
-    assertThat(intervalTo("near")).isZero();
-
-    slack.saved("far", 11);
-    assertThat(intervalTo("far")).isZero();
-  }
-
-  private long intervalTo(String peer) {
-    return slack.sendIntervalNanos(peer, /* hasSpareCpu= */ false);
   }
 }
