@@ -3,10 +3,13 @@ package io.tenure.host;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
 import io.tenure.flow.Deadline;
 import io.tenure.host.alarms.WakeUps;
 import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.code.CodeSource;
+import io.tenure.host.code.DeploymentFence;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.lease.ShardClient;
 import io.tenure.host.lease.Tenancy;
@@ -18,6 +21,7 @@ import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.usage.HotObjects;
+import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
@@ -39,6 +43,7 @@ import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import io.tenure.wire.WakeUp;
@@ -83,6 +88,7 @@ public final class Host implements Receiver {
   private final WakeUps wakeUps;
   private final MethodMeters.Index methodMeters;
   private final HotObjects hotObjects;
+  private final Invitations invitations;
   private final LongSupplier clock;
   private final Map<Integer, ShardClient> residences = new TreeMap<>();
   private final Prefetcher prefetcher = new Prefetcher(this::activationsIn);
@@ -114,7 +120,20 @@ public final class Host implements Receiver {
       MemoryBudget memory,
       CallRouter router,
       EffectThreads effectThreads) {
+    this(context, CodeSource.fixed(types), turns, idleRelease, memory, router, effectThreads);
+  }
+
+  public Host(
+      Context context,
+      CodeSource code,
+      Turns turns,
+      IdleRelease idleRelease,
+      MemoryBudget memory,
+      CallRouter router,
+      EffectThreads effectThreads) {
     this.context = context;
+    var asker = new GroupClient(context);
+    var fence = new DeploymentFence(context, asker, code, residences::get);
 
     this.shared =
         new HostContext(
@@ -122,9 +141,12 @@ public final class Host implements Receiver {
             turns,
             idleRelease,
             memory,
-            new Messaging(context, types, router, effectThreads, memory));
+            asker,
+            new Messaging(context, code, fence.stamping(router), effectThreads, memory),
+            fence);
     this.admission = new HostAdmission(shared, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
+    this.invitations = new Invitations(context);
     this.hotObjects = new HotObjects(context.nanoTime());
     this.clock = context::nanoTime;
     this.guesses = new GuessCheck(shared, this::residenceOf);
@@ -136,6 +158,13 @@ public final class Host implements Receiver {
         .every(EXPIRY_SWEEP, () -> residences.values().forEach(ShardClient::dropExpiredCalls));
     context.loop().after(LONGEST_START.toNanos(), () -> isStarting = false);
     context.loop().every(Duration.ofSeconds(TRAFFIC_SECONDS), this::measureTraffic);
+  }
+
+  /** Says which of a {@link HostDispatcher}'s hosts this is. Call it before the first tick. */
+  public void serveLoop(int number, int loops) {
+    for (int share = 0; share < Shares.COUNT; share++) {
+      shared.loopShares().set(share, Shares.loopOf(share, loops) == number);
+    }
   }
 
   /** Lets the host see how many messages wait for its loop. Call it on that loop. */
@@ -181,6 +210,11 @@ public final class Host implements Receiver {
     if (begins) {
       releaseObjects();
     }
+  }
+
+  /** Whether it has lacked the cluster's code for a while. Call it on the host's loop. */
+  public boolean lacksCode() {
+    return shared.fence().isStuck();
   }
 
   private void finish(Address edge, Call call, Reply.Builder reply) {
@@ -256,13 +290,21 @@ public final class Host implements Receiver {
   public void receive(Address from, Message message) {
     switch (message) {
       case Call call -> take(from, call);
-      case BatchResult result -> residenceOf(result.getShard()).receive(result);
+      case BatchResult result -> {
+        shared.fence().heard(result);
+        residenceOf(result.getShard()).receive(result);
+      }
       case ClaimAhead claim when CallCheck.isSound(claim, context.layout()) ->
           residenceOf(claim.getShard()).claimAhead(claim.getObject());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
-      case Answer answer -> shared.asker().answered(answer);
+      case Answer answer -> {
+        if (answer.hasLook()) {
+          shared.fence().heard(answer.getLook());
+        }
+        shared.asker().answered(answer);
+      }
       case Leader leader -> heardOf(from, leader);
       case Unsubscribe end ->
           shared.subscriptions().remove(new Subscriptions.Id(from, end.getSubscription()));
@@ -304,16 +346,17 @@ public final class Host implements Receiver {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder().setWallMillis(wallMillis));
       return;
     }
-    if (call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder())) {
+    if ((call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder()))
+        || shared.fence().comesTooEarly(call)) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;
     }
     String typeName = Request.typeNameOf(call.getObject());
-    ObjectType type = shared.messaging().typeNamed(typeName);
+    ObjectType type = shared.fence().present().typeOf(typeName, call.getObject());
     Reply.Builder mistake = CallCheck.mistakeIn(call, typeName, type);
     Work work = call.hasOrigin() ? workOfObject(call) : workOfEdge(call);
     Optional<Status> declined = refusalToClaimFor(call);
-    if (mistake != null && !needsTurnDespite(mistake, call, work)) {
+    if (mistake != null && !needsTurnDespite(mistake, call, work) && shared.fence().isCurrent()) {
       admission.send(edge, call, mistake);
     } else if (declined.isPresent()) {
       admission.send(edge, call, withLag(call, Reply.newBuilder().setStatus(declined.get())));
@@ -328,7 +371,7 @@ public final class Host implements Receiver {
       var request =
           new Request(edge, call, typeName, work, this::finish, admission.deadlineOf(edge, call));
       request.bind(type, mistake);
-      observe(request);
+      observe(edge, request);
       admission.schedule(request);
     }
   }
@@ -339,6 +382,7 @@ public final class Host implements Receiver {
       case Methods.DELETE -> new Work.Delete();
       case Methods.END_QUARANTINE -> new Work.EndQuarantine();
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
+      case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
       default -> Work.Invoke.METHOD;
     };
   }
@@ -383,11 +427,13 @@ public final class Host implements Receiver {
     return mayBeRepeat || (call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD);
   }
 
-  private void observe(Request request) {
+  private void observe(Address edge, Request request) {
     Call call = request.call;
     if (!request.isJoin() && request.mistake() == null) {
       request.measure(methodMeters.of(request.typeName, call.getMethod()), clock);
-      hotObjects.count(call.getObject());
+      if (hotObjects.count(call.getObject())) {
+        invitations.count(edge, call);
+      }
     }
     if (call.hasTrace()) {
       request.traceWith(context.tracing());
@@ -448,13 +494,19 @@ public final class Host implements Receiver {
         // The cluster is being founded, so its stores have nothing to catch up with.
         shared.claimPolicy().awaitHomeLeaders(false);
       }
+      layout.map().getRetiredShardsList().stream()
+          .map(shard -> residences.remove(shard.getId()))
+          .filter(Objects::nonNull)
+          .forEach(ShardClient::shardRetired);
       layout.groups(Group.Kind.SHARD).stream()
           .filter(shard -> shard.getHostsList().contains(context.self().getId()))
           .forEach(shard -> residenceOf(shard.getId()));
     }
     shared.asker().tick();
+    shared.fence().tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
+    invitations.tick();
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);
@@ -462,12 +514,13 @@ public final class Host implements Receiver {
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {
-      obstacle =
+      Optional<String> lack =
           residences.entrySet().stream()
               .filter(entry -> entry.getValue().isAtFront() && !entry.getValue().isReady())
               .map(entry -> "this host has no tenancy on shard " + entry.getKey())
               .findFirst();
-      isStarting &= obstacle.isPresent();
+      isStarting &= lack.isPresent();
+      obstacle = lack.or(shared.fence()::obstacle);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.flow.OverloadDetector;
+import io.tenure.host.code.DeploymentFence;
 import io.tenure.host.commit.OutputSizes;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.rooms.Subscriptions;
@@ -11,8 +12,17 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.Turns;
+import io.tenure.wire.Shares;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 
-/** What all of a host's tenancies and activations use. */
+/**
+ * What all of a host's tenancies and activations use.
+ *
+ * @param loopShares the shares whose calls come to this loop of the process
+ * @param namesOnTrial the unwritten names that this loop is reading, or waits to read
+ */
 public record HostContext(
     Context context,
     Turns turns,
@@ -24,7 +34,10 @@ public record HostContext(
     OutputSizes outputSizes,
     OverloadDetector overload,
     Messaging messaging,
+    DeploymentFence fence,
     ClaimPolicy claimPolicy,
+    BitSet loopShares,
+    Set<String> namesOnTrial,
     Counter strikes,
     Counter claims,
     Counter inherited,
@@ -41,19 +54,24 @@ public record HostContext(
       Turns turns,
       IdleRelease idleRelease,
       MemoryBudget budget,
-      Messaging messaging) {
+      GroupClient asker,
+      Messaging messaging,
+      DeploymentFence fence) {
     this(
         context,
         turns,
         idleRelease,
-        new GroupClient(context),
+        asker,
         new Subscriptions(context, budget.buffers().subscriptions()),
         new Memory(context, budget),
         budget.buffers(),
         new OutputSizes(),
         new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
         messaging,
+        fence,
         new ClaimPolicy(),
+        Shares.all(),
+        new HashSet<>(),
         context.meters().counter("tenure.host.strikes"),
         context.meters().counter("tenure.host.claims"),
         context.meters().counter("tenure.host.claims.inherited"),

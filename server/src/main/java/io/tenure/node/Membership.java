@@ -6,6 +6,7 @@ import io.tenure.admin.Envoy;
 import io.tenure.admin.FoundingControls;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
+import io.tenure.code.DeployRelay;
 import io.tenure.coordinator.Planner;
 import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
@@ -18,6 +19,7 @@ import io.tenure.wire.InitOutcome;
 import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
+import io.tenure.wire.SurveyRequest;
 import io.tenure.wire.Vitals;
 import java.io.IOException;
 import java.time.Duration;
@@ -118,6 +120,10 @@ final class Membership implements Member.Owner {
   ClusterControls startEnvoy() {
     return wiring.start(
         Address.admin(wiring.self.getId()), loop, context -> new Envoy(context, this::lackOfMap));
+  }
+
+  DeployRelay startDeployRelay() {
+    return wiring.start(Address.deployRelay(wiring.self.getId()), loop, DeployRelay::new);
   }
 
   BackupRelay startBackupRelay() {
@@ -285,6 +291,11 @@ final class Membership implements Member.Owner {
     replicas.ifPresent(own -> report.addAllLed(own.led()).addAllCatchingUp(own.catchingUp()));
     host.ifPresent(own -> report.putAllTraffic(own.traffic()));
     return report;
+  }
+
+  @Override
+  public void measureShares(SurveyRequest request) {
+    replicas.ifPresent(own -> own.shares.measure(request));
   }
 
   @Override

@@ -97,6 +97,26 @@ class PlantedBugTest {
     assertBreaks(Simulation.class, PlantedBug.SHARE_NOT_EXCLUSIVE, "P0", first, 1500, scratch);
   }
 
+  @ParameterizedTest
+  @CsvSource({"LOOK_OUTLIVES_SHARE", "SHARE_COVERS_HELD_LEASE"})
+  void ifAnHeirStartsWhatIsNotItsOwn_someSeedRunsTwoCopies(PlantedBug bug, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(Simulation.class, bug, "P0", Simulation.FIRST_SEED_WITH_BURSTS, 1500, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TRIAL_IGNORES_HEIR", "TRIAL_BESIDE_OWN_OBJECT"})
+  void ifATrialOverlooksAnInheritedObject_someSeedRunsTwoCopies(
+      PlantedBug bug, @TempDir Path scratch) throws Exception {
+    assertBreaks(FirstWriteRace.class, bug, "P0", 1, scratch);
+  }
+
+  @Test
+  void withNoBug_noReadRunsBesideAFirstWrite() {
+    assertThat(LongStream.rangeClosed(1, 50).mapToDouble(FirstWriteRace::run).sum())
+        .isGreaterThan(50);
+  }
+
   @Test
   void withNoBug_theRaceForSharesRunsNoTwoCopies() {
     assertThat(LongStream.rangeClosed(1, 50).mapToDouble(ShareRace::run).sum()).isPositive();
@@ -107,6 +127,28 @@ class PlantedBugTest {
   void withABugInMoves_someSeedBreaksThePromise(
       PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
     assertBreaks(Simulation.class, bug, promise, Simulation.FIRST_SEED_WITH_MOVES, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TRANSFER_BEFORE_RELEASE, P0",
+    "TRANSFER_DROPS_CHANGES, P4",
+    "TRANSFER_FORGETS_KEYS, P4",
+    "TRANSFER_BEGINS_AGAIN, transfers",
+    "TRANSFER_HIDES_ALARMS, alarms",
+    "BACKUP_MISSES_TRANSFER, backup",
+    "MOVE_CROSSES_TRANSFER, P0"
+  })
+  void withABugInTransfers_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(TransferStorm.class, bug, rule, 1, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CODE_IGNORES_MARK, older", "MOVE_WITHOUT_MARK, older", "DEPLOY_ENDS_EARLY, stale"})
+  void withABugInDeploys_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(DeployStorm.class, bug, rule, 1, scratch);
   }
 
   private static void assertBreaks(

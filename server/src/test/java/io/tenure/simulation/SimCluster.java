@@ -11,6 +11,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.code.CodeSource;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
@@ -24,8 +25,10 @@ import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
+import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
@@ -35,6 +38,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
+import io.tenure.wire.RegistryCalls;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -50,6 +55,9 @@ import java.util.stream.Stream;
 /** Three regions: a store in each, four hosts and two edges; one partition and two shards. */
 final class SimCluster {
   static final long PLENTY_OF_BYTES = 1 << 30;
+
+  /** From this seed on, region a has three shards, and a {@link Mover} moves shares too. */
+  static final long FIRST_SEED_WITH_TRANSFERS = 900_000_000_000L;
 
   /** It has a copy of the partition too, which region c asks first. */
   private static final String LEARNER = "c-host";
@@ -73,6 +81,9 @@ final class SimCluster {
   /** The types that hosts serve besides the tape and the lobby. */
   Function<String, Optional<ObjectType>> otherTypes = _ -> Optional.empty();
 
+  /** Unless it is null, it gives each host that starts its code, in place of those types. */
+  BiFunction<SimNode, CallRouter, CodeSource> deployedCode;
+
   /** Null unless a test runs the effects itself. */
   EffectThreads effectThreads;
 
@@ -91,6 +102,9 @@ final class SimCluster {
   /** As with certificates, from each store's next start on. */
   boolean shardsDoubtPeers;
 
+  private record Amendment(Layout base, List<Group> groups, Layout amended) {}
+
+  private final Map<String, Amendment> amendments = new HashMap<>();
   private final World world;
   private final Weather weather;
   private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
@@ -98,6 +112,7 @@ final class SimCluster {
   private final Map<Address, Machine> unwrapped = new HashMap<>();
   private final int loopsPerHost;
   private int lanesPerEdge = 1;
+  private boolean areEffectsBrief;
 
   SimCluster(World world, Weather weather) {
     this(world, weather, 1);
@@ -130,6 +145,11 @@ final class SimCluster {
     groups.getFirst().addLearner(network.nodes.get(LEARNER));
     map.addGroups(addGroup(2, Group.Kind.SHARD, 0, 1, 2));
     map.addGroups(addGroup(3, Group.Kind.SHARD, 2, 0, 1));
+    if (hasTransfers()) {
+      // The first is a home of names, as in a cluster that grew before shares could move.
+      map.addGroups(addGroup(4, Group.Kind.SHARD, 0, 2, 1));
+      map.addGroups(addGroup(5, Group.Kind.SHARD, 0, 1, 2).toBuilder().setIsExtension(true));
+    }
     layout = new Layout(map.build());
     network.nodes.values().forEach(SimNode::start);
   }
@@ -152,7 +172,35 @@ final class SimCluster {
 
   /** The map as this node knows it. */
   Layout layoutAt(SimNode node) {
-    return laterLayouts.getOrDefault(node.id(), layout);
+    Layout base = laterLayouts.getOrDefault(node.id(), layout);
+    Amendment known = amendments.get(node.id());
+    if (known != null && !known.base().equals(base)) {
+      amendGroups(node, known.groups());
+    }
+    return known == null ? base : amendments.get(node.id()).amended();
+  }
+
+  /** From now on, whatever map the node has is merged with these parts of groups. */
+  void amendGroups(SimNode node, List<Group> parts) {
+    Layout base = laterLayouts.getOrDefault(node.id(), layout);
+    ClusterMap.Builder map = base.map().toBuilder();
+    for (Group.Builder group : map.getGroupsBuilderList()) {
+      parts.stream().filter(it -> it.getId() == group.getId()).forEach(group::mergeFrom);
+    }
+    amendments.put(node.id(), new Amendment(base, parts, new Layout(map.build())));
+  }
+
+  boolean hasTransfers() {
+    return world.seed >= FIRST_SEED_WITH_TRANSFERS;
+  }
+
+  /** By what has been committed. */
+  StoredShares sharesOf(int shard) {
+    return oracles.get(shard).shares;
+  }
+
+  boolean hasAlarm(String object) {
+    return oracles.get(homeOf(object)).hasAlarm(object);
   }
 
   /** The store's present replicas of shards. */
@@ -204,7 +252,7 @@ final class SimCluster {
               world, network, id, members, stamped(partitions), (entry, _) -> note(entry)));
       return group.build();
     }
-    var oracle = new LeaseOracle();
+    var oracle = new LeaseOracle(id, weather.eventsKept());
     oracles.put(id, oracle);
     groups.add(
         new SimGroup(
@@ -259,6 +307,7 @@ final class SimCluster {
     Address address = Address.host(node.id());
     List<Host> loops =
         IntStream.range(0, loopsPerHost).mapToObj(i -> newHost(node, address, i)).toList();
+    IntStream.range(0, loopsPerHost).forEach(i -> loops.get(i).serveLoop(i, loopsPerHost));
     node.mailboxes.put(address.mailbox(), new HostDispatcher(loops));
     if (node.id().equals(LEARNER)) {
       groups.getFirst().boot(node);
@@ -270,43 +319,49 @@ final class SimCluster {
     ObjectType watched = watch(TAPE, node);
     // A turn takes time, and the host may be frozen before it starts or before it has finished.
     Turns turns =
-        (_, code, finished, _) ->
-            context
-                .loop()
-                .after(
-                    world.nanosBetween(0, 2),
-                    () -> {
-                      var outcome = code.get();
-                      long turnNanos =
-                          fixedTurnNanos > 0
-                              ? fixedTurnNanos
-                              : weather.hasFlood()
-                                  ? world.nanosBetween(5, 15)
-                                  : world.nanosBetween(0, world.chance(0.02) ? 300 : 2);
-                      context.loop().after(turnNanos, () -> finished.accept(outcome));
-                    });
+        new SimTurns(
+            context.loop(),
+            () -> world.nanosBetween(0, 2),
+            () ->
+                fixedTurnNanos > 0
+                    ? fixedTurnNanos
+                    : weather.hasFlood()
+                        ? world.nanosBetween(5, 15)
+                        : world.nanosBetween(0, world.chance(0.02) ? 300 : 2));
     // An effect takes up to a few seconds, and cannot be interrupted.
     EffectThreads threads =
         task -> {
           if (effectThreads != null) {
             return effectThreads.start(task);
           }
-          context.loop().after(world.nanosBetween(0, world.chance(0.2) ? 5000 : 50), task);
+          context
+              .loop()
+              .after(
+                  world.nanosBetween(0, world.chance(0.2) && !areEffectsBrief ? 5000 : 50), task);
           return () -> {};
         };
+    HostLane lane = newHostLane(node, number, context);
     return new Host(
         context,
-        type ->
-            switch (type) {
-              case "lobby" -> Optional.of(LOBBY);
-              case "tape" -> Optional.of(watched);
-              default -> otherTypes.apply(type).map(it -> watch(it, node));
-            },
+        deployedCode != null
+            ? deployedCode.apply(node, lane)
+            : CodeSource.fixed(
+                type ->
+                    switch (type) {
+                      case "lobby" -> Optional.of(LOBBY);
+                      case "tape" -> Optional.of(watched);
+                      default -> otherTypes.apply(type).map(it -> watch(it, node));
+                    }),
         turns,
         IdleRelease.after(weather.idleRelease()),
         new MemoryBudget(() -> objectBytes, () -> false, () -> false, HostBudgets.of(heapBytes)),
-        newHostLane(node, number, context),
+        lane,
         threads);
+  }
+
+  /** For a test whose fault has to come after an effect has ended. */
+  void makeEffectsBrief() {
+    areEffectsBrief = true;
   }
 
   private ObjectType watch(ObjectType type, SimNode host) {
@@ -318,7 +373,9 @@ final class SimCluster {
     Address address = Address.hostLane(node.id(), number);
     Outbox watched =
         (to, message) -> {
-          if (message instanceof Call call && !call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
+          if (message instanceof Call call
+              && !call.getMethod().equals(Methods.RELEASE_ANSWERS)
+              && !call.getObject().equals(RegistryCalls.OBJECT)) {
 
             turnStarts(node, call.getOrigin().getObject());
           }
@@ -345,12 +402,21 @@ final class SimCluster {
   /** Null if the name has none yet. */
   Integer homeOf(String object) {
     int generated = layout.generatedHome(object);
-    Integer first = generated != 0 ? Integer.valueOf(generated) : homes.get(object);
-    if (first == null || oracles.get(first).movedTo(object) == 0) {
-      return first;
+    Integer home = generated != 0 ? Integer.valueOf(generated) : homes.get(object);
+    List<Integer> having =
+        oracles.keySet().stream().filter(it -> oracles.get(it).has(object)).toList();
+    if (having.size() > 1) {
+      throw new AssertionError("P0: %s is in the shards %s".formatted(object, having));
+    } else if (hasTransfers() && having.size() == 1) {
+      // The way there may lead through a share that is between two shards.
+      return having.getFirst();
     }
-    // There are two shards. If the other forwards too, the object is between them.
-    return oracles.get(first).movedTo(object);
+    // If the forwards lead in a circle, the object is between two shards.
+    for (int hops = 1; home != null && hops < oracles.size(); hops++) {
+      int next = oracles.get(home).movedTo(object);
+      home = next == 0 ? home : Integer.valueOf(next);
+    }
+    return home;
   }
 
   /** The region in which the object lives, by what has been committed. */
@@ -397,7 +463,14 @@ final class SimCluster {
     if (home == null
         || (weather.clocksAreSound() && !oracles.get(home).holderOf(object).equals(host.id()))) {
       throw new AssertionError(
-          "P0: %s acted for %s without its lease".formatted(host.id(), object));
+          "P0: %s acted for %s without its lease. Its home is %s, and the shards say %s"
+              .formatted(
+                  host.id(),
+                  object,
+                  home,
+                  oracles.values().stream()
+                      .map(it -> it.describe(object).toString().replaceAll("\\s+", " "))
+                      .toList()));
     }
   }
 
@@ -411,7 +484,9 @@ final class SimCluster {
   /** Whether the name has a home or, if it is a generated one, has ever had a lease. */
   boolean isInUse(String object) {
     int generated = layout.generatedHome(object);
-    return generated == 0 ? homes.containsKey(object) : oracles.get(generated).hasGranted(object);
+    return generated == 0
+        ? homes.containsKey(object)
+        : oracles.get(homeOf(object)).hasGranted(object);
   }
 
   Context context(SimNode node, Address address) {

@@ -137,6 +137,11 @@ final class Routes {
       new DeadLetterRoutes(edge(), access, client).serve(request, path, Inputs.parameters(query));
       return;
     }
+    if (DeployRoutes.has(path)) {
+      allow(request, POST);
+      new DeployRoutes(edge(), node, client, loop).serve(path, bodyOf(request));
+      return;
+    }
     if (BackupRoutes.has(path)) {
       BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);
       return;
@@ -189,6 +194,12 @@ final class Routes {
       StateRoute.serve(Inputs.object(segments[0], segments[1]), Inputs.parameters(query), node)
           .thenAcceptAsync(client::respond, loop);
       return;
+    } else if (segments.length == 3 && segments[2].equals("sql")) {
+      allow(request, GET, HEAD);
+      access.requireFullAdmin(request);
+      new SqlRoute(edge(), client)
+          .serve(Inputs.object(segments[0], segments[1]), Inputs.parameters(query));
+      return;
     } else if (segments.length == 3 && segments[2].equals("quarantine")) {
       allow(request, DELETE);
       String key = Inputs.key(request.headers().get(KEY));
@@ -199,6 +210,10 @@ final class Routes {
       allow(request, POST);
       String object = Inputs.object(segments[0], segments[1]);
       edge().move(object, Inputs.homeIn(bodyOf(request)), client::answer);
+      return;
+    } else if (segments.length == 3 && segments[2].equals("follow")) {
+      allow(request, POST);
+      edge().letFollow(Inputs.object(segments[0], segments[1]), client::answer);
       return;
     } else if (segments.length != 2) {
       throw new Refusal(Code.NOT_FOUND, "calls go to /v1/objects/{type}/{name}/{method}");
@@ -247,8 +262,8 @@ final class Routes {
     }
     HttpHeaders headers = request.headers();
     String object = Inputs.object(segments[0], segments[1]);
-    if (object.startsWith(".application/")) {
-      // It describes the application to operators, and a client's scope for any type must not do.
+    if (object.startsWith(".")) {
+      // Such built-in types are for operators, and a client's scope for any type must not do.
       throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
     }
     String home = Inputs.home(headers.get(HOME, ""));

@@ -7,12 +7,15 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.CodeReply;
+import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Events;
 import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
+import io.tenure.wire.Invitation;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.Leader;
 import io.tenure.wire.LossNotice;
@@ -103,6 +106,7 @@ public final class MessageRules {
     allow(Reply.class, HOST);
     allow(Events.class, HOST);
     allow(Suspended.class, HOST);
+    allow(Invitation.class, HOST);
     allow(PresenceView.class, HOST);
     allow(ClaimAhead.class, EDGE.or(HOST));
     allow(Unsubscribe.class, EDGE.or(HOST));
@@ -126,6 +130,14 @@ public final class MessageRules {
     allow(Question.KindCase.MOVE_PIECE, REPLICA);
     allow(Question.KindCase.MOVE_VERDICT, REPLICA);
     allow(Question.KindCase.NEW_HOME, REPLICA);
+    allow(Question.KindCase.TRANSFER_PIECE, REPLICA);
+    allow(Question.KindCase.TRANSFER_VERDICT, REPLICA);
+
+    // Deploys. These only prompt a host to look. It runs no code without the deployer's signature.
+    allow(CodeRequest.class, EDGE);
+    allow(CodeReply.class, HOST);
+    allow(Question.KindCase.READ_MARK, EDGE);
+    allow(Question.KindCase.RAISE_MARK, HOST);
 
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));
@@ -136,6 +148,7 @@ public final class MessageRules {
     allow(Question.KindCase.OPEN_TENANCY, HOST);
     allow(Question.KindCase.END_TENANCY, HOST);
     allow(Question.KindCase.LOAD, HOST);
+    allow(Question.KindCase.LOOK, HOST);
     allow(Question.KindCase.FIND_KEY, HOST);
     allow(Question.KindCase.READ_EVENTS, EDGE);
     allow(Question.KindCase.DESCRIBE, EDGE);
@@ -179,7 +192,10 @@ public final class MessageRules {
 
   private static boolean mayAsk(NodeIdentity sender, Question question) {
     Predicate<NodeIdentity> rule = QUESTIONS.get(question.getKindCase());
-    return rule != null && rule.test(sender) && (!question.hasTrialLease() || HOST.test(sender));
+    return rule != null
+        && rule.test(sender)
+        && (!question.hasTrialLease() || HOST.test(sender))
+        && (question.getDeploymentMark() == 0 || REPLICA.test(sender));
   }
 
   /**

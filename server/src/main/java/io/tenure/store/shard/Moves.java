@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * A shard leader's part in moves. It logs what edges and other shards ask of it, and answers from
@@ -34,6 +35,13 @@ final class Moves {
 
   /** For the commits that objects make while their rows are being copied. */
   private static final long MOST_COMMIT_BYTES = 32 << 20;
+
+  /**
+   * A first piece may be large, so it waits for an heir to make way instead of being sent again.
+   */
+  private static final int MOST_ENTRIES_FOR_HEIR = 4;
+
+  private static final int MOST_AWAITING_HEIRS = 32;
 
   final Ledger ledger;
   final GroupLocator groups;
@@ -48,9 +56,13 @@ final class Moves {
   /** The latest moves that were given up because their objects wrote too fast. */
   private final SequencedSet<MoveRules.Id> tooBusy = new LinkedHashSet<>();
 
+  /** The objects whose first pieces wait for an heir. */
+  private final Set<String> awaitingHeirs = new LinkedHashSet<>();
+
   /** The names that the directory is being asked about. */
   private final Set<String> unproved = new LinkedHashSet<>();
 
+  private final PieceStream.Budget unconfirmed = new PieceStream.Budget();
   private long commitBytes;
 
   /** While a backup's snapshots are taken, shards tell each other nothing, so that those agree. */
@@ -76,6 +88,10 @@ final class Moves {
   }
 
   void consider(Address asker, Question question) {
+    consider(asker, question, MOST_ENTRIES_FOR_HEIR);
+  }
+
+  private void consider(Address asker, Question question, int entriesToWait) {
     if (!leadership.leads()) {
       leadership.decline(asker, question);
       return;
@@ -84,6 +100,17 @@ final class Moves {
     if (question.hasMovePiece()) {
       if (question.getMovePiece().getNumber() == 1) {
         makeWayFor(question);
+        if (entriesToWait > 0
+            && !ledger.describe(question.getObject()).getHeir().isEmpty()
+            && awaitingHeirs.size() < MOST_AWAITING_HEIRS
+            && awaitingHeirs.add(question.getObject())) {
+          batcher.afterNextEntry(
+              () -> {
+                awaitingHeirs.remove(question.getObject());
+                consider(asker, question, entriesToWait - 1);
+              });
+          return;
+        }
       }
       propose(command.setPiece(question.getMovePiece()));
     } else if (question.hasMoveVerdict()) {
@@ -102,7 +129,7 @@ final class Moves {
    */
   private void proposeIfAtHome(MoveCommand.Builder request) {
     String object = request.getObject();
-    if (ledger.lease(object).getSequence() > 0 || groups.generatedHome(object) == shard()) {
+    if (ledger.lease(object).getSequence() > 0 || leadsHere(groups.generatedHome(object), object)) {
       propose(request);
     } else if (unproved.size() < MOST_OUTGOING && unproved.add(object)) {
       peers.ask(
@@ -110,12 +137,16 @@ final class Moves {
           HomeProofs.questionAbout(object),
           answer -> {
             unproved.remove(object);
-            if (answer.getHome() == shard() && mayBegin(request.getRequest())) {
+            if (leadsHere(answer.getHome(), object) && mayBegin(request.getRequest())) {
               propose(request);
             }
             return true;
           });
     }
+  }
+
+  private boolean leadsHere(int home, String object) {
+    return home == shard() || ledger.shares.hasTaken(home, object);
   }
 
   private boolean mayBegin(MoveRequest request) {
@@ -134,7 +165,8 @@ final class Moves {
   }
 
   private void answer(Address asker, Question question) {
-    if (!question.hasMove() && isHeldForBackup.getAsBoolean()) {
+    if (ledger.shares.forwards(question)
+        || (!question.hasMove() && isHeldForBackup.getAsBoolean())) {
       leadership.decline(asker, question);
       return;
     }
@@ -148,6 +180,9 @@ final class Moves {
             .setWasTooBusy(
                 tooBusy.contains(new MoveRules.Id(question.getObject(), lease.getMoves())))
             .setIsLeaving(lease.getLeavingTo() != 0);
+    if (lease.hasFollowing()) {
+      status.setFollowing(lease.getFollowing());
+    }
     leadership.answer(asker, question.getId(), Answer.newBuilder().setMoveStatus(status));
   }
 
@@ -196,6 +231,7 @@ final class Moves {
     outgoing.values().forEach(OutgoingMove::stopCopying);
     outgoing.clear();
     unproved.clear();
+    awaitingHeirs.clear();
     peers.startTerm(leadership.term());
     if (leadership.leads()) {
       for (MoveRecord record : ledger.moves.outgoing()) {
@@ -233,6 +269,11 @@ final class Moves {
 
   void propose(MoveCommand.Builder command) {
     batcher.add(Command.newBuilder().setMove(command));
+  }
+
+  /** All of a shard's streams share one limit on their unconfirmed bytes. */
+  PieceStream streamTo(int target, ToIntFunction<Answer> piecesTaken, Runnable onProgress) {
+    return new PieceStream(peers, parts.loop(), unconfirmed, target, piecesTaken, onProgress);
   }
 
   /** The result arrives on the loop, or never. */

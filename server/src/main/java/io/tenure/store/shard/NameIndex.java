@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.tenure.raft.api.Scans;
 import io.tenure.store.kv.Table;
-import io.tenure.wire.Commit;
-import io.tenure.wire.Entry;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
@@ -15,6 +13,7 @@ import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The names of a shard's objects, in order, for listing them. Leases cannot serve for that: they
@@ -31,28 +30,26 @@ record NameIndex(Table table) {
   private static final ByteString AFTER_TEXT = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
   /** An object is listed from its first write or event until it is deleted. */
-  void update(String object, Commit commit, Lease.Builder lease) {
+  void update(String object, LoggedCommit commit, Lease.Builder lease) {
     if (lease.getHasLastingRows()) {
       updatePrepared(object, commit, lease);
     }
-    if (lease.getIsListed() && !commit.getDeletesObject()) {
+    if (lease.getIsListed() && !commit.deletesObject()) {
       return;
     }
     boolean exists =
-        commit.getWritesList().stream()
-                .anyMatch(it -> it.hasValue() && !StateKeys.isLasting(it.getKey()))
-            || (commit.getEventsCount() > 0 && !commit.getDeletesObject());
+        commit.writes().stream().anyMatch(it -> it.hasValue() && !StateKeys.isLasting(it.key()))
+            || (!commit.events().isEmpty() && !commit.deletesObject());
     if (exists != lease.getIsListed()) {
       table.putIn(Rows.names(), object.getBytes(UTF_8), exists ? NO_VALUE : null);
       lease.setIsListed(exists);
     }
   }
 
-  private void updatePrepared(String object, Commit commit, Lease.Builder lease) {
-    for (int i = 0; i < commit.getWritesCount(); i++) {
-      Entry write = commit.getWrites(i);
-      if (!write.getKey().isEmpty() && write.getKey().byteAt(0) == StateKeys.PREPARED) {
-        lease.setPreparedSequence(write.hasValue() ? commit.getSequence() : 0);
+  private void updatePrepared(String object, LoggedCommit commit, Lease.Builder lease) {
+    for (LoggedWrite write : commit.writes()) {
+      if (!write.key().isEmpty() && write.key().byteAt(0) == StateKeys.PREPARED) {
+        lease.setPreparedSequence(write.hasValue() ? commit.sequence() : 0);
         putPrepared(object, lease.getPreparedSequence());
         return;
       }
@@ -89,7 +86,7 @@ record NameIndex(Table table) {
    * Reads a page, a slice at each call, on any thread. An edge takes a short page for the shard's
    * last, so there is no page until it is full or the names have ended.
    */
-  Scans.Sliced<Names> list(ListNames request) {
+  Scans.Sliced<Names> list(ListNames request, Predicate<String> isElsewhere) {
     byte[] prefix = request.getPrefixBytes().toByteArray();
     byte[] after = (request.getAfter() + '\0').getBytes(UTF_8);
     byte[] to = request.getPrefixBytes().concat(AFTER_TEXT).toByteArray();
@@ -110,8 +107,10 @@ record NameIndex(Table table) {
                   preparedFrom,
                   to,
                   /* downwards= */ false,
-                  (_, id) -> {
-                    page.addPreparedCommits(ByteBuffer.wrap(id).getLong());
+                  (name, id) -> {
+                    if (!isElsewhere.test(new String(name, UTF_8))) {
+                      page.addPreparedCommits(ByteBuffer.wrap(id).getLong());
+                    }
                     return true;
                   });
           if (preparedFrom != null) {
@@ -124,7 +123,11 @@ record NameIndex(Table table) {
                 from,
                 to,
                 /* downwards= */ false,
-                (name, _) -> page.addObjects(new String(name, UTF_8)).getObjectsCount() < limit);
+                (name, _) -> {
+                  String object = new String(name, UTF_8);
+                  return isElsewhere.test(object)
+                      || page.addObjects(object).getObjectsCount() < limit;
+                });
         return from == null ? Optional.of(page.build()) : Optional.empty();
       }
     };

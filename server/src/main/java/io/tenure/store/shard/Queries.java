@@ -54,7 +54,11 @@ record Queries(
         return events(asker, question, it -> reply.accept(answer.setEvents(it)));
       }
       case ROSTER -> reply.accept(answer.setRoster(roster()));
-      case LIST_NAMES -> list(asker, question, it -> reply.accept(answer.setNames(it)));
+      case LIST_NAMES ->
+          list(
+              asker,
+              question,
+              it -> reply.accept(answer.setNames(it).setShareTable(ledger.shares.table())));
       case DESCRIBE ->
           reply.accept(
               answer.setDescription(
@@ -75,6 +79,7 @@ record Queries(
     String object = question.getObject();
     Load load = question.getLoad();
     Lease lease = ledger.lease(object);
+    var pages = new PageReader(ledger.contents, new StateRows(table));
     long prepared = question.getMinIndex() == 0 ? lease.getPreparedSequence() : 0;
     Consumer<Page> send =
         page -> {
@@ -86,7 +91,7 @@ record Queries(
     } else if (StateRows.holdsStartOf(lease, load)) {
       send.accept(StateRows.inLease(lease));
     } else if (question.getMinIndex() > 0) {
-      scans.read(asker, question, () -> ledger.contents.load(object, lease, load), send);
+      scans.read(asker, question, () -> pages.read(object, lease, load), send);
     } else {
       Consumer<Page> sendUnlessMoved =
           page -> {
@@ -97,11 +102,7 @@ record Queries(
               load(asker, question, reply);
             }
           };
-      scans.read(
-          asker,
-          question,
-          () -> ledger.contents.load(object, lease, load),
-          onLoop(sendUnlessMoved));
+      scans.read(asker, question, () -> pages.read(object, lease, load), onLoop(sendUnlessMoved));
     }
   }
 
@@ -136,7 +137,7 @@ record Queries(
     scans.readInSlices(
         asker,
         question,
-        ledger.names.list(request),
+        ledger.names.list(request, ledger.transfers::hides),
         onLoop(page -> reply.accept(moves.departures.addTo(page, request))));
   }
 

@@ -37,8 +37,10 @@ sealed interface RowKey {
   record Unknown() implements RowKey {}
 
   static RowKey of(byte[] key) {
-    if (Arrays.equals(key, Rows.tenancies())
+    if (startsWith(key, Rows.tenancies())
         || Arrays.equals(key, Rows.keyClock())
+        || Arrays.equals(key, Rows.shareTable())
+        || Arrays.equals(key, Rows.transferState())
         || startsWith(key, Rows.alarms())
         || startsWith(key, Rows.deadLetters())
         || Arrays.equals(key, Rows.deadLetterCount())
@@ -49,7 +51,10 @@ sealed interface RowKey {
     }
     RowKey found =
         switch (key.length == 0 ? 0 : key[0]) {
-          case 'c' -> Arrays.equals(key, Rows.keyPeriods()) ? new ShardRow() : null;
+          case 'c' ->
+              Arrays.equals(key, Rows.keyPeriods()) || Arrays.equals(key, Rows.deploymentMark())
+                  ? new ShardRow()
+                  : null;
           case 'l' -> lease(key);
           case 'o' -> series(key);
           case 'k' -> keyMark(key);

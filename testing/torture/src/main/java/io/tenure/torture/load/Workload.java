@@ -156,9 +156,28 @@ public final class Workload {
     }
   }
 
+  /** Keeps shares moving within each of these regions, which must have two shards or more. */
+  public void startShareTransfers(List<String> regions) {
+    for (String region : regions) {
+      var shuffler = new ShareShuffler(caller.recorder(), region, edges, random.split());
+      crew.start(() -> shuffler.run(crew));
+    }
+  }
+
   /** Adds transfers by calls, for a cluster that serves the mill's jar. */
   public void startBank() {
     start(new BankTransfers(caller, prefix, random.split()));
+  }
+
+  /**
+   * Adds a busy database that keeps moving, and a sleepy one, for a cluster with the mill's jar.
+   */
+  public void startSql() {
+    Subject moving = subject(Name.LOGBOOK, "moving");
+    startBusy(moving, edges.getFirst());
+    var mover = new Mover(caller, moving.name(), edges, random.split());
+    crew.start(() -> mover.run(crew));
+    startSleepy(subject(Name.LOGBOOK, "sleepy"), edges.getLast());
   }
 
   public void startYjs() {
