@@ -14,8 +14,7 @@ import java.time.Duration;
  * <ul>
  *   <li>A light load on idle cores does not wait. Its cost is bounded because the load is.
  *   <li>A heavy load waits half as long as usual, since that is enough to fill an entry.
- *   <li>Any other load waits for the usual beat. On full cores a heavy one does too, and its
- *       entries are kept twice as far apart.
+ *   <li>Any other load waits for the usual beat. So does a heavy one, if the cores are full.
  * </ul>
  *
  * <p>Only speed depends on this, never safety. It reads no clock. See journal/batching.md.
@@ -35,7 +34,7 @@ final class EntryPace {
   private static final double MARGIN = 1.25;
 
   private Pace pace = Pace.USUAL;
-  private boolean savesCpu;
+
   private long windowBegunNanos;
   private long operations;
 
@@ -52,7 +51,7 @@ final class EntryPace {
     return switch (pace) {
       case AT_ONCE -> 0;
       case QUICK -> USUAL_INTERVAL_NANOS / 2;
-      case USUAL, UNRECOGNIZED -> savesCpu ? 2 * USUAL_INTERVAL_NANOS : USUAL_INTERVAL_NANOS;
+      case USUAL, UNRECOGNIZED -> USUAL_INTERVAL_NANOS;
     };
   }
 
@@ -61,10 +60,8 @@ final class EntryPace {
     operations += batchOperations;
     long passedNanos = nowNanos - windowBegunNanos;
     if (passedNanos >= WINDOW_NANOS) {
-      double perSecond = operations * 1e9 / passedNanos;
-      pace = paceFor(perSecond, senders, cpu);
-      // A few clients that each wait for their answer would only be slowed down.
-      savesCpu = cpu == CpuLoad.FULL && perSecond > 2 * LIGHT_OPERATIONS_PER_SECOND;
+      pace = paceFor(operations * 1e9 / passedNanos, senders, cpu);
+
       windowBegunNanos = nowNanos;
       operations = 0;
     }

@@ -38,13 +38,9 @@ class EntryPaceTest {
   }
 
   @Test
-  void onFullCores_onlyManyWritersGetFewerEntries() {
+  void onFullCores_aHeavyLoadKeepsTheUsualBeat() {
     cpu = CpuLoad.FULL;
     assertThat(paceAt(20_000, 3)).isEqualTo(Pace.USUAL);
-    assertThat(pace.intervalNanos()).isEqualTo(4 * MILLISECOND);
-
-    paceAt(2000, 3);
-    assertThat(pace.intervalNanos()).isEqualTo(2 * MILLISECOND);
   }
 
   private Pace paceAt(int operationsPerSecond, int senders) {
