@@ -30,7 +30,7 @@ So the tail is set by how full the machine is. Of 180 µs a request, the edges t
 
 | Change | What it gained by itself |
 |---|---|
-| [A beat of 2 ms under a heavy load](batching.md#the-leader-sets-the-pace) | 3 ms of the mean wait by arithmetic, and the first two columns above |
+| [A beat of 2 ms under a heavy load](batching.md#the-leader-sets-the-pace) | 3 ms of the mean wait, by arithmetic. Above, the node's own stages are quicker with it, but the client's wait is not |
 | [Huge pages](huge-pages.md) | About 5% of a counter write's CPU, within the noise |
 | The collector, the compiler and flushes give way to threads that wake (`BackgroundThreads`) | In a C program with ten waking threads and two computing ones on four cores, a p99 of 4.5 ms instead of 5.3, in one run, and nothing at a lighter load. On `peak`, the batch class alone had 16 / 90 ms beside 26 / 159 |
 | A batch's result wakes only its own loop (`ResultRouter`) | Not measured. It is one delivery instead of one for each loop |
