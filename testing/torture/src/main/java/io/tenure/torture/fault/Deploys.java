@@ -30,13 +30,13 @@ final class Deploys {
       """
       public class Edition extends io.tenure.api.DurableObject {
         public int touch() {
-          emit(%1$d);
-          return %1$d;
+          emit(VERSION);
+          return VERSION;
         }
 
         @io.tenure.api.ReadOnly
         public int get() {
-          return %1$d;
+          return VERSION;
         }
       }
       """;
@@ -78,7 +78,9 @@ final class Deploys {
 
   private Path build(int version) throws IOException {
     Path folder = Files.createDirectories(cluster.deployKey().resolveSibling("edition-" + version));
-    Path source = Files.writeString(folder.resolve("Edition.java"), SOURCE.formatted(version));
+    Path source =
+        Files.writeString(
+            folder.resolve("Edition.java"), SOURCE.replace("VERSION", Integer.toString(version)));
     Path jar = folder.resolve("edition.jar");
     run(
         "javac",
