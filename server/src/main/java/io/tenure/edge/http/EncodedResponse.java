@@ -2,6 +2,8 @@ package io.tenure.edge.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -13,7 +15,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
  * @param head the status line and the headers, each with its line end
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
-record EncodedResponse(byte[] head, byte[] body) {
+record EncodedResponse(byte[] head, ByteString body) {
   /** What a response says of its connection, and the empty line after that. */
   @SuppressWarnings("ImmutableEnumChecker")
   enum Ending {
@@ -30,12 +32,16 @@ record EncodedResponse(byte[] head, byte[] body) {
 
   /** The lines are not checked, so they must hold nothing that a client sent. */
   static EncodedResponse of(String lines, byte[] body) {
-    return new EncodedResponse(head(lines, body.length), body);
+    return of(lines, UnsafeByteOperations.unsafeWrap(body));
+  }
+
+  static EncodedResponse of(String lines, ByteString body) {
+    return new EncodedResponse(head(lines, body.size()), body);
   }
 
   /** For a body that is sent after it, from another buffer. */
   static EncodedResponse headOnly(String lines, int bodyBytes) {
-    return new EncodedResponse(head(lines, bodyBytes), new byte[0]);
+    return new EncodedResponse(head(lines, bodyBytes), ByteString.EMPTY);
   }
 
   private static byte[] head(String lines, int bodyBytes) {
@@ -56,11 +62,11 @@ record EncodedResponse(byte[] head, byte[] body) {
   }
 
   ByteBuf encode(ByteBufAllocator buffers, Ending ending, boolean withBody) {
-    int bodyBytes = withBody ? body.length : 0;
-    return buffers
-        .ioBuffer(head.length + ending.bytes.length + bodyBytes)
-        .writeBytes(head)
-        .writeBytes(ending.bytes)
-        .writeBytes(body, 0, bodyBytes);
+    ByteBuf encoded =
+        buffers
+            .ioBuffer(head.length + ending.bytes.length + (withBody ? body.size() : 0))
+            .writeBytes(head)
+            .writeBytes(ending.bytes);
+    return withBody ? encoded.writeBytes(body.asReadOnlyByteBuffer()) : encoded;
   }
 }

@@ -11,8 +11,6 @@ import java.util.Map;
 
 /** What goes down a socket. */
 final class Frames {
-  private static final byte[] NOTHING = new byte[0];
-
   private Frames() {}
 
   /** A generation of 0 and an empty id are left out. Only a viewer has an id. */
@@ -22,11 +20,11 @@ final class Frames {
             + number
             + (generation == 0 ? "" : ",\"generation\":" + generation)
             + (id.isEmpty() ? "" : ",\"id\":\"" + id + "\",\"changes\":true"),
-        NOTHING);
+        ByteString.EMPTY);
   }
 
   static ByteBuffer event(Event event) {
-    return SocketWriter.frame(eventStart(event), event.json.toByteArray());
+    return SocketWriter.frame(eventStart(event), event.json);
   }
 
   static String eventStart(Event event) {
@@ -34,7 +32,7 @@ final class Frames {
   }
 
   static ByteBuffer reset(long number) {
-    return SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, NOTHING);
+    return SocketWriter.frame("{\"t\":\"reset\",\"seq\":" + number, ByteString.EMPTY);
   }
 
   static final String MESSAGE_START = "{\"t\":\"message\",\"data\":";
@@ -44,7 +42,7 @@ final class Frames {
   }
 
   static ByteBuffer pong() {
-    return SocketWriter.frame("{\"t\":\"pong\"", NOTHING);
+    return SocketWriter.frame("{\"t\":\"pong\"", ByteString.EMPTY);
   }
 
   static String viewStart(View view) {

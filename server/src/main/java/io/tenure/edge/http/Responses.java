@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tenure.api.spi.ForgetfulJsonFactory;
 import io.tenure.edge.Code;
@@ -72,8 +74,9 @@ final class Responses {
     if (isShed(result)) {
       return SHED;
     }
-    return EncodedResponse.of(
-        linesOf(result), result.code() == Code.OK ? result.value().toByteArray() : encode(result));
+    return result.code() == Code.OK
+        ? EncodedResponse.of(linesOf(result), result.value())
+        : EncodedResponse.of(linesOf(result), encode(result));
   }
 
   static EncodedResponse headOf(Result result) {
@@ -92,8 +95,8 @@ final class Responses {
             + "\r\n";
   }
 
-  static byte[] problem(Result result) {
-    return isShed(result) ? SHED.body() : encode(result);
+  static ByteString problem(Result result) {
+    return isShed(result) ? SHED.body() : UnsafeByteOperations.unsafeWrap(encode(result));
   }
 
   private static boolean isShed(Result result) {

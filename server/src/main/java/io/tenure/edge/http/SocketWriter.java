@@ -72,8 +72,10 @@ final class SocketWriter {
   }
 
   /** A whole frame whose text is the start, the JSON value, and a closing brace. */
-  static ByteBuffer frame(String start, byte[] json) {
-    return begin(start, json.length, json.length + 1).put(json).put((byte) '}').flip();
+  static ByteBuffer frame(String start, ByteString json) {
+    ByteBuffer frame = begin(start, json.size(), json.size() + 1);
+    json.copyTo(frame);
+    return frame.put((byte) '}').flip();
   }
 
   /** A frame up to its JSON value, in a buffer with room for so much more. */
@@ -154,7 +156,7 @@ final class SocketWriter {
   /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
   boolean write(String start, ByteString json) {
     if (json.size() <= Holdings.COPIED_BYTES) {
-      writeAnySize(frame(start, json.toByteArray()));
+      writeAnySize(frame(start, json));
       return true;
     }
     if (isOpenForMore()) {
@@ -235,7 +237,7 @@ final class SocketWriter {
     int bytes = sizeOf(frames);
     ByteBuf copy = wire.alloc().ioBuffer(bytes);
     for (ByteBuffer frame : frames) {
-      copy.writeBytes(frame.duplicate());
+      copy.writeBytes(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
     }
     backlogBytes += bytes;
     holding.addUnsent(bytes);

@@ -36,6 +36,10 @@ final class TlsRecordGate extends ByteToMessageDecoder {
   private final CryptoQueue handshakes;
   private final ReadThrottle throttle;
   private ChannelHandlerContext context;
+
+  /** Null once the connection has become a WebSocket, or speaks HTTP/2. */
+  private HttpConnection connection;
+
   private int recordsLeft = RECORDS_PER_TURN;
   private boolean isQueued;
   private boolean isInTurn;
@@ -53,6 +57,7 @@ final class TlsRecordGate extends ByteToMessageDecoder {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    connection = context.pipeline().get(HttpConnection.class);
   }
 
   @Override
@@ -105,7 +110,7 @@ final class TlsRecordGate extends ByteToMessageDecoder {
   }
 
   private boolean waitsForAnswers() {
-    HttpConnection connection = context.pipeline().get(HttpConnection.class);
+    connection = connection == null || connection.context().isRemoved() ? null : connection;
     return connection != null && connection.notifyWhenAllAnswered(this::readAgain);
   }
 

@@ -35,7 +35,9 @@ final class RecentEvents {
   }
 
   List<Event> oldest(int most) {
-    return events.values().stream().limit(most).toList();
+    return events.size() == 1
+        ? List.of(events.firstEntry().getValue())
+        : events.values().stream().limit(most).toList();
   }
 
   Collection<Event> from(long number) {

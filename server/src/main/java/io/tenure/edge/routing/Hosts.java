@@ -142,8 +142,9 @@ public final class Hosts {
 
   public Sent send(Hint route, Call.Builder call, Listener listener) {
     budget = Math.min(MAX_BUDGET, budget + 1);
-    var sent = track(nextId++, route, listener, peerOf(route.host()).attempts());
-    peerOf(route.host()).clock().stamp(call);
+    Peer peer = peerOf(route.host());
+    var sent = track(nextId++, route, listener, peer.attempts());
+    peer.clock().stamp(call);
     context.outbox().send(Address.host(route.host()), call.setId(sent.id()).build());
     return sent;
   }

@@ -67,6 +67,7 @@ final class UserParameter {
   private final JavaType type;
   private final Class<?> boxedClass;
   private final boolean textual;
+  private final boolean isTime;
 
   /** Made when first needed, because making them may run the user's code. */
   private final AtomicReferenceArray<ObjectReader> readers =
@@ -84,6 +85,7 @@ final class UserParameter {
     this.type = optional ? declared.containedTypeOrUnknown(0) : declared;
     this.boxedClass = boxed(type.getRawClass());
     this.textual = isWrittenAsString(boxedClass);
+    this.isTime = isTime(boxedClass);
   }
 
   /** The parameters of a method. Its {@code kotlin} is null if it is written in Java. */
@@ -130,7 +132,7 @@ final class UserParameter {
    */
   Object readFromQuery(JsonParser string, boolean isMeantAsString) {
     boolean isCount =
-        !isMeantAsString && isTime() && PLAIN_COUNT.matcher(string.getString()).matches();
+        !isMeantAsString && isTime && PLAIN_COUNT.matcher(string.getString()).matches();
     if ((textual && !isCount) || (isMeantAsString && mayBeString())) {
       return read(string, Reading.STRICT, null);
     }
@@ -148,10 +150,10 @@ final class UserParameter {
     }
   }
 
-  private boolean isTime() {
+  private static boolean isTime(Class<?> type) {
     return Stream.of(
             Instant.class, OffsetDateTime.class, ZonedDateTime.class, Date.class, Calendar.class)
-        .anyMatch(time -> time.isAssignableFrom(boxedClass));
+        .anyMatch(time -> time.isAssignableFrom(type));
   }
 
   private boolean mayBeString() {
