@@ -104,7 +104,8 @@ final class BenchCommand implements Callable<Integer> {
 
   private int driveDev(Settings settings) throws IOException, InterruptedException {
     log("starting ./tenure dev " + target.devOptions);
-    try (DevCluster dev = new DevCluster(target.devRoot(root), target.devOptions, target.devCores)) {
+    try (DevCluster dev =
+        new DevCluster(target.devRoot(root), target.devOptions, target.devCores)) {
       int exitCode = drive(settings, dev.awaitReady());
       if (exitCode == 0) {
         dev.discardFolderOnClose();

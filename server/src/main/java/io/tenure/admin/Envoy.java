@@ -11,6 +11,7 @@ import io.tenure.wire.Leader;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Question;
+import io.tenure.wire.ReadLag;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Report;
 import io.tenure.wire.ReportWanted;
@@ -91,7 +92,8 @@ public final class Envoy implements ClusterControls, Receiver {
                 tickUntil(done);
               }
             });
-    return done;
+    return done.thenApplyAsync(
+        page -> page, task -> context.loop().after(ReadLag.LONGEST_NANOS, task));
   }
 
   private void pollNodes(CompletableFuture<?> asked, Map<String, Report> reports) {

@@ -27,6 +27,11 @@ public interface ObjectType {
 
   Set<String> readOnlyMethods();
 
+  /** If not, constructing an object afresh loses nothing that its code could miss. */
+  default boolean mayHavePlainFields() {
+    return true;
+  }
+
   boolean hasPresenceHook();
 
   default boolean hasConnectHook() {

@@ -39,6 +39,11 @@ final class ReloadableType implements ObjectType {
   }
 
   @Override
+  public boolean mayHavePlainFields() {
+    return present.mayHavePlainFields();
+  }
+
+  @Override
   public boolean hasPresenceHook() {
     return present.hasPresenceHook();
   }

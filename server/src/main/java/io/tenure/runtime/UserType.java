@@ -26,6 +26,7 @@ final class UserType implements ObjectType {
   private final Environment environment;
   private final MethodHandle constructor;
   private final Map<String, UserMethod> methods = new HashMap<>();
+  private final boolean mayHavePlainFields;
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
   private final Fields fields;
@@ -43,6 +44,7 @@ final class UserType implements ObjectType {
     for (Method method : Signatures.callableMethods(type)) {
       methods.put(method.getName(), new UserMethod(name, type, method));
     }
+    mayHavePlainFields = PlainFields.mayBeIn(type);
     methodNames = Set.copyOf(methods.keySet());
     readOnlyNames =
         methodNames.stream().filter(m -> methods.get(m).readOnly()).collect(toUnmodifiableSet());
@@ -62,6 +64,11 @@ final class UserType implements ObjectType {
   @Override
   public Set<String> readOnlyMethods() {
     return readOnlyNames;
+  }
+
+  @Override
+  public boolean mayHavePlainFields() {
+    return mayHavePlainFields;
   }
 
   @Override

@@ -29,6 +29,8 @@ class PlantedBugTest {
     "GUESS_TRUSTS_ANY_LEASE, P0",
     "KEYS_NOT_SAVED, P4",
     "READ_JOINS_EARLIER_CALL, P2",
+    "SAVED_STATE_LAGS, P2",
+    "READ_PASSES_OWN_WRITE, order",
     "NO_STANDBY_HOSTS, P5",
     "NO_RESET, events",
     "CALL_OVERTAKES_READ, order"
@@ -36,6 +38,13 @@ class PlantedBugTest {
   void withAPlantedBug_someSeedBreaksThePromise(
       PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
     assertBreaks(Simulation.class, bug, promise, 1, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ_PASSES_VERDICT", "STORED_STATE_SHOWN_AT_ONCE"})
+  void ifAReadPassesAWriteThatHasShown_itsScenarioBreaksTheOrder(
+      PlantedBug bug, @TempDir Path scratch) throws Exception {
+    assertBreaks(UnsavedWrite.class, bug, "P2", 0, 2, scratch);
   }
 
   @ParameterizedTest

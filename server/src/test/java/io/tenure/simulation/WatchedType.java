@@ -22,6 +22,11 @@ record WatchedType(ObjectType type, Consumer<String> onTurn, Consumer<String> on
   }
 
   @Override
+  public boolean mayHavePlainFields() {
+    return type.mayHavePlainFields();
+  }
+
+  @Override
   public boolean hasPresenceHook() {
     return type.hasPresenceHook();
   }

@@ -32,6 +32,12 @@ public final class RoomMember {
   /** Its latest call that may write, and has been sent, by the room's count of calls. */
   long lastWriteSent;
 
+  /** Its calls that have been admitted, and are not yet answered. */
+  int openCalls;
+
+  /** One of its calls has ended with an unknown outcome, and so may be being saved at any time. */
+  boolean hasCallInDoubt;
+
   /** Its read that is waiting to share a call, or null. */
   Invocation gatheringRead;
 

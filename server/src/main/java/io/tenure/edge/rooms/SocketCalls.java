@@ -139,6 +139,7 @@ final class SocketCalls {
       super(invocation, router.calls);
       this.seat = seat;
       this.then = then;
+      seat.openCalls++;
     }
 
     /** An unkeyed read leaves no record, so running it again might show it a later write. */
@@ -175,14 +176,16 @@ final class SocketCalls {
     }
 
     private void send(Priority priority) {
-      if (!isPlainRead()) {
+      boolean isRead = isPlainRead();
+      if (!isRead) {
         seat.lastWriteSent = Math.max(seat.lastWriteSent, serial);
       }
       Order.Builder order =
           Order.newBuilder()
               .setSubscription(subscription.id())
               .setNumber(++lastOrder)
-              .setMayBeOvertaken(mayBeOvertaken());
+              .setMayBeOvertaken(mayBeOvertaken())
+              .setIsAlone(isRead && areSharersAlone());
       Hint route = subscription.route();
       sent =
           router.hosts.send(
@@ -192,6 +195,15 @@ final class SocketCalls {
     @Override
     protected boolean mayWrite() {
       return !isPlainRead();
+    }
+
+    private boolean areSharersAlone() {
+      for (SocketCall call : sharers) {
+        if (call.seat.openCalls > 1 || call.seat.hasCallInDoubt) {
+          return false;
+        }
+      }
+      return true;
     }
 
     private boolean mayBeOvertaken() {
@@ -238,6 +250,8 @@ final class SocketCalls {
     @Override
     public void answered(Result result, Reply reply) {
       unanswered.remove(this);
+      seat.openCalls--;
+      seat.hasCallInDoubt |= result.code() != Code.OK && result.mayHaveApplied();
       onAnswer.run();
       if (result.code() == Code.OK) {
         // A result does not overtake the events that came before it.

@@ -18,6 +18,7 @@ import io.tenure.host.rooms.Subscriptions;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -231,6 +232,12 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return live;
   }
 
+  void committing(Request request, Commit commit, long batch) {
+    if (runner != null && runner.savedState != null) {
+      runner.savedState.committing(request, commit, batch);
+    }
+  }
+
   public long epoch() {
     return live.epoch;
   }
@@ -385,6 +392,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   private void account() {
     int bytes = closed ? 0 : OVERHEAD_BYTES + object.length() + (isGranted() ? live.bytes() : 0);
     bytes += outbox == null ? 0 : outbox.bytes();
+    bytes += closed || runner == null || runner.savedState == null ? 0 : runner.savedState.bytes();
     bytes += participant == null ? 0 : participant.bytes();
     tenancy.shared.memory().charge(bytes - chargedBytes);
     chargedBytes = bytes;

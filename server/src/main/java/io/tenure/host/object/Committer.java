@@ -109,6 +109,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     assert !activation.isPrepared() || request.call.getMethod().equals(Methods.PREPARE)
         : "no commit may come between a promise and its verdict";
     long batch = tenancy.commit(activation.object, commit);
+    activation.committing(request, commit, batch);
     live.committed(commit, batch);
     if (commit.hasKey()) {
       if (!commit.getKey().getMarkerKey().isEmpty()) {

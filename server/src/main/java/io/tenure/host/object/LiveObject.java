@@ -10,6 +10,7 @@ import io.tenure.runtime.TurnState;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Page;
+import io.tenure.wire.StateKeys;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -30,6 +31,7 @@ public final class LiveObject {
   boolean isRecovered;
 
   private Quarantine quarantine;
+  private boolean isKnownToBeListed;
 
   private StateCache cache;
   private int cacheLimitBytes = LEAST_CACHE_LIMIT_BYTES;
@@ -50,11 +52,29 @@ public final class LiveObject {
     epoch = grant.getLease().getEpoch();
     keys = new KeyCheck(grant.getLease());
     quarantine = Quarantine.of(grant.getLease().getStrikes(), nowNanos);
+    isKnownToBeListed = grant.getLease().getIsListed();
     sequence = grant.getLease().getSequence();
     lastEvent = grant.getLease().getLastEvent();
     lastDeletedEvent = grant.getLease().getLastDeletedEvent();
     cache = sequence == 0 ? StateCache.knownToBeEmpty() : new StateCache();
     cache.fill(grant.getState());
+  }
+
+  private LiveObject(LiveObject original) {
+    epoch = original.epoch;
+    keys = original.keys;
+    lastEvent = original.lastEvent;
+    use(original.cache.copy());
+  }
+
+  /** For the {@link SavedState}. It shares the cached rows, and has no instance. */
+  LiveObject copyForReading() {
+    return new LiveObject(this);
+  }
+
+  /** Whether a listing is sure to have the object, once all its commits so far are applied. */
+  boolean isKnownToBeListed() {
+    return isKnownToBeListed;
   }
 
   public int bytes() {
@@ -138,6 +158,7 @@ public final class LiveObject {
     lastDeletedEvent = commit.getDeletesObject() ? lastEvent : lastDeletedEvent;
     lastEvent += commit.getEventsCount();
     lastBatch = batch;
+    isKnownToBeListed = !commit.getDeletesObject() && (isKnownToBeListed || plainlyCreates(commit));
     if (commit.getDeletesObject()) {
       discardInstance();
       cache.clear(Turn.DELETABLE_KEYS, batch);
@@ -148,6 +169,13 @@ public final class LiveObject {
     for (int i = 0; i < commit.getWritesCount(); i++) {
       cache.write(commit.getWrites(i), batch);
     }
+  }
+
+  private static boolean plainlyCreates(Commit commit) {
+    return commit.getEventsCount() > 0
+        || (commit.getWritesCount() > 0
+            && commit.getWrites(0).hasValue()
+            && !StateKeys.isLasting(commit.getWrites(0).getKey()));
   }
 
   boolean isCached(ByteString key) {

@@ -57,6 +57,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** Null until the claim has been granted. */
   private LiveObject live;
 
+  /** Null unless reads have lately met unsaved writes. */
+  SavedState savedState;
+
   private EventRateLimiter eventRate;
   private Phase phase = Phase.READY;
   private boolean hasLoaded;
@@ -81,7 +84,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** Whether a new one would do as well. */
   boolean isSpent() {
-    return waiting.isEmpty() && waiting.pressure() == 0 && eventRate == null;
+    return waiting.isEmpty() && waiting.pressure() == 0 && eventRate == null && savedState == null;
   }
 
   /** The first waiting call is running, or waits for something that it has asked for. */
@@ -187,7 +190,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return true;
     }
     if (start instanceof Start.RunCode) {
-      run(request, turn);
+      run(request, savedTurnOr(turn, request));
     } else if (start instanceof Start.End(Outcome outcome)) {
       commit(turn, outcome);
     } else if (start instanceof Start.Answer(var reply, var record)) {
@@ -197,6 +200,17 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       waiting.forEach(this::lookUpKeyIfNeeded);
     }
     return !(start instanceof Start.AwaitKey);
+  }
+
+  private Turn savedTurnOr(Turn ordinary, Request request) {
+    if (savedState == null && SavedState.wouldHelp(request, activation)) {
+      savedState = new SavedState(activation, () -> savedState = null);
+    }
+    return savedState == null ? ordinary : savedState.chooseTurn(request, ordinary);
+  }
+
+  private boolean readsSavedState() {
+    return savedState != null && savedState.isReading();
   }
 
   private Start prepare(Request request, Turn turn) {
@@ -221,7 +235,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.calls() != null) {
       turn.replay(request.calls().journal());
     }
-    Supplier<Outcome> untraced = live.code(activation.type(), request, turn);
+    Supplier<Outcome> untraced =
+        readsSavedState() ? savedState.code(turn) : live.code(activation.type(), request, turn);
     Supplier<Outcome> code =
         request.trace() == null ? untraced : request.trace().aroundTurn(untraced);
     int expectedBytes = expectedBytes();
@@ -263,6 +278,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (activation.isClosed()) {
       return;
     }
+    if (readsSavedState() && savedState.rejects(turn, outcome)) {
+      resume();
+      return;
+    }
     phase = Phase.READY;
     if (turn.missing() != null && !live.isOverfull()) {
       live.discardInstance();
@@ -284,6 +303,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (!activation.isClosed()) {
       live.emptyCache(tenancy.lastAppliedBatch());
       phase = Phase.READY;
+      if (savedState != null) {
+        savedState.abandon();
+      }
       commit(live.newTurn(), Trials.UNSTOPPABLE);
       activation.advance();
     }
@@ -476,7 +498,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     reply.setObjectPressure(waiting.pressure());
     tenancy.shared.outputSizes().record(request, response.bytes());
-    committer.send(response);
+    if (savedState != null && savedState.end(request)) {
+      tenancy.hold(tenancy.lastAppliedBatch(), response);
+    } else {
+      committer.send(response);
+    }
     waiting.takeExcess().forEach(activation::shed);
   }
 

@@ -47,6 +47,20 @@ public enum PlantedBug {
   /** A key's result is not looked for in the shards that its object has left. */
   MOVE_FORGETS_KEYS("host/idempotency/KeyCheck.java", "lease.getEarlierHomesList()", "List.of()"),
 
+  /** The saved state lacks the commits of the latest batch that was acknowledged. */
+  SAVED_STATE_LAGS(
+      "host/object/SavedState.java",
+      "!unsaved.isEmpty() && unsaved.element().batch() <=",
+      "!unsaved.isEmpty() && unsaved.element().batch() <"),
+
+  READ_PASSES_OWN_WRITE("edge/rooms/SocketCalls.java", "call.seat.openCalls > 1", "false"),
+
+  /** A read passes over the commit in which a callee applies an acknowledged transaction. */
+  READ_PASSES_VERDICT(
+      "host/object/SavedState.java", "isPlain ? awaitedBatch : batch", "awaitedBatch"),
+
+  STORED_STATE_SHOWN_AT_ONCE("admin/Envoy.java", "ReadLag.LONGEST_NANOS", "0"),
+
   /** A GET takes the answer of an identical one that was already out. */
   READ_JOINS_EARLIER_CALL(
       "edge/Lane.java",
