@@ -4,6 +4,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
+import io.tenure.api.Sql;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Set;
@@ -11,7 +12,7 @@ import java.util.Set;
 /** Finds out whether an object's instance can hold anything beside its durable state. */
 final class PlainFields {
   private static final Set<Class<?>> DURABLE =
-      Set.of(Cell.class, DurableMap.class, DurableLog.class);
+      Set.of(Cell.class, DurableMap.class, DurableLog.class, Sql.class);
 
   private PlainFields() {}
 

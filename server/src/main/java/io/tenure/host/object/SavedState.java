@@ -165,7 +165,12 @@ final class SavedState {
     // A socket's result must not be older than an event that it has been sent.
     boolean isBehindEvents =
         reader.call.hasOrder() && unsaved.element().batch() <= tenancy.lastAppliedBatch();
-    boolean isWhole = turn.missing() == null && turn.wantedCall() == null && !turn.needsCommit();
+    boolean isWhole =
+        turn.missing() == null
+            && turn.failure() == null
+            && turn.demandedUpkeep() == null
+            && turn.wantedCall() == null
+            && !turn.needsCommit();
     if (outcome instanceof Outcome.Returned && isWhole && !isBehindEvents) {
       return false;
     }

@@ -18,6 +18,7 @@ import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.ListedStep;
+import io.tenure.wire.Load;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
@@ -35,8 +36,9 @@ import java.util.function.Supplier;
  * <p>Most objects are at rest, and then have no runner.
  */
 public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
-  private static final Outcome READS_TOO_MUCH =
-      new Outcome.Failed("the call reads more state than one turn may hold in memory");
+  /** After so many runs of one call have lacked state, the next is a {@link WaitingRun}. */
+  private static final int MOST_RESTARTS = 3;
+
   private static final Outcome WRITES_TOO_MUCH =
       new Outcome.Failed(
           "together, the calls of one turn to this object write more than a turn may");
@@ -62,7 +64,16 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private EventRateLimiter eventRate;
   private Phase phase = Phase.READY;
-  private boolean hasLoaded;
+
+  /** Null unless the running code may wait for the loop. */
+  private WaitingRun waitingRun;
+
+  /** What has to be done before the next call runs, or has just failed. Mostly null. */
+  private Upkeep upkeep;
+
+  /** How many runs have lacked state since a call was last answered. */
+  private int misses;
+
   private long firstLoadNanos;
 
   /** How long the last turn took, until its call is answered. */
@@ -94,7 +105,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** Whether it asked for state at least so long ago, and has answered no call since. */
   boolean hasLoadedFor(long nanos) {
-    return hasLoaded && tenancy.nanoTime() - firstLoadNanos >= nanos;
+    return misses > 0 && tenancy.nanoTime() - firstLoadNanos >= nanos;
   }
 
   /** A turn that has called another object is in progress between its runs too. */
@@ -129,6 +140,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       if (!live.isRecovered) {
         recover();
       } else if ((activation.isLocked() && !woundWait().isOfLockHolder(request))
+          || !(request.isInMidTurn() || activation.mayRunCode())
           || !tenancy.mayRun(activation, expectedBytes())
           || !keepsTempo()) {
         return;
@@ -179,6 +191,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** Returns false if the call has to wait for its key to be looked up. */
   private boolean start(Request request) {
     Turn turn = live.newTurn();
+    if (upkeep != null && upkeep.failure() == null) {
+      runUpkeep(request, turn);
+      return true;
+    }
     Start start;
     try {
       start = prepare(request, turn);
@@ -235,8 +251,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.calls() != null) {
       turn.replay(request.calls().journal());
     }
+    if (upkeep != null) {
+      upkeep = upkeep.mayBeTriedAgain(startedNanos) ? null : upkeep;
+      turn.follow(upkeep);
+    }
     Supplier<Outcome> untraced =
-        readsSavedState() ? savedState.code(turn) : live.code(activation.type(), request, turn);
+        readsSavedState() ? savedState.code(turn) : request.work.code(request, activation, turn);
     Supplier<Outcome> code =
         request.trace() == null ? untraced : request.trace().aroundTurn(untraced);
     int expectedBytes = expectedBytes();
@@ -252,19 +272,74 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         };
     Consumer<Outcome> finished =
         outcome -> {
+          long waitedNanos = waitingRun == null ? 0 : waitingRun.waitedNanos();
+          stopWaiting();
+          turn.waitThrough(null);
           if (Turns.REFUSED.equals(outcome)) {
             request.giveUp(Replies.of(outcome));
             ran(turn, turn.callOff());
           } else {
-            turnNanos = tenancy.nanoTime() - startedNanos;
+            turnNanos = tenancy.nanoTime() - startedNanos - waitedNanos;
+            codeNanos = Math.max(0, codeNanos - waitedNanos);
             request.turnTook(turnNanos);
             ran(turn, outcome);
           }
         };
-    tenancy
-        .shared
-        .turns()
-        .run(request.kind(), ticketOf(request, startedNanos), guarded, finished, this::abandoned);
+    Turns turns = tenancy.shared.turns();
+    Ticket ticket = ticketOf(request, startedNanos);
+    if (misses >= MOST_RESTARTS && turns.canWait() && !readsSavedState()) {
+      waitingRun = new WaitingRun(activation, request, turn, /* isUpkeep= */ false);
+      turn.waitThrough(waitingRun);
+      ticket = ticket.as(Ticket.Mode.WAITING);
+    }
+    turns.run(request.kind(), ticket, guarded, finished, this::abandoned);
+  }
+
+  /** The turn has none of a transaction's steps, since their runs would have demanded it first. */
+  private void runUpkeep(Request request, Turn turn) {
+    phase = Phase.WORKING;
+    Upkeep due = upkeep;
+    upkeep = null;
+    Turns turns = tenancy.shared.turns();
+    if (turns.canWait()) {
+      waitingRun = new WaitingRun(activation, request, turn, /* isUpkeep= */ true);
+      turn.waitThrough(waitingRun);
+    }
+    turns.run(
+        "the migration of a " + request.typeName,
+        Ticket.PLAIN.as(Ticket.Mode.UPKEEP),
+        () -> tenancy.mayStart(0) ? due.run(turn, tenancy::nanoTime) : turn.callOff(),
+        outcome -> {
+          stopWaiting();
+          if (!activation.isClosed()) {
+            ranUpkeep(due, turn, outcome);
+          }
+        },
+        this::abandoned);
+  }
+
+  /** Upkeep that was cut short is demanded again by the call's next run. */
+  private void ranUpkeep(Upkeep ran, Turn turn, Outcome outcome) {
+    phase = Phase.READY;
+    if (ran.failure() != null) {
+      upkeep = ran;
+    } else if (turn.missing() != null) {
+      load(turn);
+    } else if (!turn.wasCalledOff() && outcome instanceof Outcome.Returned) {
+      var _ = committer().save(waiting.first(), turn, null);
+      live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
+    } else if (!turn.wasCalledOff()) {
+      upkeep = ran.failedWith(outcome, tenancy.nanoTime());
+    }
+    activation.advance();
+  }
+
+  /** Wakes the code if it waits for the loop, and gives it nothing further. */
+  void stopWaiting() {
+    if (waitingRun != null) {
+      waitingRun.end();
+      waitingRun = null;
+    }
   }
 
   /** Only a turn that could also miss its deadline may be refused. */
@@ -283,23 +358,33 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return;
     }
     phase = Phase.READY;
-    if (turn.missing() != null && !live.isOverfull()) {
+    if (turn.missing() != null && live.isOverfull()) {
+      turn.failWith(Turn.READS_TOO_MUCH);
+    }
+    if (turn.failure() != null) {
+      end(
+          waiting.first().calls(),
+          turn,
+          outcome instanceof Outcome.Harmed ? outcome : turn.failure());
+    } else if (turn.missing() != null) {
       live.discardInstance();
       load(turn);
-    } else if (turn.wantedCall() != null
-        && turn.missing() == null
-        && !(outcome instanceof Outcome.Harmed)) {
+    } else if (turn.demandedUpkeep() != null && !(outcome instanceof Outcome.Harmed)) {
+      live.discardInstance();
+      upkeep = turn.demandedUpkeep();
+    } else if (turn.wantedCall() != null && !(outcome instanceof Outcome.Harmed)) {
       live.discardInstance();
       callOut(waiting.first(), turn);
     } else if (!turn.wasCalledOff()) {
       live.hadTurn(codeNanos, tenancy.nanoTime());
-      end(waiting.first().calls(), turn, turn.missing() == null ? outcome : READS_TOO_MUCH);
+      end(waiting.first().calls(), turn, outcome);
     }
     activation.advance();
   }
 
   /** The code still runs somewhere, and may still read the old cache. It can commit nothing. */
   private void abandoned() {
+    stopWaiting();
     if (!activation.isClosed()) {
       live.emptyCache(tenancy.lastAppliedBatch());
       phase = Phase.READY;
@@ -313,14 +398,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void load(Turn turn) {
     phase = Phase.WORKING;
-    if (!hasLoaded) {
-      hasLoaded = true;
+    if (misses++ == 0) {
       firstLoadNanos = tenancy.nanoTime();
     }
-    int mostBytes = live.bytes() < Limiter.SMALL_BYTES / 2 ? Limiter.SMALL_BYTES : 0;
+    Load missing = live.withinSaved(turn.missing(), tenancy.lastAppliedBatch());
+    int mostBytes =
+        live.bytes() < Limiter.SMALL_BYTES / 2 ? Limiter.SMALL_BYTES : missing.getMostBytes();
     tenancy.loads.ask(
         activation.object,
-        turn.missing().toBuilder().setMostBytes(mostBytes).build(),
+        missing.toBuilder().setMostBytes(mostBytes).build(),
         () -> !activation.isClosed(),
         page -> {
           live.loaded(page);
@@ -420,7 +506,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.calls() != null) {
       request.calls().record(turn, outcome);
     }
-    if (outcome instanceof Outcome.Harmed harm) {
+    if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.QueryDatabase)) {
       tenancy.shared.strikes().increment();
       live.setQuarantine(
           live.quarantine().after(harm, tenancy.keyClock().getNowMillis(), tenancy.nanoTime()),
@@ -489,8 +575,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     var _ = waiting.served(turnNanos, codeNanos, tenancy.nanoTime());
     turnNanos = 0;
     codeNanos = 0;
-    if (hasLoaded) {
-      hasLoaded = false;
+    if (misses > 0) {
+      misses = 0;
       activation.warmedUp();
     }
     if (eventRate != null && response.events() != null) {
