@@ -15,6 +15,7 @@ import io.tenure.wire.Echo;
 import io.tenure.wire.Events;
 import io.tenure.wire.Farewell;
 import io.tenure.wire.Hello;
+import io.tenure.wire.Invitation;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.Leader;
 import io.tenure.wire.LossNotice;
@@ -105,6 +106,7 @@ public final class MessageRules {
     allow(Reply.class, HOST);
     allow(Events.class, HOST);
     allow(Suspended.class, HOST);
+    allow(Invitation.class, HOST);
     allow(PresenceView.class, HOST);
     allow(ClaimAhead.class, EDGE.or(HOST));
     allow(Unsubscribe.class, EDGE.or(HOST));
@@ -128,6 +130,8 @@ public final class MessageRules {
     allow(Question.KindCase.MOVE_PIECE, REPLICA);
     allow(Question.KindCase.MOVE_VERDICT, REPLICA);
     allow(Question.KindCase.NEW_HOME, REPLICA);
+    allow(Question.KindCase.TRANSFER_PIECE, REPLICA);
+    allow(Question.KindCase.TRANSFER_VERDICT, REPLICA);
 
     // Deploys. These only prompt a host to look. It runs no code without the deployer's signature.
     allow(CodeRequest.class, EDGE);
@@ -144,6 +148,7 @@ public final class MessageRules {
     allow(Question.KindCase.OPEN_TENANCY, HOST);
     allow(Question.KindCase.END_TENANCY, HOST);
     allow(Question.KindCase.LOAD, HOST);
+    allow(Question.KindCase.LOOK, HOST);
     allow(Question.KindCase.FIND_KEY, HOST);
     allow(Question.KindCase.READ_EVENTS, EDGE);
     allow(Question.KindCase.DESCRIBE, EDGE);

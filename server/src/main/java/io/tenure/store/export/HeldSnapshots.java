@@ -6,6 +6,7 @@ import io.tenure.raft.api.Scans;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.ExportPage;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadSnapshot;
@@ -13,6 +14,7 @@ import io.tenure.wire.SnapshotOrder;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
@@ -49,6 +51,10 @@ public final class HeldSnapshots {
     this.scans = new Scans(parts);
   }
 
+  public boolean holdsAny() {
+    return !held.isEmpty();
+  }
+
   /** What the leader puts into the log for this question. */
   public static SnapshotOrder orderOf(Address asker, Question question) {
     return question.getSnapshot().toBuilder()
@@ -59,6 +65,11 @@ public final class HeldSnapshots {
 
   /** To be called with an entry's orders, once the table has committed that entry. */
   public void follow(List<SnapshotOrder> orders) {
+    follow(orders, Answer.getDefaultInstance());
+  }
+
+  /** The same, where each answer is to say more than which snapshot it is about. */
+  public void follow(List<SnapshotOrder> orders, Answer more) {
     for (SnapshotOrder order : orders) {
       long index = order.getSnapshot();
       switch (order.getAction()) {
@@ -71,7 +82,7 @@ public final class HeldSnapshots {
         leadership.answer(
             Address.backupRelay(order.getAsker()),
             order.getQuestion(),
-            Answer.newBuilder().setSnapshot(index));
+            more.toBuilder().setSnapshot(index));
       }
     }
   }
@@ -113,10 +124,11 @@ public final class HeldSnapshots {
 
   private Answer.Builder pageOf(Snapshot snapshot, ReadSnapshot read) {
     try {
-      return exporter
-          .read(snapshot, read.getFrom())
-          .map(Answer.newBuilder()::setExported)
-          .orElseGet(HeldSnapshots::gone);
+      Optional<ExportPage> page =
+          read.getStartsWanted() == 0
+              ? exporter.read(snapshot, read)
+              : Exporter.findStarts(snapshot, read);
+      return page.map(Answer.newBuilder()::setExported).orElseGet(HeldSnapshots::gone);
     } catch (Exporter.UnknownRowException e) {
       return Answer.newBuilder().setRefusal(e.getMessage());
     }

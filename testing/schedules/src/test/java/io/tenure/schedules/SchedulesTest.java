@@ -6,6 +6,7 @@ import io.tenure.schedules.fault.DiskRule;
 import io.tenure.schedules.fault.Fault;
 import io.tenure.schedules.fault.Round;
 import io.tenure.schedules.fault.Rules;
+import io.tenure.schedules.patch.PlantedBug;
 import io.tenure.schedules.trace.RarePath;
 import io.tenure.schedules.trace.Violation;
 import java.io.IOException;
@@ -31,7 +32,7 @@ class SchedulesTest {
 
   @BeforeAll
   static void patchClasses() throws IOException {
-    launcher = new WorkerLauncher(Path.of("target", "schedules"), List.of());
+    launcher = new WorkerLauncher(Path.of("target", "schedules"), List.of(), List.of());
   }
 
   @AfterAll
@@ -95,6 +96,21 @@ class SchedulesTest {
   @Test
   void aGroupWithASlowDiskServesWithinTenSecondsOfItsLeadersCrash() throws Exception {
     assertPassesAndTakes(104, Round.SLOW_ELECTIONS, RarePath.ELECTED_WITH_A_SLOW_DISK);
+  }
+
+  @Test
+  void sharesMoveBetweenShardsAndEveryClientGetsTheRightAnswer() throws Exception {
+    assertPassesAndTakes(105, Round.TRANSFERS, RarePath.TRANSFER_COMMITTED);
+  }
+
+  @Test
+  void aShardThatServesSharesWhichItHasGivenAwayIsReported() throws Exception {
+    var rules = new Rules(List.of(Fault.JOIN), DiskRule.GOOD_COPY, List.of(Round.TRANSFERS));
+    try (var faulty =
+        new WorkerLauncher(
+            Path.of("target", "schedules"), List.of(), List.of(PlantedBug.SERVES_GONE_SHARES))) {
+      assertThat(faulty.play(106, rules).violations()).containsKey(Violation.WRONG_ANSWER);
+    }
   }
 
   private static void assertPassesAndTakes(long seed, Round round, RarePath path) throws Exception {
