@@ -14,11 +14,12 @@ import java.util.ArrayDeque;
  * less work for each.
  */
 final class Flusher {
-  private static final int SOCKETS_PER_SLICE = 64;
+  static final int SOCKETS_PER_SLICE = 64;
 
   private final EventExecutor loop;
   private final ArrayDeque<SocketWriter> fresh = new ArrayDeque<>();
   private final ArrayDeque<SocketWriter> backlog = new ArrayDeque<>();
+  private final ArrayDeque<SocketWriter> hurried = new ArrayDeque<>();
   private boolean scheduled;
   private long scheduledNanos;
 
@@ -27,23 +28,39 @@ final class Flusher {
     this.loop = loop;
   }
 
-  void add(SocketWriter writer) {
-    (fresh.size() < SOCKETS_PER_SLICE ? fresh : backlog).add(writer);
+  /** Returns whether the writer has to wait behind a crowd, unless it is {@link #hurry hurried}. */
+  boolean add(SocketWriter writer) {
+    boolean waits = fresh.size() >= SOCKETS_PER_SLICE;
+    (waits ? backlog : fresh).add(writer);
     if (!scheduled) {
       scheduled = true;
       scheduledNanos = loop.ticker().nanoTime();
       loop.execute(this::flush);
+    }
+    return waits;
+  }
+
+  /**
+   * Lets a waiting writer pass the crowd. It keeps its place there too, in case many are hurried.
+   */
+  void hurry(SocketWriter writer) {
+    if (hurried.size() < backlog.size()) {
+      hurried.add(writer);
     }
   }
 
   private void flush() {
     // As much time as the loop has just spent on all else, or busy readers would starve the rest.
     long untilNanos = 2 * loop.ticker().nanoTime() - scheduledNanos;
+    flushSliceOf(hurried);
     flushSliceOf(fresh);
     do {
       flushSliceOf(backlog);
       scheduledNanos = loop.ticker().nanoTime();
     } while (!backlog.isEmpty() && untilNanos - scheduledNanos > 0);
+    if (backlog.isEmpty()) {
+      hurried.clear();
+    }
     scheduled = !fresh.isEmpty() || !backlog.isEmpty();
     if (scheduled) {
       // Netty runs all plain tasks before it polls again, but polls before a scheduled one.

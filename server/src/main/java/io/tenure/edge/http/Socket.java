@@ -278,6 +278,13 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   public void event(Event event) {
     if (isListening()) {
       deliver(event);
+      hurryUnlessInCrowd();
+    }
+  }
+
+  private void hurryUnlessInCrowd() {
+    if (writer.waitsBehindCrowd() && seat.roomSize() <= Flusher.SOCKETS_PER_SLICE) {
+      writer.hurry();
     }
   }
 
@@ -342,6 +349,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   public void view(View view) {
     if (isListening()) {
       deliver(view);
+      hurryUnlessInCrowd();
     }
   }
 
@@ -618,6 +626,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     } else if (!writer.write(Frames.resultStart(id), result.value())) {
       write(Frames.error(id, result.undeliverable()));
     }
+    writer.hurry();
   }
 
   @Override

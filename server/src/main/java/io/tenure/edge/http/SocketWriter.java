@@ -61,6 +61,7 @@ final class SocketWriter {
 
   private long backlogBytes;
   private long sentBytes;
+  private boolean waitsBehindCrowd;
   private boolean closing;
 
   /** Writes through {@code wire} go straight to the socket. */
@@ -190,7 +191,7 @@ final class SocketWriter {
         closeAsTooSlow();
       } else if (wire.channel().isActive()) {
         owed = new ArrayList<>(2);
-        flusher.add(this);
+        waitsBehindCrowd = flusher.add(this);
       }
     }
     return owed != null && !closing;
@@ -200,7 +201,20 @@ final class SocketWriter {
     close(WebSocketCloseStatus.TRY_AGAIN_LATER, "reading too slowly; resume with ?after=");
   }
 
+  boolean waitsBehindCrowd() {
+    return waitsBehindCrowd;
+  }
+
+  /** What has been written is not to wait until a big room has been flushed. */
+  void hurry() {
+    if (waitsBehindCrowd) {
+      waitsBehindCrowd = false;
+      flusher.hurry(this);
+    }
+  }
+
   void flush() {
+    waitsBehindCrowd = false;
     if (owed != null) {
       List<ByteBuffer> frames = owed;
       owed = null;

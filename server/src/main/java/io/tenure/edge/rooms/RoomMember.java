@@ -60,6 +60,11 @@ public final class RoomMember {
     return SocketIds.format(id);
   }
 
+  /** How many of this lane's sockets get the room's events. */
+  public int roomSize() {
+    return room.feed.size();
+  }
+
   boolean mayWrite() {
     return !subscriber.caller().getReadOnly();
   }

@@ -54,6 +54,23 @@ class FlusherTest {
     assertThat(written.indexOf(BYSTANDER)).isEqualTo(ROOM);
   }
 
+  @Test
+  void answerIsWrittenInTheSamePassAsABigRoomsEvent_itPassesThatRoom() {
+    loop.freezeTime();
+    for (int i = 0; i < ROOM; i++) {
+      writerOf(i).write(Frames.hello(0, 0, ""));
+    }
+    SocketWriter caller = writerOf(BYSTANDER);
+    caller.writeAnySize(Frames.pong());
+    caller.hurry();
+
+    for (int pass = 0; pass < ROOM; pass++) {
+      loop.runPendingTasks();
+    }
+
+    assertThat(written).hasSize(ROOM + 1).doesNotHaveDuplicates().startsWith(BYSTANDER);
+  }
+
   private SocketWriter writerOf(int socket) {
     var recorder =
         new ChannelOutboundHandlerAdapter() {
