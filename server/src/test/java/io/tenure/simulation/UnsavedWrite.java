@@ -8,6 +8,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
+import io.tenure.wire.Operation;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +82,8 @@ public final class UnsavedWrite {
     var committed = new CompletableFuture<Boolean>();
     network.tap =
         message -> {
-          if (message instanceof Batch batch && batch.getOperationsCount() > 0) {
+          if (message instanceof Batch batch
+              && batch.getOperationsList().stream().anyMatch(Operation::hasCommit)) {
             network.loses = BatchResult.class::isInstance;
             committed.complete(true);
           }
