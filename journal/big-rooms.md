@@ -98,11 +98,21 @@ A lane reports its count and its latest movers, always whole. So a new owner nee
 latest. The pause between views grows with viewers times bytes, which holds a room of any size to one budget. Its figures, 32 MB/s and 10 to
 100 peers, are choices, not measurements: presence in a huge room has run only in the simulation.
 
+Later we measured a room of 200 in which one cursor moves: 28.5 MB/s. The objections to deltas fall away if they are made at the last step. A lane compares each view with the one before, once for all its viewers,
+and a socket that has skipped a view gets a whole one. The owner and the failovers are as they were. The same room now takes 1.8 MB/s, with the same 19 views a second, and its edge 0.12 cores instead of 0.18 (one run, with TLS).
+A viewer asks for this with a frame, after the hello has offered it, because an older edge refuses any new value of `?presence`.
+
 The hook needs every id, so lanes send those only for a type that has one, and as deltas. Lanes are known by their address, not their
 subscription, so that subscribing again is no leave.
 
 An owner and its last socket can die together, and then nobody is left to report a leave. Hence each activation begins by telling the hook
 to forget everybody, even if no socket is there. It costs such types one more turn for each activation.
+
+## Bystanders in a flush
+
+The first 64 sockets that were written to in a pass were flushed first, and all others queued behind the crowd. So a bystander's answer that came in the same pass as a big room's event waited for thousands of system calls.
+Now an answer, or an event of a small room, passes that queue. `FlusherTest` shows the order. One run of each version, with 3,000 of a room's sockets on the bystanders' lane and all four cores full, proved little:
+their p99 above the floor fell from 132 to 61 ms, but their median rose from 13 to 17, and the second run happened to have a quarter more posts. It has not been measured with 50,000 sockets.
 
 ## A quiet room
 
