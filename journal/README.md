@@ -50,6 +50,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Telling a getter's result from a member](getters-in-json.md)
 - [A host's speed and memory](host-speed.md)
 - [Hosts beside their leader, or apart](hosts-and-stores.md)
+- [The heap's memory, early and in huge pages](huge-pages.md)
 - [Idempotency](idempotency.md)
 - [What an idle cluster costs](idle-cost.md)
 - [The smallest mark for an opaque key](key-marks.md)
@@ -65,6 +66,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Measuring](measuring.md)
 - [Memory and quarantine](memory-and-quarantine.md)
 - [Moving objects between shards](moving-objects.md)
+- [Moving shares between shards](moving-shares.md)
 - [The first write to a new name](new-names.md)
 - [Noticing a failure sooner](noticing-sooner.md)
 - [Old and empty disks](old-and-empty-disks.md)
@@ -74,6 +76,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Where packets are the cost](packets.md)
 - [Admitting sockets, and sending to one](particular-sockets.md)
 - [Measuring the peers](peers.md)
+- [Keeping many pages on their way](pipelined-transfer.md)
 - [Where replicas and objects go](placement.md)
 - [Refilling a replica](refilling.md)
 - [Renamed classes](renamed-classes.md)
@@ -85,6 +88,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [An older jar reads a newer jar's values](rollbacks.md)
 - [Routing by share, and the planner that moves shares](routing-by-share.md)
 - [Running object code](running-object-code.md)
+- [Reads from the last saved state](saved-reads.md)
 - [Saying what is down](saying-what-is-down.md)
 - [Testing replication under seeded schedules](schedules.md)
 - [Security at the edge](security-at-the-edge.md)
@@ -92,11 +96,14 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Shares as the unit of leases and of placement](shares-as-the-unit.md)
 - [Sockets behind proxies, and the client under bundlers](sockets-behind-proxies.md)
 - [Sockets through a failover](sockets-through-failover.md)
+- [A SQLite database for every object](sql.md)
 - [Stalls](stalls.md)
 - [Values that come back as they were written](stored-values.md)
 - [Metrics by method, traces and logs](telemetry.md)
+- [The path from a socket to its turn](the-edges-path.md)
 - [The map, and whatever else grew with the square of the cluster](the-map.md)
 - [The seconds after a loss](the-seconds-after-a-loss.md)
+- [The tail at `peak`, and the cost of an entry](the-tail-at-peak.md)
 - [Tokens of identity providers](tokens-of-providers.md)
 - [Two processes with one id](two-processes-one-id.md)
 - [Two voters while a region is away](two-voters.md)

@@ -14,10 +14,13 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The simulation can fail: with any of these bugs in the server, it names the broken promise. */
+@Execution(ExecutionMode.CONCURRENT)
 class PlantedBugTest {
   private static final int SEEDS = 200;
 
