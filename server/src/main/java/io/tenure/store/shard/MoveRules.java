@@ -256,6 +256,9 @@ final class MoveRules {
         .clearTenancy()
         .clearLeavingTo()
         .clearIsFrozen()
+        // A transfer to this shard may have the same id, and would take the object for its own.
+        .clearArrival()
+        .clearReplacedMovedTo()
         .setEpoch(Math.max(theirs.getEpoch(), own.getEpoch()))
         .setMovedTo(own.getMovedTo())
         .setLeftByMove(own.getLeftByMove());

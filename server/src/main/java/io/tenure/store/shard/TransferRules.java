@@ -35,6 +35,7 @@ import java.util.List;
  * and the shard takes part in no other transfer until that has ended.
  *
  * <p>Ids rise over the whole cluster, and a shard ignores any that is not above those it has seen.
+ * Transfers that one map orders have the same id, so a lease's mark must never leave its shard.
  * {@code testing/models/transfer.pml} checks these rules.
  */
 final class TransferRules {
