@@ -90,6 +90,7 @@ public final class TrialLeases {
             .setId(question.getTrialLease().getId())
             .setLengthMillis(question.getTrialLease().getLengthMillis())
             .setTenancy(question.getTrialLease().getTenancy())
+            .setShard(question.getTrialLease().getShard())
             .setObject(question.getObject())
             .setHost(asker.node())
             .setQuestion(question.getId())

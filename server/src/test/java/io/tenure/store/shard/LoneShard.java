@@ -159,7 +159,7 @@ public final class LoneShard {
     shard.leaderChanged("store", 3);
   }
 
-  private BatchResult send(Operation.Builder operation) {
+  BatchResult send(Operation.Builder operation) {
     Batch.Builder batch = Batch.newBuilder().setTenancy(tenancy).setNumber(++batches);
     return exchange(batch.addOperations(operation).build(), BatchResult.class);
   }
