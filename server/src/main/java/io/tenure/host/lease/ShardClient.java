@@ -317,7 +317,7 @@ public final class ShardClient {
       case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
 
       case APPLIED -> {
-        if (result.getNumber() == next && tenancy.hasLostEarlyClaim(result)) {
+        if (result.getNumber() == next && tenancy.hasLostInheritedClaim(result)) {
           giveUp("has put off an inherited claim");
         } else if (result.getNumber() == next) {
           isReturning = false;

@@ -199,11 +199,12 @@ public final class Tenancy {
   }
 
   /** Whether a leader has put off an inherited claim, so that its object must not be heard. */
-  boolean hasLostEarlyClaim(BatchResult result) {
-    return result.getClaimsList().stream()
-        .filter(claim -> claim.getLease().getTenancy() != id)
-        .map(claim -> activations.get(claim.getObject()))
-        .anyMatch(activation -> activation != null && activation.isGranted());
+  boolean hasLostInheritedClaim(BatchResult result) {
+    return result.getClaimsCount() > 0
+        && result.getClaimsList().stream()
+            .filter(claim -> claim.getLease().getTenancy() != id)
+            .map(claim -> activations.get(claim.getObject()))
+            .anyMatch(activation -> activation != null && activation.isGranted());
   }
 
   /** The shard has applied the oldest batch in flight. */
