@@ -79,7 +79,11 @@ class ColdWriteTest {
   /** How much longer a first write takes than one that follows it at once. */
   private long medianExcessMillis(List<String> names) {
     return names.stream()
-        .map(it -> writeMillis(it) - writeMillis(it))
+        .map(
+            name -> {
+              long firstMillis = writeMillis(name);
+              return firstMillis - writeMillis(name);
+            })
         .sorted()
         .toList()
         .get(names.size() / 2);
