@@ -1,7 +1,7 @@
 # Shares as the unit of leases and of placement
 
 This records three models that were made before any of it was built, and the rules that they show to be necessary.
-[Moving shares](moving-shares.md) and [routing by share](routing-by-share.md) say where the server departs from them.
+[Standing heirs](standing-heirs.md), [moving shares](moving-shares.md) and [routing by share](routing-by-share.md) say where the server departs from them.
 
 ## The problem
 
@@ -34,7 +34,7 @@ There are two ways to get an epoch, and both hold.
   from another host may be above the heir's block, which then needs a new one (`KEEP_OLD_BLOCK`). And the heir stops serving, reads included, before it hands on
   an object or gives up a share (`HAND_ON_WHILE_READING`, `GIVE_UP_WHILE_READING`). The shard no longer knows whether an object is active.
 
-The first is the smaller change and meets the target for writes. The second saves two operations for each activation, which is worth measuring after that.
+The first is built. The second would save two operations for each activation.
 
 ## Moving a share (`testing/models/transfer.pml`)
 

@@ -20,7 +20,7 @@ final class FieldReader {
     T read(FieldReader fields) throws IOException;
   }
 
-  final byte[] bytes;
+  final ByteString bytes;
   final CodedInputStream input;
 
   /** It is used again for each record, since a builder is larger than most records are. */
@@ -28,15 +28,15 @@ final class FieldReader {
 
   private int fieldStart;
 
-  private FieldReader(byte[] bytes) {
+  private FieldReader(ByteString bytes) {
     this.bytes = bytes;
-    this.input = CodedInputStream.newInstance(bytes);
+    this.input = bytes.newCodedInput();
   }
 
   /** Reads what a shard's log holds, which has checksums. */
   static <T> T decode(ByteString logged, Decoder<T> decoder) {
     try {
-      return decoder.read(new FieldReader(logged.toByteArray()));
+      return decoder.read(new FieldReader(logged));
     } catch (IOException e) {
       throw new IllegalStateException("a log entry is unreadable", e);
     }
@@ -63,6 +63,6 @@ final class FieldReader {
   /** Has the builder decode the present field. */
   void leaveTo(Message.Builder builder) throws IOException {
     var _ = input.skipField(input.getLastTag());
-    builder.mergeFrom(bytes, fieldStart, position() - fieldStart);
+    builder.mergeFrom(bytes.substring(fieldStart, position()));
   }
 }

@@ -18,7 +18,7 @@ import java.util.List;
  * table is given.
  */
 final class LoggedCommit {
-  private final byte[] source;
+  private final ByteString source;
   private final int start;
   private final int end;
   private long epoch;
@@ -93,6 +93,6 @@ final class LoggedCommit {
   }
 
   Commit toMessage() {
-    return Records.parse(Commit.parser(), ByteString.copyFrom(source, start, end - start));
+    return Records.parse(Commit.parser(), source.substring(start, end));
   }
 }

@@ -26,7 +26,14 @@ public final class LoggedEntryFuzzer {
     } catch (InvalidProtocolBufferException _) {
       return;
     }
-    LoggedEntry logged = LoggedEntry.of(entry.toByteString());
+    ByteString encoded = entry.toByteString();
+    assertSame(entry, LoggedEntry.of(encoded));
+    // A leader's own entry is joined from two pieces, which protobuf reads with another decoder.
+    int cut = Math.min(2, encoded.size());
+    assertSame(entry, LoggedEntry.of(encoded.substring(0, cut).concat(encoded.substring(cut))));
+  }
+
+  private static void assertSame(ShardEntry entry, LoggedEntry logged) {
 
     ShardEntry.Builder outline = entry.toBuilder();
     Iterator<LoggedBatch> batches = logged.batches().iterator();
