@@ -89,6 +89,7 @@ public final class TrialLeases {
         TrialLease.newBuilder()
             .setId(question.getTrialLease().getId())
             .setLengthMillis(question.getTrialLease().getLengthMillis())
+            .setShard(question.getTrialLease().getShard())
             .setTenancy(question.getTrialLease().getTenancy())
             .setObject(question.getObject())
             .setHost(asker.node())

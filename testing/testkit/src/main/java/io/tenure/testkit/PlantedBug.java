@@ -131,7 +131,10 @@ public enum PlantedBug {
   /** Any host may read a generated name as unwritten, while its heir may be starting it. */
   TRIAL_IGNORES_HEIR("store/shard/UnusedNames.java", "heir.getId() == trial.getTenancy()", "true"),
   /** An heir reads a generated name as unwritten, although it has just started that object. */
-  TRIAL_BESIDE_OWN_OBJECT("host/object/Trials.java", "shards.apply(home).runs(object)", "false"),
+  TRIAL_BESIDE_OWN_OBJECT(
+      "host/lease/ShardClient.java",
+      "boolean runs(String object) {",
+      "boolean runs(String object) { if (true) return false;"),
   /** A receiver takes a copy of a message for a new one. */
   MESSAGE_APPLIED_AGAIN(
       "host/outbox/IncomingMessage.java",
