@@ -91,7 +91,6 @@ public final class TrialLeases {
             .setLengthMillis(question.getTrialLease().getLengthMillis())
             .setShard(question.getTrialLease().getShard())
             .setTenancy(question.getTrialLease().getTenancy())
-            .setShard(question.getTrialLease().getShard())
             .setObject(question.getObject())
             .setHost(asker.node())
             .setQuestion(question.getId())
