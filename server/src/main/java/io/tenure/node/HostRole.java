@@ -183,7 +183,7 @@ final class HostRole {
   }
 
   /** The loops share the metrics by method, of which there would otherwise be too many. */
-  private static MeterRegistry tagged(MeterRegistry meters, int number) {
+  static MeterRegistry tagged(MeterRegistry meters, int number) {
     var tagged = new CompositeMeterRegistry().add(meters);
     tagged
         .config()

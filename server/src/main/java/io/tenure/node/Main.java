@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DevCommand.class,
       NodeCommand.class,
+      RehearseCommand.class,
       InitCommand.class,
       ClusterIdCommand.class,
       StatusCommand.class,
