@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import io.tenure.cluster.Layout;
 import io.tenure.cluster.Duties;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
@@ -62,6 +63,7 @@ final class Survey {
     var problems = new Problems(nodes, groups, isLive, Generations.awaitsRestore(map));
     var deadLetters = DeadLetterTotals.of(sightings.values(), leaders);
     deadLetters.warning().ifPresent(problems::addWarning);
+    new LackOfRoom(new Layout(map), this::vitalsOf).warnings().forEach(problems::addWarning);
     return new Status(
         map.getVersion(),
         isLive,
@@ -143,6 +145,10 @@ final class Survey {
         onlyVoters.get(group.getId()),
         nullIfEmpty(group.getLeaving()),
         group.getHostsList());
+  }
+
+  private Vitals vitalsOf(String node) {
+    return sightings.getOrDefault(node, Sighting.getDefaultInstance()).getVitals();
   }
 
   private Sighting sightingOf(NodeInfo node) {

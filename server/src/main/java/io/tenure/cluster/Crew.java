@@ -1,5 +1,6 @@
 package io.tenure.cluster;
 
+import java.util.function.ToIntFunction;
 import static java.util.Comparator.comparing;
 
 import io.tenure.wire.Formats;
@@ -18,10 +19,13 @@ import java.util.function.Predicate;
  * that must move.
  */
 public final class Crew {
-  private record Hand(String host, long hash, String region, int weight) {}
+  private record Hand(String host, long hash, String region, int weight, int heirWeight) {}
 
   /** The hosts at each place in the line of succession, which begins at home. */
   private final List<List<Hand>> rings = new ArrayList<>();
+
+  /** The hosts of all rings but the first. */
+  private final List<Hand> standbys;
 
   private final String home;
 
@@ -35,7 +39,8 @@ public final class Crew {
     for (int i = 0; i < shard.getHostsCount(); i++) {
       String host = shard.getHosts(i);
       int weight = i < shard.getWeightsCount() ? shard.getWeights(i) : 0;
-      hands.add(new Hand(host, Hashes.of(host), layout.regionOf(host), weight));
+      int heirWeight = i < shard.getHeirWeightsCount() ? shard.getHeirWeights(i) : 0;
+      hands.add(new Hand(host, Hashes.of(host), layout.regionOf(host), weight, heirWeight));
     }
     Comparator<Hand> order = comparing(Hand::region, layout.lineOfSuccession(shard));
     hands.sort(order);
@@ -45,6 +50,7 @@ public final class Crew {
       }
       rings.getLast().add(hand);
     }
+    standbys = rings.stream().skip(1).flatMap(List::stream).toList();
   }
 
   /** The host that should own the object while all is well. Empty if the shard has no hosts. */
@@ -55,7 +61,8 @@ public final class Crew {
   /**
    * The host that should own the object if only some are usable. The objects of one that is not are
    * spread evenly over its ring, spares included, and go further only if the whole ring is out.
-   * They go a {@linkplain Shares share} at a time, so that each share has one heir.
+   * They go a {@linkplain Shares share} at a time, so that each share has one heir. Where
+   * some heir would lack the room for that, the map has weights by which they are spread instead.
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
     long shareHash = hashOf(Shares.of(object));
@@ -74,6 +81,9 @@ public final class Crew {
   public boolean isNextInLine(String host, int share) {
     int ring = ringOf(host);
     String owner = chooseForShare(share, _ -> true).orElse("");
+    if (ring > 0 && byRoom(standbys, hashOf(share), _ -> true) instanceof Hand heir) {
+      return heir.host.equals(host);
+    }
     return chooseForShare(share, it -> !it.equals(owner) && (ring == 0 || ringOf(it) == ring))
         .filter(host::equals)
         .isPresent();
@@ -84,17 +94,27 @@ public final class Crew {
   }
 
   private Optional<String> choose(long homeHash, long shareHash, Predicate<String> isUsable) {
-    for (List<Hand> ring : rings) {
-      boolean isHome = ring.getFirst().region.equals(home);
-      Hand chosen = byWeight(ring, isHome ? homeHash : shareHash);
-      if (chosen == null || !isUsable.test(chosen.host)) {
-        chosen = evenly(ring, Hashes.mix(shareHash), isUsable);
+    for (int place = 0; place < rings.size(); place++) {
+      Hand chosen = place == 1 ? byRoom(standbys, shareHash, isUsable) : null;
+      if (chosen == null) {
+        chosen = chooseIn(rings.get(place), homeHash, shareHash, isUsable);
       }
       if (chosen != null) {
         return Optional.of(chosen.host);
       }
     }
     return Optional.empty();
+  }
+
+  private Hand chooseIn(
+      List<Hand> ring, long homeHash, long shareHash, Predicate<String> isUsable) {
+    boolean isHome = ring.getFirst().region.equals(home);
+    Hand first = draw(ring, isHome ? homeHash : shareHash, Hand::weight);
+    if (first != null && isUsable.test(first.host)) {
+      return first;
+    }
+    Hand heir = byRoom(ring, shareHash, isUsable);
+    return heir != null ? heir : evenly(ring, Hashes.mix(shareHash), isUsable);
   }
 
   /** Whether the host is among the first in line. */
@@ -123,14 +143,22 @@ public final class Crew {
     return -1;
   }
 
+  private static Hand byRoom(List<Hand> heirs, long shareHash, Predicate<String> isUsable) {
+    return draw(
+        heirs,
+        Hashes.mix(shareHash),
+        hand -> hand.heirWeight > 0 && isUsable.test(hand.host) ? hand.heirWeight : 0);
+  }
+
   /** Each host draws a waiting time whose rate is its weight, and the shortest wins. */
-  private static Hand byWeight(List<Hand> ring, long objectHash) {
+  private static Hand draw(List<Hand> ring, long objectHash, ToIntFunction<Hand> weights) {
     Hand best = null;
     double shortest = Double.POSITIVE_INFINITY;
     for (Hand hand : ring) {
-      if (hand.weight > 0) {
+      int weight = weights.applyAsInt(hand);
+      if (weight > 0) {
         double uniform = ((Hashes.mix(objectHash ^ hand.hash) >>> 11) + 1) * 0x1p-53;
-        double wait = -StrictMath.log(uniform) / hand.weight;
+        double wait = -StrictMath.log(uniform) / weight;
         if (wait < shortest) {
           best = hand;
           shortest = wait;

@@ -1,5 +1,6 @@
 package io.tenure.coordinator;
 
+import io.tenure.coordinator.placement.HeirWeights;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
@@ -37,6 +38,7 @@ public final class Planner {
   private final Policy policy;
   private final Distances distances;
   private final StuckReplicas stuck;
+  private final HeirWeights heirWeights = new HeirWeights();
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
   private final ShardTraffic traffic = new ShardTraffic();
@@ -99,6 +101,7 @@ public final class Planner {
     // A shard without hosts runs no object, so nothing sees a restore that is half done.
     if (!Generations.awaitsRestore(map) && !Layout.awaitsDirectory(map)) {
       new Staffing(workforce).assignHosts(map);
+      heirWeights.note(map, census, workforce.layout);
     }
 
     ClusterMap next = map.build();

@@ -61,6 +61,8 @@ record NodeCommands(
       long share = Math.ceilDiv(coresSeenBy(node), Layout.REGIONS.size());
       Collections.addAll(flags, "--cores", Long.toString(share));
     }
+    // A developer wants the cluster at once, and gives it little load. A later flag overrides this.
+    flags.add("--warm-up=false");
     if (node.isSecure()) {
       flags.addAll(folder.credentials().flagsFor(node));
     }

@@ -23,6 +23,7 @@ public final class ClaimPolicy {
   private static final long LONGEST_BURST_NANOS = Duration.ofMillis(250).toNanos();
 
   private BooleanSupplier nodeIsCatchingUp = () -> false;
+  private BooleanSupplier nodeIsCold = () -> false;
   private boolean isImpaired;
 
   /** 0 unless the loop is full. */
@@ -57,6 +58,18 @@ public final class ClaimPolicy {
 
   void watchNode(BooleanSupplier isCatchingUp) {
     nodeIsCatchingUp = isCatchingUp;
+  }
+
+  void watchWarmUp(BooleanSupplier isCold) {
+    nodeIsCold = isCold;
+  }
+
+  /**
+   * Whether objects that run elsewhere are better left there for now. A cold host declines nothing,
+   * or after a restart of all nodes the first to be warm would get every region's objects.
+   */
+  public boolean isCold() {
+    return nodeIsCold.getAsBoolean();
   }
 
   /** See {@link Host#awaitHomeLeaders}. */

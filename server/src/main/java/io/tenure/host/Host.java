@@ -156,6 +156,11 @@ public final class Host implements Receiver {
     shared.claimPolicy().watchNode(isCatchingUp);
   }
 
+  /** Standbys hand no objects back to a host while it is cold. Call it on the host's loop. */
+  public void watchWarmUp(BooleanSupplier isCold) {
+    shared.claimPolicy().watchWarmUp(isCold);
+  }
+
   /**
    * For a host whose node has no store. Its whole region may have restarted with it, and the only
    * sign that the stores there have caught up is that they lead again. It declines claims until

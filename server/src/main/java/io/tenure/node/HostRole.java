@@ -139,6 +139,10 @@ final class HostRole {
     return running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst();
   }
 
+  void watchWarmUp(BooleanSupplier isCold) {
+    running.forEach(it -> it.loop().execute(() -> it.host().watchWarmUp(isCold)));
+  }
+
   /** This is no obstacle: the node goes on serving, and all nodes may be impaired at once. */
   Optional<String> impairment() {
     return repair.impairment();

@@ -23,7 +23,6 @@ import picocli.CommandLine.Command;
     subcommands = {
       DevCommand.class,
       NodeCommand.class,
-      RehearseCommand.class,
       InitCommand.class,
       ClusterIdCommand.class,
       StatusCommand.class,

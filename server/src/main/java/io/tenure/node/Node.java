@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -55,6 +56,7 @@ final class Node implements NodeControls {
   private final Optional<Application> application;
   private final NodeSecurity security;
   private final DataFolder folder;
+  private final WarmUp warmUp;
   private final SocketLoops sockets;
   private final Optional<TraceExport> traceExport;
   private final Wiring wiring;
@@ -72,6 +74,7 @@ final class Node implements NodeControls {
     if (options.id == null) {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
     }
+    warmUp = new WarmUp(options.warmsUp && (options.has(Role.EDGE) || options.has(Role.HOST)));
     NodeInfo self = options.self();
     JsonLogs.identify(self.getId(), self.getRegion());
     meters.config().meterFilter(new MetricCatalog());
@@ -104,6 +107,7 @@ final class Node implements NodeControls {
             options.clusterId(),
             new Seeds(options.seeds, transport, links),
             new VitalsMeter(
+                options.cores,
                 meters,
                 new TrafficMeter(
                     meters, () -> host.map(HostRole::hottestObjects).orElse(List.of())),
@@ -137,6 +141,8 @@ final class Node implements NodeControls {
     cluster = Optional.of(membership.startEnvoy());
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     new NettyLoop(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
+    host.ifPresent(role -> role.watchWarmUp(warmUp::isCold));
+    warmUp.start(this::areReplicasStarting, this::callsSoFar);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
     return refusal
@@ -167,7 +173,7 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> edgeObstacles() {
-    return isDraining() ? List.of(DRAINING) : edgeTroubles();
+    return isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles());
   }
 
   @Override
@@ -183,6 +189,17 @@ final class Node implements NodeControls {
 
   private void watchCatchUp() {
     replicas.ifPresent(own -> own.describeTo(catchUp));
+  }
+
+  private boolean areReplicasStarting() {
+    return replicas.isPresent() && wiring.layout().canServe() && catchUp.isCatchingUp();
+  }
+
+  private double callsSoFar() {
+    return Stream.of("tenure.edge.calls", "tenure.host.commits")
+        .flatMap(name -> meters.find(name).counters().stream())
+        .mapToDouble(Counter::count)
+        .sum();
   }
 
   private boolean isDraining() {
@@ -207,7 +224,12 @@ final class Node implements NodeControls {
         troubles.addAll(membership.unreachedSeeds());
       }
     }
-    return troubles;
+    return orWarmUp(troubles);
+  }
+
+  /** It passes by itself within seconds, so any other trouble is more worth telling. */
+  private List<String> orWarmUp(List<String> troubles) {
+    return troubles.isEmpty() && warmUp.isCold() ? List.of("this node is warming up") : troubles;
   }
 
   private List<String> edgeTroubles() {

@@ -109,6 +109,18 @@ final class NodeOptions {
       description = "How many cores to start threads for, on a shared machine. Default: all.")
   int cores = Runtime.getRuntime().availableProcessors();
 
+  // Turn it off where many nodes start on one machine and get little load, as in tests: it costs
+  // each about ten seconds of CPU. See journal/warming-up.md.
+  @Option(
+      names = "--warm-up",
+      arity = "1",
+      paramLabel = "true|false",
+      defaultValue = "${env:TENURE_WARM_UP:-true}",
+      description =
+          "Edge, host: rehearse calls and failovers in memory at the start, so that the first real"
+              + " ones are quick. Default: TENURE_WARM_UP, or else true.")
+  boolean warmsUp;
+
   @Mixin SecurityOptions security;
   @Mixin LimitOptions limits;
   @Mixin BrowserOptions browsers;

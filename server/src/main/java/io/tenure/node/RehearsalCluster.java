@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.wire.Ping;
 import io.tenure.wire.Timeouts;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -134,7 +135,6 @@ final class RehearsalCluster implements AutoCloseable {
   void crashHost() {
     RunningHost lost = hosts.remove();
     lost.loop.close();
-    loop.execute(() -> lane.linkLost(lost.node.self.getId()));
     lost.node
         .transport
         .outbox(lost.address())
@@ -144,6 +144,12 @@ final class RehearsalCluster implements AutoCloseable {
     // The next host registers gauges of the same names.
     lost.node.meters.clear();
     hosts.add(new RunningHost(lost.node, types));
+    loop.execute(
+        () -> {
+          lane.linkLost(lost.node.self.getId());
+          // The edge would otherwise wait to see whether the host is gone for good.
+          lane.receive(lost.address(), Ping.getDefaultInstance());
+        });
   }
 
   @Override

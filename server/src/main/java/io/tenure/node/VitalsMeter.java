@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import java.nio.file.Path;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -23,6 +24,8 @@ final class VitalsMeter {
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final IdleCores idleCores = new IdleCores(Path.of("/proc"));
+  private final int cores;
   private final MeterRegistry meters;
   private final TrafficMeter traffic;
   private final Supplier<List<String>> obstacles;
@@ -34,11 +37,13 @@ final class VitalsMeter {
   private long withoutDetourNanos = System.nanoTime();
 
   VitalsMeter(
+      int cores,
       MeterRegistry meters,
       TrafficMeter traffic,
       Supplier<List<String>> obstacles,
       Supplier<String> application) {
     this.application = application;
+    this.cores = cores;
     this.meters = meters;
     this.traffic = traffic;
     this.obstacles = obstacles;
@@ -62,6 +67,12 @@ final class VitalsMeter {
     return sampledNanos - withoutDetourNanos > LASTING_DETOUR_NANOS ? detours : 0;
   }
 
+  /** A container's quota or {@code --cores} may allow less than the machine has idle. */
+  private int roomPercent(int cpuPercent) {
+    int unused = Math.max(0, 100 * Math.min(cores, system.getAvailableProcessors()) - cpuPercent);
+    return Math.min(unused, idleCores.samplePercent().orElse(unused));
+  }
+
   private Vitals sample(long passedNanos) {
     long cpuBeforeNanos = cpuNanos;
     double callsBefore = calls;
@@ -70,8 +81,10 @@ final class VitalsMeter {
     double objects =
         meters.find("tenure.host.activations").gauges().stream().mapToDouble(Gauge::value).sum();
     String obstacle = obstacles.get().stream().findFirst().orElse("");
+    int cpuPercent = (int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos);
     return Vitals.newBuilder()
-        .setCpuPercent((int) (100 * (cpuNanos - cpuBeforeNanos) / passedNanos))
+        .setCpuPercent(cpuPercent)
+        .setRoomPercent(roomPercent(cpuPercent))
         .setCallsPerSecond((int) ((calls - callsBefore) * 1e9 / passedNanos))
         .setApplication(application.get())
         .setTraffic(traffic.sample(passedNanos))

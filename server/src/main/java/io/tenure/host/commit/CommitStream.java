@@ -227,7 +227,9 @@ public final class CommitStream {
 
   private void seal() {
 
-    Batch batch = open.setHostIsFull(shared.isFull() || declinesClaims.getAsBoolean()).build();
+    boolean wantsNoMore =
+        shared.isFull() || shared.claimPolicy().isCold() || declinesClaims.getAsBoolean();
+    Batch batch = open.setHostIsFull(wantsNoMore).build();
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
     openClears = 0;

@@ -142,7 +142,7 @@ final class Rebalancer {
       tenancy.makeWayFor(activation.object);
       activation.retire();
       // Hosts whose maps disagree would otherwise pass an idle object to and fro for ever.
-      if (activation.isClosed() && activation.hasBeenCalled() && !crew.isStandby(self)) {
+      if (activation.isClosed() && activation.hasBeenCalled()) {
         tenancy.hold(tenancy.nextBatch(), new Invitation(best, activation.object));
       }
     }

@@ -51,6 +51,7 @@ public final class Program implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
     builder.environment().put("TENURE_NO_BUILD", "1");
+    builder.environment().put("TENURE_WARM_UP", "false");
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     int logStart = Math.toIntExact(log.toFile().length());
     var program = new Program(Unchecked.get(builder::start), log, logStart);

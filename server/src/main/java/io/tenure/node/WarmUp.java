@@ -1,0 +1,102 @@
+package io.tenure.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a node that has just started plays its {@link Rehearsal}, and how long it counts as
+ * <em>cold</em>.
+ *
+ * <p>A call costs a new JVM about twenty times what it costs a warm one. So a cold node is not
+ * ready, and standbys do not hand its objects back yet. It refuses nothing, however: a cluster in
+ * which every node is cold still serves.
+ *
+ * <p>The first rounds gain most, and the node is cold only during those. It plays the rest while it
+ * has nothing better to do. Real calls warm it as well, so they end the rehearsal.
+ */
+final class WarmUp {
+  private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
+
+  private static final int ROUNDS_WHILE_COLD = 80;
+  private static final int ENOUGH_REAL_CALLS = 2000;
+
+  /** A node with one core has to be ready within ten seconds of its start, warm or not. */
+  private static final Duration MOST_CPU_PER_CORE = Duration.ofSeconds(8);
+
+  /** For a machine whose cores are taken by other processes. */
+  private static final Duration LONGEST_COLD = Duration.ofSeconds(20);
+
+  /** Replicas that take longer are waiting for their peers or an operator, and need no core. */
+  private static final Duration LONGEST_WAIT_FOR_REPLICAS = Duration.ofSeconds(5);
+
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  private final long startedNanos = System.nanoTime();
+  private volatile boolean isCold;
+
+  /** A node that is not to warm up is never cold. */
+  WarmUp(boolean isWanted) {
+    isCold = isWanted;
+  }
+
+  /** Any thread may ask. */
+  boolean isCold() {
+    return isCold && System.nanoTime() - startedNanos < LONGEST_COLD.toNanos();
+  }
+
+  /**
+   * Begins the rehearsal in the background.
+   *
+   * @param areReplicasStarting the node's replicas get the cores first, so that they vote no later
+   * @param realCalls how many calls of real clients the node has had
+   */
+  void start(BooleanSupplier areReplicasStarting, DoubleSupplier realCalls) {
+    if (isCold) {
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(areReplicasStarting, realCalls));
+    }
+  }
+
+  private void run(BooleanSupplier areReplicasStarting, DoubleSupplier realCalls) {
+    try {
+      long polls = LONGEST_WAIT_FOR_REPLICAS.dividedBy(POLL);
+      while (polls-- > 0 && areReplicasStarting.getAsBoolean()) {
+        noteRounds(0);
+        Thread.sleep(POLL);
+      }
+      try (var rehearsal = new Rehearsal()) {
+        for (int rounds = 0;
+            rounds < Rehearsal.ROUNDS && realCalls.getAsDouble() < ENOUGH_REAL_CALLS;
+            rounds++) {
+          noteRounds(rounds);
+          rehearsal.playRound();
+        }
+      }
+    } catch (IOException
+        | InterruptedException
+        | ExecutionException
+        | TimeoutException
+        | RuntimeException e) {
+      log.warn("The warm-up has failed, so the first calls will be slower: {}", e.toString());
+    } finally {
+      isCold = false;
+    }
+  }
+
+  private void noteRounds(int rounds) {
+    if (isCold && (rounds >= ROUNDS_WHILE_COLD || hasUsedUpItsCpu())) {
+      isCold = false;
+    }
+  }
+
+  private static boolean hasUsedUpItsCpu() {
+    Duration used = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    int cores = Runtime.getRuntime().availableProcessors();
+    return used.compareTo(MOST_CPU_PER_CORE.multipliedBy(cores)) > 0;
+  }
+}
