@@ -23,7 +23,7 @@ final class Rehearsal implements AutoCloseable {
 
   private static final int CLIENTS = 64;
   private static final int WEB_SOCKETS = 24;
-  private static final int ROUNDS_PER_CRASH = 25;
+  static final int ROUNDS_PER_CRASH = 25;
 
   /** The names that are in use drift, so that each round has a few new ones. */
   private static final int NAMES_IN_USE = 400;

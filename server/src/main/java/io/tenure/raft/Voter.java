@@ -275,7 +275,10 @@ final class Voter {
     }
     int askerRank = call.getFromPartialVoter() ? ElectionTimer.LAST_RANK : rank(peer);
     // A leader that has resigned will probably not hear this answer, so nobody holds back for it.
-    if (!peer.equals(resignedLeader) || term != resignedTerm + 1) {
+    boolean willHear = !peer.equals(resignedLeader) || term != resignedTerm + 1;
+    if (willHear && call.getFromPartialVoter() && engine.raft.isPartialVoter()) {
+      electionTimer.grantedToRival(self.compareTo(peer) < 0, now());
+    } else if (willHear) {
       electionTimer.granted(ownRank(), askerRank, now());
     }
     // A term above the candidate's present one would make it give up.

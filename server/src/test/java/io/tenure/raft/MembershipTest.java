@@ -212,20 +212,12 @@ class MembershipTest extends GroupTestBase {
     group.write("b", 1);
   }
 
-  /**
-   * Expected to fail: see journal/bugs/two-partial-voters-depose-each-other.md. It shows by chance.
-   */
   @Test
-  void onlyTheLeavingAndTheArrivingReplicaHaveTheLog_andOneIsFar_oneLeadsInTime_expectedToFail() {
+  void onlyTheLeavingAndTheArrivingReplicaHaveTheLog_andOneIsFar_oneLeadsInTime() {
     List.of("a", "b", "d").forEach(node -> group.network.delayOneWay(node, "c", 250));
     leaveTheLogOnlyOnCAndD();
 
-    long endNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
-    await().until(() -> group.leads("b") || System.nanoTime() - endNanos > 0);
-
-    boolean leads = group.leads("b");
-    assumeFalse(leads, "an election got through in time");
-    assertThatThrownBy(() -> assertThat(leads).isTrue()).isInstanceOf(AssertionError.class);
+    await().atMost(Duration.ofSeconds(10)).until(() -> group.leads("b"));
   }
 
   @Test

@@ -21,6 +21,8 @@ public final class ElectionTimer {
   /** An asker that can send but not receive asks for ever, and must not hold others for ever. */
   private final long holdAtMostEveryNanos;
 
+  private final PartialVoterTurns turns;
+
   private long quietSinceNanos;
   private long askedAtNanos;
   private long heldAtNanos;
@@ -32,6 +34,7 @@ public final class ElectionTimer {
     this.askEveryNanos = timeoutNanos / 5;
     this.holdNanos = timeoutNanos * 3 / 5;
     this.holdAtMostEveryNanos = 3 * holdNanos;
+    this.turns = new PartialVoterTurns(timeoutNanos, nowNanos);
     quietSinceNanos = isHome ? nowNanos - timeoutNanos : nowNanos;
     forgetElection(nowNanos);
   }
@@ -58,6 +61,13 @@ public final class ElectionTimer {
     }
   }
 
+  /** Instead of {@link #granted}, if both this replica and the asker are partial voters. */
+  public void grantedToRival(boolean hasLowerName, long nowNanos) {
+    if (turns.givesWay(hasLowerName, nowNanos)) {
+      heldAtNanos = nowNanos;
+    }
+  }
+
   /** Whether to ask for pre-votes now. If so, it counts as having asked. */
   public boolean takeTurn(int ownRank, long nowNanos) {
     boolean due =
@@ -67,6 +77,7 @@ public final class ElectionTimer {
             && mayStand(nowNanos);
     if (due) {
       askedAtNanos = nowNanos;
+      turns.asked(nowNanos);
     }
     return due;
   }
@@ -78,7 +89,7 @@ public final class ElectionTimer {
    * them.
    */
   private boolean isResting(int ownRank, long nowNanos) {
-    return ownRank == LAST_RANK && quietNanos(nowNanos) / (4 * timeoutNanos) % 3 == 2;
+    return ownRank == LAST_RANK && (quietNanos(nowNanos) / (4 * timeoutNanos) % 3 == 2 || turns.isGivingWay(nowNanos));
   }
 
   /** Whether a pre-vote granted to this replica still counts. */

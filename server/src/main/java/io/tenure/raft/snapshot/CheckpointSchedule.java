@@ -3,16 +3,23 @@ package io.tenure.raft.snapshot;
 import java.util.function.BooleanSupplier;
 
 /**
- * Says when a checkpoint is due: after so many bytes of log, or early to free space, unless {@link
+ * Says when a checkpoint is due: after so many bytes or entries of log, or early to free space, unless {@link
  * LogRetention} holds it back for a follower that is catching up. Any thread may use it.
  */
 public final class CheckpointSchedule {
   /** What an entry costs in the log beyond its data, roughly. */
   private static final int ENTRY_OVERHEAD_BYTES = 48;
 
+  /**
+   * A start reads every entry since the last checkpoint, even those that the table has. Small ones
+   * take nearly as long as large ones, and an idle shard would gather two million renewals.
+   */
+  private static final int MOST_ENTRIES = 50_000;
+
   private final long everyBytes;
   private final LogRetention retention;
   private long appliedBytes;
+  private long appliedEntries;
   private boolean underWay;
   private boolean isWantedEarly;
 
@@ -26,11 +33,14 @@ public final class CheckpointSchedule {
    * and compact at the same moments for ever, and so would groups that are equally busy.
    */
   public synchronized void stagger(int group, int rank) {
-    appliedBytes += everyBytes * (3 * Math.floorMod(rank, 3) + group % 3) / 9;
+    long ninths = 3L * Math.floorMod(rank, 3) + group % 3;
+    appliedBytes += everyBytes * ninths / 9;
+    appliedEntries += MOST_ENTRIES * ninths / 9;
   }
 
   public synchronized void applied(int entryBytes) {
     appliedBytes += entryBytes + ENTRY_OVERHEAD_BYTES;
+    appliedEntries++;
   }
 
   /**
@@ -46,7 +56,7 @@ public final class CheckpointSchedule {
   public synchronized boolean begin(long nowNanos) {
     boolean due =
         !underWay
-            && (isWantedEarly || appliedBytes >= everyBytes)
+            && (isWantedEarly || appliedBytes >= everyBytes || appliedEntries >= MOST_ENTRIES)
             && !retention.holdsBack(appliedBytes, nowNanos);
     underWay |= due;
     isWantedEarly &= !due;
@@ -67,6 +77,7 @@ public final class CheckpointSchedule {
   /** A checkpoint, made or installed, holds all that was applied so far. */
   public synchronized void covered() {
     appliedBytes = 0;
+    appliedEntries = 0;
     isWantedEarly = false;
   }
 }

@@ -47,6 +47,8 @@ public final class Rocks implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("table-reclaimer").daemon().factory());
 
+  final ReplayBudget replayBudget;
+
   private final int bufferBytes;
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
@@ -61,6 +63,11 @@ public final class Rocks implements AutoCloseable {
    * @param cacheBytes for the block cache and the tables' write buffers together.
    */
   public Rocks(Path scratch, long cacheBytes) {
+    this(scratch, cacheBytes, ReplayBudget.forCores(Runtime.getRuntime().availableProcessors()));
+  }
+
+  Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget) {
+    this.replayBudget = replayBudget;
     loadLibrary(scratch);
     bufferBytes =
         (int)

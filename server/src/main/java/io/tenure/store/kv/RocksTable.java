@@ -42,6 +42,8 @@ public final class RocksTable implements Table, AutoCloseable {
   private final Asides asides;
   private final Reclaimer reclaimer;
   private final Asides reclaiming;
+  private final Asides flushing;
+  private final ReplayBudget.Account unflushed;
   private final AtomicBoolean isReclaiming = new AtomicBoolean();
   private final List<Consumer<WriteBuffer>> staged = new ArrayList<>();
   private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
@@ -58,6 +60,8 @@ public final class RocksTable implements Table, AutoCloseable {
     this.asides = new Asides(rocks.readers());
     this.reclaimer = new Reclaimer(this, database, folder);
     this.reclaiming = new Asides(rocks.reclaiming());
+    this.flushing = new Asides(rocks.writers());
+    this.unflushed = rocks.replayBudget.open(() -> flushing.start(this::flushWithBuffers));
   }
 
   /** Opens the table in this folder, or a new one if there is none. */
@@ -181,8 +185,10 @@ public final class RocksTable implements Table, AutoCloseable {
     requireOpen();
     asides.throwIfAnyFailed();
     reclaiming.throwIfAnyFailed();
+    flushing.throwIfAnyFailed();
     staged.add(buffer -> buffer.add(APPLIED_KEY, ALONE, bytes(index)));
     rows.add(staged);
+    unflushed.add(staged.size());
     staged.clear();
     appliedIndex = index;
     // Sealing throws if the last write failed, which should not go unnoticed for long.
@@ -213,6 +219,7 @@ public final class RocksTable implements Table, AutoCloseable {
   public void checkpoint(Path folder) {
     synchronized (checkpointing) {
       requireOpen();
+      unflushed.clear();
       writeBuffers();
       database.checkpoint(folder);
     }
@@ -255,6 +262,8 @@ public final class RocksTable implements Table, AutoCloseable {
     }
     // Without the locks, since the reclaimer may be waiting for them.
     reclaiming.stop();
+    flushing.stop();
+    unflushed.close();
     openSnapshots.forEach(Snapshot::close);
     database.close();
   }
@@ -272,6 +281,11 @@ public final class RocksTable implements Table, AutoCloseable {
         database.flush();
       }
     }
+  }
+
+  private void flushWithBuffers() {
+    writeBuffers();
+    flush();
   }
 
   long expiredBytes() {

@@ -1,5 +1,8 @@
 package io.tenure.raft.election;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.Timeouts;
@@ -53,6 +56,33 @@ class ElectionTimerTest {
     }
 
     assertThat(mayStand).isTrue();
+  }
+
+  /** Neither ever wins here, as if only the other could reach the third replica. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "150, 0", "-150, 0", "1500, 0", "-1500, 0", "0, 6000"})
+  void twoPartialVoters_eachSoonHasASecondInWhichOnlyItAsks(int laterByMillis, int cutForMillis) {
+    long timeoutNanos = Timeouts.DEFAULT.electionNanos();
+    var rivals =
+        List.of(
+            new ElectionTimer(timeoutNanos, false, at(0)),
+            new ElectionTimer(timeoutNanos, false, at(laterByMillis)));
+    int[] timesAlone = new int[2];
+    int[] mostTimesAlone = new int[2];
+    for (int millis = 0; millis < cutForMillis + 16_000; millis++) {
+      long nowNanos = at(millis);
+      List<Boolean> asks =
+          rivals.stream().map(it -> it.takeTurn(ElectionTimer.LAST_RANK, nowNanos)).toList();
+      for (int asker = 0; asker < 2 && millis >= cutForMillis; asker++) {
+        if (asks.get(asker)) {
+          rivals.get(1 - asker).grantedToRival(/* hasLowerName= */ asker == 1, nowNanos);
+          timesAlone[1 - asker] = 0;
+          mostTimesAlone[asker] = Math.max(mostTimesAlone[asker], ++timesAlone[asker]);
+        }
+      }
+    }
+
+    assertThat(Math.min(mostTimesAlone[0], mostTimesAlone[1])).isGreaterThan(5);
   }
 
   private long timesAskedByAPartialVoter(int fromMillis, int toMillis) {

@@ -1,0 +1,58 @@
+package io.tenure.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.SAME_THREAD)
+class RehearsalTest {
+  @AfterEach
+  void noThreadIsLeftBehind() {
+    await().until(() -> !isRehearsing());
+  }
+
+  /** A round throws unless each of its calls has succeeded. */
+  @Test
+  void hostsCrashTwice_everyCallSucceeds() throws Exception {
+    try (var rehearsal = new Rehearsal()) {
+      for (int round = 0; round <= 2 * Rehearsal.ROUNDS_PER_CRASH; round++) {
+        rehearsal.playRound();
+      }
+
+      assertThat(isRehearsing()).isTrue();
+    }
+  }
+
+  @Test
+  void replicasGoFirst_andRealCallsEndTheWarmUp() {
+    var areReplicasStarting = new AtomicBoolean(true);
+    var realCalls = new AtomicInteger();
+    var warmUp = new WarmUp(/* isWanted= */ true);
+
+    warmUp.start(areReplicasStarting::get, realCalls::get);
+    await().during(Duration.ofMillis(300)).until(() -> !isRehearsing());
+    assertThat(warmUp.isCold()).isTrue();
+
+    areReplicasStarting.set(false);
+    await().until(RehearsalTest::isRehearsing);
+    realCalls.set(10_000);
+    await().until(() -> !isRehearsing() && !warmUp.isCold());
+  }
+
+  @Test
+  void warmUpIsTurnedOff_theNodeIsNeverCold() {
+    assertThat(new WarmUp(/* isWanted= */ false).isCold()).isFalse();
+  }
+
+  private static boolean isRehearsing() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(thread -> thread.getName().startsWith("rehearsal"));
+  }
+}
