@@ -91,6 +91,7 @@ final class WarmUp {
   private void noteRounds(int rounds) {
     if (isCold && (rounds >= ROUNDS_WHILE_COLD || hasUsedUpItsCpu())) {
       isCold = false;
+      log.info("Warm enough after {} rounds of the rehearsal", rounds);
     }
   }
 

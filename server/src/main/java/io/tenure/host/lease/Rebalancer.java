@@ -34,6 +34,9 @@ final class Rebalancer {
   /** The host that they return to may have just started, and its code is slow until compiled. */
   private static final long RAMP_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** An object counts as busy if it has been called this recently. */
+  private static final long BUSY_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Tenancy tenancy;
   private final String self;
   private Crew crew;
@@ -45,6 +48,10 @@ final class Rebalancer {
   private long rampStartedNanos;
   private long releasedNanos;
   private boolean needsRound;
+
+  /** Every other round of a standby takes only busy objects, which brings most calls home first. */
+  private boolean takesOnlyBusy;
+
   private int partsLeft;
   private int nextPart;
   private int mostObjects;
@@ -77,6 +84,7 @@ final class Rebalancer {
     if (partsLeft == 0 && needsRound && nowNanos - restUntilNanos >= 0) {
       needsRound = false;
       partsLeft = Activations.PARTS;
+      takesOnlyBusy = !takesOnlyBusy && crew.isStandby(self);
       mostObjects = tenancy.activations.size();
     }
     if (partsLeft > 0) {
@@ -115,7 +123,7 @@ final class Rebalancer {
       }
       nextPart = (nextPart + 1) % Activations.PARTS;
     }
-    restUntilNanos = nowNanos + REST_NANOS;
+    restUntilNanos = takesOnlyBusy ? nowNanos : nowNanos + REST_NANOS;
   }
 
   private int releasesPerTick(long nowNanos) {
@@ -133,7 +141,8 @@ final class Rebalancer {
     String best =
         crew.choose(activation.object, host -> host.equals(self) || steadyHosts.contains(host))
             .orElse(self);
-    if (best.equals(self) || !activation.isGranted() || !activation.hasServedFor(STAY_NANOS)) {
+    boolean isLeftForLater = takesOnlyBusy && nowNanos - activation.lastCalledNanos() > BUSY_NANOS;
+    if (best.equals(self) || isLeftForLater || !activation.isGranted() || !activation.hasServedFor(STAY_NANOS)) {
       needsRound = true;
     } else {
       releasesLeft--;
