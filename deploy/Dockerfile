@@ -3,6 +3,7 @@ FROM docker.io/library/eclipse-temurin:25-jre
 
 COPY . /opt/tenure
 RUN test -e /opt/tenure/RELEASE || { echo "Build this in an unpacked release archive." >&2; exit 1; }
+RUN /opt/tenure/tenure aot-cache
 RUN useradd --uid 7400 --user-group --no-create-home tenure \
   && install --directory --owner tenure --group tenure --mode 700 /var/lib/tenure
 

@@ -173,7 +173,7 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> edgeObstacles() {
-    return isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles());
+    return isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles(), warmUp.isCold());
   }
 
   @Override
@@ -224,12 +224,12 @@ final class Node implements NodeControls {
         troubles.addAll(membership.unreachedSeeds());
       }
     }
-    return orWarmUp(troubles);
+    return orWarmUp(troubles, warmUp.holdsUpReadiness());
   }
 
   /** It passes by itself within seconds, so any other trouble is more worth telling. */
-  private List<String> orWarmUp(List<String> troubles) {
-    return troubles.isEmpty() && warmUp.isCold() ? List.of("this node is warming up") : troubles;
+  private static List<String> orWarmUp(List<String> troubles, boolean isWarmingUp) {
+    return troubles.isEmpty() && isWarmingUp ? List.of("this node is warming up") : troubles;
   }
 
   private List<String> edgeTroubles() {

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
  * Decides when a node that has just started plays its {@link Rehearsal}, and how long it counts as
  * <em>cold</em>.
  *
- * <p>A call costs a new JVM about twenty times what it costs a warm one. So a cold node is not
- * ready, and standbys do not hand its objects back yet. It refuses nothing, however: a cluster in
+ * <p>A call costs a new JVM many times what it costs a warm one. So a cold edge tells
+ * balancers to wait, and standbys hand no objects back to a cold host. Neither refuses anything, however: a cluster in
  * which every node is cold still serves.
  *
  * <p>The first rounds gain most, and the node is cold only during those. It plays the rest while it
@@ -51,6 +51,19 @@ final class WarmUp {
   }
 
   /**
+   * Whether the node as a whole should wait to say that it is ready. A rolling restart waits for
+   * that, and on a single core the replicas alone take most of the time that it may cost.
+   */
+  boolean holdsUpReadiness() {
+    if (!isCold()) {
+      return false;
+    }
+    Duration used = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    int cores = Runtime.getRuntime().availableProcessors();
+    return used.compareTo(MOST_CPU_PER_CORE.multipliedBy(cores)) < 0;
+  }
+
+  /**
    * Begins the rehearsal in the background.
    *
    * @param areReplicasStarting the node's replicas get the cores first, so that they vote no later
@@ -66,14 +79,13 @@ final class WarmUp {
     try {
       long polls = LONGEST_WAIT_FOR_REPLICAS.dividedBy(POLL);
       while (polls-- > 0 && areReplicasStarting.getAsBoolean()) {
-        noteRounds(0);
         Thread.sleep(POLL);
       }
       try (var rehearsal = new Rehearsal()) {
         for (int rounds = 0;
             rounds < Rehearsal.ROUNDS && realCalls.getAsDouble() < ENOUGH_REAL_CALLS;
             rounds++) {
-          noteRounds(rounds);
+          isCold = rounds < ROUNDS_WHILE_COLD;
           rehearsal.playRound();
         }
       }
@@ -86,18 +98,5 @@ final class WarmUp {
     } finally {
       isCold = false;
     }
-  }
-
-  private void noteRounds(int rounds) {
-    if (isCold && (rounds >= ROUNDS_WHILE_COLD || hasUsedUpItsCpu())) {
-      isCold = false;
-      log.info("Warm enough after {} rounds of the rehearsal", rounds);
-    }
-  }
-
-  private static boolean hasUsedUpItsCpu() {
-    Duration used = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-    int cores = Runtime.getRuntime().availableProcessors();
-    return used.compareTo(MOST_CPU_PER_CORE.multipliedBy(cores)) > 0;
   }
 }

@@ -49,13 +49,14 @@ final class Rebalancer {
   private long releasedNanos;
   private boolean needsRound;
 
-  /** Every other round of a standby takes only busy objects, which brings most calls home first. */
-  private boolean takesOnlyBusy;
+  /** Every other round of a standby skips most idle objects, which brings most calls home first. */
+  private boolean prefersBusy;
 
   private int partsLeft;
   private int nextPart;
   private int mostObjects;
   private int releasesLeft;
+  private int releasesInTick;
 
   Rebalancer(Tenancy tenancy, Crew crew) {
     this.tenancy = tenancy;
@@ -84,7 +85,7 @@ final class Rebalancer {
     if (partsLeft == 0 && needsRound && nowNanos - restUntilNanos >= 0) {
       needsRound = false;
       partsLeft = Activations.PARTS;
-      takesOnlyBusy = !takesOnlyBusy && crew.isStandby(self);
+      prefersBusy = !prefersBusy && crew.isStandby(self);
       mostObjects = tenancy.activations.size();
     }
     if (partsLeft > 0) {
@@ -114,6 +115,7 @@ final class Rebalancer {
     if (nowNanos - releasedNanos >= RAMP_NANOS) {
       rampStartedNanos = nowNanos;
     }
+    releasesInTick = 0;
     // A part is taken whole, and what that overdraws is owed by the next ticks.
     releasesLeft = Math.min(releasesLeft, 0) + releasesPerTick(nowNanos);
     for (int looks = 0; partsLeft > 0 && releasesLeft > 0 && looks < LOOKS_PER_TICK; partsLeft--) {
@@ -123,7 +125,7 @@ final class Rebalancer {
       }
       nextPart = (nextPart + 1) % Activations.PARTS;
     }
-    restUntilNanos = takesOnlyBusy ? nowNanos : nowNanos + REST_NANOS;
+    restUntilNanos = prefersBusy ? nowNanos : nowNanos + REST_NANOS;
   }
 
   private int releasesPerTick(long nowNanos) {
@@ -141,11 +143,15 @@ final class Rebalancer {
     String best =
         crew.choose(activation.object, host -> host.equals(self) || steadyHosts.contains(host))
             .orElse(self);
-    boolean isLeftForLater = takesOnlyBusy && nowNanos - activation.lastCalledNanos() > BUSY_NANOS;
+    boolean isLeftForLater =
+        prefersBusy
+            && releasesInTick >= LEAST_PER_TICK
+            && nowNanos - activation.lastCalledNanos() > BUSY_NANOS;
     if (best.equals(self) || isLeftForLater || !activation.isGranted() || !activation.hasServedFor(STAY_NANOS)) {
       needsRound = true;
     } else {
       releasesLeft--;
+      releasesInTick++;
       releasedNanos = nowNanos;
       tenancy.shared.handovers().increment();
       tenancy.makeWayFor(activation.object);
