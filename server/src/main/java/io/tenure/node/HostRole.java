@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.loop.Loop;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -51,6 +52,7 @@ final class HostRole {
   private final Map<String, ObjectType> builtInTypes;
   private final HostLoops loops;
   private final CodeRepair repair;
+  private final Starvation starvation = new Starvation();
   private final List<Running> running = new ArrayList<>();
 
   HostRole(
@@ -125,7 +127,7 @@ final class HostRole {
     for (Running it : running) {
       it.loop()
           .every(
-              Duration.ofMillis(250), () -> it.host().standAside(repair.impairment().isPresent()));
+              Duration.ofMillis(250), () -> it.host().standAside(impairment().isPresent()));
     }
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
@@ -146,7 +148,12 @@ final class HostRole {
 
   /** This is no obstacle: the node goes on serving, and all nodes may be impaired at once. */
   Optional<String> impairment() {
-    return repair.impairment();
+    return repair.impairment().or(starvation::complaint);
+  }
+
+  /** The loop must keep its thread. The host's own loops do not, least of all when they starve. */
+  void watchForStarvationOn(Loop loop) {
+    loop.every(Duration.ofSeconds(1), starvation::look);
   }
 
   /** Begins to give up every object. The result says whether that is done. */

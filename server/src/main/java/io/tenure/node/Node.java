@@ -142,6 +142,7 @@ final class Node implements NodeControls {
     new NettyLoop(sockets.links).every(WARMING_INTERVAL, wiring::warmStandbyLinks);
     new NettyLoop(sockets.links).every(CATCH_UP_INTERVAL, this::watchCatchUp);
     host.ifPresent(role -> role.watchWarmUp(warmUp::isCold));
+    host.ifPresent(role -> role.watchForStarvationOn(new NettyLoop(sockets.links)));
     warmUp.start(this::areReplicasStarting, this::callsSoFar);
     log.info("{} runs in region {} as {}", options.id, options.region, wiring.self.getRolesList());
     // A removed edge may still have clients. A twin must not say another word.
