@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.flow.OverloadDetector;
+import io.tenure.host.code.DeploymentFence;
 import io.tenure.host.commit.OutputSizes;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.rooms.Subscriptions;
@@ -33,6 +34,7 @@ public record HostContext(
     OutputSizes outputSizes,
     OverloadDetector overload,
     Messaging messaging,
+    DeploymentFence fence,
     ClaimPolicy claimPolicy,
     BitSet loopShares,
     Set<String> namesOnTrial,
@@ -52,18 +54,21 @@ public record HostContext(
       Turns turns,
       IdleRelease idleRelease,
       MemoryBudget budget,
-      Messaging messaging) {
+      GroupClient asker,
+      Messaging messaging,
+      DeploymentFence fence) {
     this(
         context,
         turns,
         idleRelease,
-        new GroupClient(context),
+        asker,
         new Subscriptions(context, budget.buffers().subscriptions()),
         new Memory(context, budget),
         budget.buffers(),
         new OutputSizes(),
         new OverloadDetector(HostAdmission.TARGET, 0, context.nanoTime()),
         messaging,
+        fence,
         new ClaimPolicy(),
         Shares.all(),
         new HashSet<>(),

@@ -6,6 +6,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.config.MeterFilter;
+import io.tenure.code.CodeFollower;
+import io.tenure.code.DeployTrust;
+import io.tenure.code.local.LoadedCode;
 import io.tenure.edge.HostLane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
@@ -15,8 +18,6 @@ import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
-import io.tenure.runtime.ApplicationDescription;
-import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.EffectCarriers;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -24,10 +25,7 @@ import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Role;
-import io.tenure.yjs.Yjs;
-import io.tenure.yjs.YjsType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,26 +46,23 @@ final class HostRole {
 
   private record Running(Host host, HostLoop loop, Mailbox mailbox) {}
 
-  private final Application types;
-  private final Map<String, ObjectType> builtInTypes;
+  private final LoadedCode code;
   private final HostLoops loops;
   private final CodeRepair repair;
   private final Starvation starvation = new Starvation();
   private final List<Running> running = new ArrayList<>();
 
+  /** It runs on the first loop, and serves all of them. */
+  private CodeFollower follower;
+
   HostRole(
       NodeOptions options,
       Wiring wiring,
-      Application types,
+      LoadedCode code,
+      DeployTrust trust,
       HeapMonitor heap,
       BooleanSupplier isCatchingUp) {
-    this.types = types;
-    this.builtInTypes =
-        Map.of(
-            ApplicationDescription.TYPE,
-            new ApplicationDescription(types),
-            Yjs.TYPE,
-            new YjsType(() -> wiring.layout().hasFormat(Formats.THIRD)));
+    this.code = code;
     HostOptions own = options.host;
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
@@ -91,6 +86,13 @@ final class HostRole {
               new CompositeMeterRegistry(),
               context -> new HostLane(context, hints, laneBudgets));
       wiring.transport.register(laneAddress, wiring.newMailbox(loop, lane));
+      if (follower == null) {
+        follower =
+            wiring.start(
+                Address.code(options.id),
+                loop,
+                context -> new CodeFollower(context, lane, trust, code));
+      }
       Host host =
           wiring.build(
               address,
@@ -99,7 +101,7 @@ final class HostRole {
               context ->
                   new Host(
                       context,
-                      this::typeNamed,
+                      follower,
                       loop,
                       own.idleRelease,
                       memory,
@@ -116,10 +118,14 @@ final class HostRole {
       running.add(new Running(host, loop, mailbox));
       loop.every(Duration.ofSeconds(1), () -> rollCall.answer(number));
     }
+    if (own.app.acceptsDeploys()) {
+      // A standby would otherwise fetch the code only when it is needed.
+      follower.catchUp(() -> {});
+    }
     heap.asLastResort(this::reloadCode);
     repair =
         new CodeRepair(
-            types,
+            code::running,
             this::dropOldInstances,
             () -> running.stream().anyMatch(it -> it.loop().isExhausted()),
             System.nanoTime());
@@ -127,19 +133,17 @@ final class HostRole {
     for (Running it : running) {
       it.loop()
           .every(
-              Duration.ofMillis(250), () -> it.host().standAside(impairment().isPresent()));
+              Duration.ofMillis(250),
+              () -> it.host().standAside(impairment().isPresent() || it.host().lacksCode()));
     }
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
   }
 
-  private Optional<ObjectType> typeNamed(String name) {
-    Optional<ObjectType> own = types.type(name);
-    return own.isPresent() ? own : Optional.ofNullable(builtInTypes.get(name));
-  }
-
   Optional<String> obstacle() {
-    return running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst();
+    return follower
+        .trouble()
+        .or(() -> running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst());
   }
 
   void watchWarmUp(BooleanSupplier isCold) {
@@ -174,19 +178,9 @@ final class HostRole {
     return total;
   }
 
-  /**
-   * Changes to another version of the application. Every object is released, and starts again from
-   * storage at its next call, as it does when it moves to another host. The loops stand still for
-   * the moment of the change, so that no call meant for the new version meets an old instance.
-   */
-  void deploy(Application next) {
-    loops.whilePaused(() -> types.replaceWith(next), i -> running.get(i).host().releaseObjects());
-    Application.forgetOldClasses();
-  }
-
   private void reloadCode() {
     log.error("The heap stays nearly full. Reloading the object code, in case it leaks");
-    types.reload();
+    code.running().forEach(Application::reload);
     dropOldInstances();
   }
 

@@ -167,6 +167,10 @@ public final class OutboxDispatcher {
     return activation.type();
   }
 
+  boolean mayRunCode() {
+    return activation.mayRunCode();
+  }
+
   boolean isClosed() {
     return activation.isClosed();
   }
