@@ -23,6 +23,7 @@ final class Rehearsal implements AutoCloseable {
 
   private static final int CLIENTS = 64;
   private static final int WEB_SOCKETS = 24;
+  private static final int PAYERS = 3;
   static final int ROUNDS_PER_CRASH = 25;
 
   /** The names that are in use drift, so that each round has a few new ones. */
@@ -40,10 +41,17 @@ final class Rehearsal implements AutoCloseable {
     if (round++ == 0) {
       connect(cluster.start(CLIENTS));
     }
+    boolean crashes = round % ROUNDS_PER_CRASH == 0;
     for (int i = 0; i < CLIENTS; i++) {
-      call(clients.get(i));
+      // A transaction that meets a crash, or another transaction, mostly waits for timers.
+      if (i >= CLIENTS - PAYERS && !crashes && round % ROUNDS_PER_CRASH < ROUNDS_PER_CRASH - 5) {
+        String pair = i + "-" + round / ROUNDS_PER_CRASH;
+        clients.get(i).send("payer-" + pair, "pay", "{\"to\":\"payee-" + pair + "\"}", newKey());
+      } else {
+        call(clients.get(i));
+      }
     }
-    if (round % ROUNDS_PER_CRASH == 0) {
+    if (crashes) {
       cluster.crashHost();
     }
     for (RehearsalClient client : clients) {

@@ -1,5 +1,8 @@
 package io.tenure.node;
 
+import io.tenure.runtime.outgoing.EffectThreads;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tenure.edge.HostLane;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Timeouts;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -55,6 +58,7 @@ final class RehearsalCluster implements AutoCloseable {
   private static final String REGION = "rehearsal";
   private static final int PARTITION = 1;
   private static final int SHARD = 2;
+  private static final long HINTS = 10_000;
   private static final long CACHE_BYTES = 16 << 20;
   private static final Duration FOR_GOOD = Duration.ofHours(1);
   private static final int PATIENCE_SECONDS = 10;
@@ -70,12 +74,21 @@ final class RehearsalCluster implements AutoCloseable {
       this.node = node;
       loop = new HostLoop("rehearsal-host");
       var memory = MemoryBudget.of(() -> CACHE_BYTES);
+      Address laneAddress = Address.hostLane(node.self.getId(), 0);
+      HostLane router =
+          node.build(
+              laneAddress,
+              loop,
+              new CompositeMeterRegistry(),
+              context -> new HostLane(context, new Hints(HINTS), Budgets.ofHeap()));
+      node.transport.register(laneAddress, node.newMailbox(loop, router));
+      var idleRelease = IdleRelease.after(FOR_GOOD);
       Host host =
           node.build(
               address(),
               loop,
               HostRole.tagged(node.meters, 0),
-              context -> new Host(context, types::type, loop, IdleRelease.after(FOR_GOOD), memory));
+              context -> new Host(context, types::type, loop, idleRelease, memory, router, EffectThreads.VIRTUAL));
       dispatcher = new HostDispatcher(List.of(node.newMailbox(loop, host)));
       node.transport.register(address(), this);
     }
@@ -127,7 +140,7 @@ final class RehearsalCluster implements AutoCloseable {
         edge.start(
             Address.edgeLane(front.getId(), 0),
             loop,
-            context -> new Lane(context, new Hints(10_000), budgets));
+            context -> new Lane(context, new Hints(HINTS), budgets));
     return PrivatePort.open(events, connections, BareEdge.handler(events, lane, budgets));
   }
 

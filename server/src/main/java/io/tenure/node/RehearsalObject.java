@@ -28,6 +28,13 @@ public final class RehearsalObject extends DurableObject {
     return total.get();
   }
 
+  /** Makes a transaction with another object, and sends it a message. */
+  public long pay(String to) {
+    var other = object("rehearsal-object", to);
+    other.send("add", Map.of("by", 1));
+    return add(other.call("add", Map.of("by", 1)).as(Long.class) % 2);
+  }
+
   public Note post(String text) {
     var note = new Note(lastEvent() + 1, text);
     emit(note);
