@@ -1,6 +1,7 @@
 package io.tenure.cluster;
 
 import io.micrometer.core.instrument.Counter;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Question;
 import io.tenure.wire.TrialLease;
 import java.time.Duration;
@@ -9,12 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
  * Finds out which shard a name lives in. Each answer is a shard, or 0 for a name that is not in
  * use. An ordinary name's directory partition knows that. A {@link GeneratedNames generated name}
  * can live in one shard only, so that shard is asked, and nothing has to be recorded for a new one.
+ *
+ * <p>The home that the directory or the name gives may have passed the name's share on. An answer
+ * is the shard that has the share by this node's map.
  */
 public final class Homes {
   private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -50,20 +55,42 @@ public final class Homes {
         context.layout().partitionOf(object),
         Question.newBuilder().setObject(object).setFindHome(Question.Plain.getDefaultInstance()),
         wanted,
-        answer -> then.accept(answer.getHome()));
+        answer -> then.accept(context.layout().shardOf(answer.getHome(), object)));
   }
 
-  /** Gives the name a home in this shard, unless it has one. */
-  public void create(String object, int shard, BooleanSupplier wanted, IntConsumer then) {
+  /**
+   * Gives the name a home in this shard, unless it has one.
+   *
+   * @param wasAskedFor whether a client chose the region. The home then does not follow its callers
+   */
+  public void create(
+      String object, int shard, boolean wasAskedFor, BooleanSupplier wanted, IntConsumer then) {
     int generated = context.layout().generatedHome(object);
     if (generated != 0) {
-      then.accept(generated);
+      then.accept(context.layout().shardOf(generated, object));
       return;
     }
     share(
         new Lookup(object, true),
-        Question.newBuilder().setCreateHome(shard),
+        Question.newBuilder()
+            .setCreateHome(shard)
+            .setMayFollow(!wasAskedFor && context.layout().hasFormat(Formats.THIRD)),
         new Waiter(wanted, then));
+  }
+
+  /** Whether a name's first home may follow its callers. A replica that is behind says no. */
+  public void findWhetherItMayFollow(
+      String object, BooleanSupplier wanted, Consumer<Boolean> then) {
+    Layout layout = context.layout();
+    if (layout.generatedHome(object) != 0) {
+      then.accept(layout.generatedHomeMayFollow(object));
+      return;
+    }
+    groupClient.ask(
+        layout.partitionOf(object),
+        Question.newBuilder().setObject(object).setFindHome(Question.Plain.getDefaultInstance()),
+        wanted,
+        answer -> then.accept(answer.getMayFollow()));
   }
 
   /** A miss is the truth at some moment after this call, so this one is never shared. */
@@ -139,9 +166,13 @@ public final class Homes {
 
   private void ask(
       String object, Question.Builder question, BooleanSupplier wanted, IntConsumer then) {
-    int generated = context.layout().generatedHome(object);
-    int group = generated != 0 ? generated : context.layout().partitionOf(object);
+    Layout layout = context.layout();
+    int generated = layout.generatedHome(object);
+    int group = generated != 0 ? layout.shardOf(generated, object) : layout.partitionOf(object);
     groupClient.ask(
-        group, question.setObject(object), wanted, answer -> then.accept(answer.getHome()));
+        group,
+        question.setObject(object),
+        wanted,
+        answer -> then.accept(context.layout().shardOf(answer.getHome(), object)));
   }
 }

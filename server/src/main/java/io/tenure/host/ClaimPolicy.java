@@ -81,7 +81,7 @@ public final class ClaimPolicy {
     awaitsHomeLeaders = awaits;
   }
 
-  /** Whether object code has done damage that only a restart mends. */
+  /** Whether it stands aside, as after damage by object code or while it is starved of CPU. */
   boolean isImpaired() {
     return isImpaired;
   }

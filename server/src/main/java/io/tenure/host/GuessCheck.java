@@ -43,9 +43,7 @@ final class GuessCheck {
     this.context = shared.context();
     this.shared = shared;
     this.homes = new Homes(context, shared.asker(), "host");
-
     this.trials = new Trials(shared, homes, residences, this::found);
-
     this.residences = residences;
     this.known = context.meters().counter("tenure.host.guesses.known");
     this.givenUp = context.meters().counter("tenure.host.guesses.given.up");

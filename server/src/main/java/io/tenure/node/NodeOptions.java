@@ -110,7 +110,7 @@ final class NodeOptions {
   int cores = Runtime.getRuntime().availableProcessors();
 
   // Turn it off where many nodes start on one machine and get little load, as in tests: it costs
-  // each about ten seconds of CPU. See journal/warming-up.md.
+  // each 10 to 25 s of CPU. See journal/warming-up.md.
   @Option(
       names = "--warm-up",
       arity = "1",

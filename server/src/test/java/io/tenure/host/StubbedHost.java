@@ -106,7 +106,7 @@ public final class StubbedHost {
   /** For a shard whose commits take a longer way, and do not queue. */
   public Duration extraCommitTime = Duration.ZERO;
 
-  private boolean inheritsEverything;
+  public boolean inheritsEverything;
 
   public Duration lookTime = Duration.ZERO;
   public final List<Question> looks = new ArrayList<>();
@@ -152,6 +152,10 @@ public final class StubbedHost {
 
   public void setNodeIsCatchingUp(boolean isCatchingUp) {
     host.watchNode(() -> isCatchingUp);
+  }
+
+  public void setNodeIsCold(boolean isCold) {
+    host.watchWarmUp(() -> isCold);
   }
 
   public void hear(Message fromShard) {

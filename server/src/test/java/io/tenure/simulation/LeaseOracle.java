@@ -4,32 +4,43 @@ import com.google.protobuf.ByteString;
 import io.tenure.loop.ManualLoop;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.kv.MemoryTable;
+import io.tenure.store.shard.GroupLocator;
 import io.tenure.store.shard.Shard;
+import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Question;
 import java.time.Duration;
+import java.util.Optional;
 
 /** A replica that applies each entry the instant it commits, and so knows who holds a lease now. */
 final class LeaseOracle {
   private static final String NAME = "oracle";
 
+  final StoredShares shares = new StoredShares(new MemoryTable());
   private final Shard shard;
   private Answer lastAnswer = Answer.getDefaultInstance();
   private long appliedIndex;
 
-  LeaseOracle() {
+  LeaseOracle(int id, int eventsKept) {
     var parts =
         new Machine.Parts(
-            0,
+            id,
             NAME,
-            new MemoryTable(),
+            shares.rows(),
             _ -> {},
             new ManualLoop(),
             (_, message) -> lastAnswer = message instanceof Answer answer ? answer : lastAnswer);
-    shard = new Shard(parts, Duration.ofHours(1), () -> 1 << 20);
+    shard =
+        new Shard(
+            parts,
+            Duration.ofHours(1),
+            eventsKept,
+            () -> 1 << 20,
+            (_, _) -> Optional.empty(),
+            GroupLocator.NONE);
     shard.leaderChanged(NAME, 1);
   }
 
@@ -52,11 +63,23 @@ final class LeaseOracle {
     return lease.getLeavingTo() != 0 || lease.getIncomingPieces() > 0;
   }
 
+  /** Whether the object itself is here, and not just a claim of its name, a forward or a copy. */
+  boolean has(String object) {
+    Lease lease = describe(object).getLease();
+    return lease.getMovedTo() == 0
+        && lease.getIncomingPieces() == 0
+        && (lease.getSequence() > 0 || lease.getRequestedShard() != 0);
+  }
+
+  boolean hasAlarm(String object) {
+    return describe(object).getLease().getAlarmMillis() != 0;
+  }
+
   boolean hasGranted(String object) {
     return describe(object).getLease().getEpoch() > 0;
   }
 
-  private ClaimResult describe(String object) {
+  ClaimResult describe(String object) {
     shard.receive(
         Address.member(NAME),
         Question.newBuilder()
@@ -64,6 +87,9 @@ final class LeaseOracle {
             .setMinIndex(appliedIndex)
             .setDescribe(Question.Plain.getDefaultInstance())
             .build());
-    return lastAnswer.getDescription();
+    Lease.Builder forward = Lease.newBuilder().setMovedTo(lastAnswer.getShareIsAt());
+    return lastAnswer.hasShareIsAt()
+        ? ClaimResult.newBuilder().setLease(forward).build()
+        : lastAnswer.getDescription();
   }
 }

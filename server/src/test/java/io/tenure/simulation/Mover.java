@@ -2,30 +2,39 @@ package io.tenure.simulation;
 
 import io.tenure.edge.Code;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
-/** An operator who keeps asking for objects to move, often while they are already moving. */
+/**
+ * An operator who keeps asking for objects to move, often while they are already moving. If the
+ * cluster has shards to move shares between, that goes on too.
+ */
 final class Mover {
   private static final List<String> REGIONS = List.of("a", "c");
 
   private final World world;
   private final SimCluster cluster;
   private final Supplier<List<String>> objects;
+  private final Optional<Shuffler> shuffler;
   private boolean isStopped;
 
   Mover(World world, SimCluster cluster, Supplier<List<String>> objects) {
     this.world = world;
     this.cluster = cluster;
     this.objects = objects;
+    this.shuffler =
+        cluster.hasTransfers() ? Optional.of(new Shuffler(world, cluster)) : Optional.empty();
   }
 
   void start() {
+    shuffler.ifPresent(Shuffler::start);
     int longestPauseMillis = world.pick(List.of(300, 1000, 3000));
     world.after(world.nanosBetween(500, 1000), () -> keepMoving(longestPauseMillis));
   }
 
   void stop() {
     isStopped = true;
+    shuffler.ifPresent(Shuffler::stop);
   }
 
   private void keepMoving(int longestPauseMillis) {
@@ -56,6 +65,7 @@ final class Mover {
   void demandAllSettled() {
     List<String> all = objects.get();
     world.runFor(65_000);
+    shuffler.ifPresent(Shuffler::demandAllSettled);
     for (String object : all) {
       if (cluster.hasMoveUnderWay(object)) {
         throw new AssertionError("moves: %s was neither moved nor left alone".formatted(object));

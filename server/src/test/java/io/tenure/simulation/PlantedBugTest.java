@@ -130,6 +130,21 @@ class PlantedBugTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "TRANSFER_BEFORE_RELEASE, P0",
+    "TRANSFER_DROPS_CHANGES, P4",
+    "TRANSFER_FORGETS_KEYS, P4",
+    "TRANSFER_BEGINS_AGAIN, transfers",
+    "TRANSFER_HIDES_ALARMS, alarms",
+    "BACKUP_MISSES_TRANSFER, backup",
+    "MOVE_CROSSES_TRANSFER, P0"
+  })
+  void withABugInTransfers_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
+      throws Exception {
+    assertBreaks(TransferStorm.class, bug, rule, 1, scratch);
+  }
+
+  @ParameterizedTest
   @CsvSource({"CODE_IGNORES_MARK, older", "MOVE_WITHOUT_MARK, older", "DEPLOY_ENDS_EARLY, stale"})
   void withABugInDeploys_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
       throws Exception {

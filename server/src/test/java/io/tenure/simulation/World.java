@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 
 /** True time, the only source of chance, and a diary of what was done to the cluster. */
 final class World {
+  final long seed;
   final SplittableRandom random;
   final List<String> diary = new ArrayList<>();
 
@@ -20,6 +21,7 @@ final class World {
   private long serial;
 
   World(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
   }
 

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * A shard leader's part in moves. It logs what edges and other shards ask of it, and answers from
@@ -61,6 +62,7 @@ final class Moves {
   /** The names that the directory is being asked about. */
   private final Set<String> unproved = new LinkedHashSet<>();
 
+  private final PieceStream.Budget unconfirmed = new PieceStream.Budget();
   private long commitBytes;
 
   /** While a backup's snapshots are taken, shards tell each other nothing, so that those agree. */
@@ -127,7 +129,7 @@ final class Moves {
    */
   private void proposeIfAtHome(MoveCommand.Builder request) {
     String object = request.getObject();
-    if (ledger.lease(object).getSequence() > 0 || groups.generatedHome(object) == shard()) {
+    if (ledger.lease(object).getSequence() > 0 || leadsHere(groups.generatedHome(object), object)) {
       propose(request);
     } else if (unproved.size() < MOST_OUTGOING && unproved.add(object)) {
       peers.ask(
@@ -135,12 +137,16 @@ final class Moves {
           HomeProofs.questionAbout(object),
           answer -> {
             unproved.remove(object);
-            if (answer.getHome() == shard() && mayBegin(request.getRequest())) {
+            if (leadsHere(answer.getHome(), object) && mayBegin(request.getRequest())) {
               propose(request);
             }
             return true;
           });
     }
+  }
+
+  private boolean leadsHere(int home, String object) {
+    return home == shard() || ledger.shares.hasTaken(home, object);
   }
 
   private boolean mayBegin(MoveRequest request) {
@@ -159,7 +165,8 @@ final class Moves {
   }
 
   private void answer(Address asker, Question question) {
-    if (!question.hasMove() && isHeldForBackup.getAsBoolean()) {
+    if (ledger.shares.forwards(question)
+        || (!question.hasMove() && isHeldForBackup.getAsBoolean())) {
       leadership.decline(asker, question);
       return;
     }
@@ -173,6 +180,9 @@ final class Moves {
             .setWasTooBusy(
                 tooBusy.contains(new MoveRules.Id(question.getObject(), lease.getMoves())))
             .setIsLeaving(lease.getLeavingTo() != 0);
+    if (lease.hasFollowing()) {
+      status.setFollowing(lease.getFollowing());
+    }
     leadership.answer(asker, question.getId(), Answer.newBuilder().setMoveStatus(status));
   }
 
@@ -259,6 +269,11 @@ final class Moves {
 
   void propose(MoveCommand.Builder command) {
     batcher.add(Command.newBuilder().setMove(command));
+  }
+
+  /** All of a shard's streams share one limit on their unconfirmed bytes. */
+  PieceStream streamTo(int target, ToIntFunction<Answer> piecesTaken, Runnable onProgress) {
+    return new PieceStream(peers, parts.loop(), unconfirmed, target, piecesTaken, onProgress);
   }
 
   /** The result arrives on the loop, or never. */

@@ -39,6 +39,8 @@ sealed interface RowKey {
   static RowKey of(byte[] key) {
     if (startsWith(key, Rows.tenancies())
         || Arrays.equals(key, Rows.keyClock())
+        || Arrays.equals(key, Rows.shareTable())
+        || Arrays.equals(key, Rows.transferState())
         || startsWith(key, Rows.alarms())
         || startsWith(key, Rows.deadLetters())
         || Arrays.equals(key, Rows.deadLetterCount())

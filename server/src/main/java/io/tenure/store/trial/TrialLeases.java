@@ -187,6 +187,13 @@ public final class TrialLeases {
     return !names.isEmpty() || isAhead(unknownUntilNanos);
   }
 
+  /** Whether a trial may be running for any of these names. */
+  public boolean mayHoldAny(Predicate<String> isMeant) {
+    return isAhead(unknownUntilNanos)
+        || names.entrySet().stream()
+            .anyMatch(it -> isHeld(it.getValue()) && isMeant.test(it.getKey()));
+  }
+
   /**
    * Whether the leader may now propose what puts an unused name to use. If it may not, the asker
    * has to try again, and no further trial begins meanwhile.
