@@ -1,9 +1,8 @@
 package io.tenure.admin;
 
-import io.tenure.wire.Formats;
-import java.util.Optional;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.CallRate;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -51,11 +51,14 @@ final class LackOfRoom {
     }
     List<String> warnings = new ArrayList<>();
     List<String> indispensable =
-        crewsByHost.keySet().stream().filter(it -> isIndispensable(it, crewsByHost.get(it))).toList();
+        crewsByHost.keySet().stream()
+            .filter(it -> isIndispensable(it, crewsByHost.get(it)))
+            .toList();
     if (!indispensable.isEmpty()) {
       warnings.add(
           "The other hosts of its region could not carry the loss of %s. Add hosts there."
-              .formatted((indispensable.size() > 1 ? "any one of " : "") + Words.some(indispensable)));
+              .formatted(
+                  (indispensable.size() > 1 ? "any one of " : "") + Words.some(indispensable)));
     }
     List<String> edges =
         layout.map().getNodesList().stream()
@@ -102,7 +105,12 @@ final class LackOfRoom {
   }
 
   private double usedCores(List<String> nodes) {
-    return nodes.stream().map(vitals).filter(LackOfRoom::isBusy).mapToDouble(Vitals::getCpuPercent).sum() / 100;
+    return nodes.stream()
+            .map(vitals)
+            .filter(LackOfRoom::isBusy)
+            .mapToDouble(Vitals::getCpuPercent)
+            .sum()
+        / 100;
   }
 
   private double idleCores(List<String> nodes) {

@@ -1,7 +1,7 @@
 package io.tenure.admin;
 
-import io.tenure.cluster.Layout;
 import io.tenure.cluster.Duties;
+import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;

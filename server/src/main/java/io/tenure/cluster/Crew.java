@@ -1,6 +1,5 @@
 package io.tenure.cluster;
 
-import java.util.function.ToIntFunction;
 import static java.util.Comparator.comparing;
 
 import io.tenure.wire.Formats;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * A shard's hosts, and which of them should own an object. Edges and hosts work that out alike from
@@ -61,8 +61,8 @@ public final class Crew {
   /**
    * The host that should own the object if only some are usable. The objects of one that is not are
    * spread evenly over its ring, spares included, and go further only if the whole ring is out.
-   * They go a {@linkplain Shares share} at a time, so that each share has one heir. Where
-   * some heir would lack the room for that, the map has weights by which they are spread instead.
+   * They go a {@linkplain Shares share} at a time, so that each share has one heir. Where some heir
+   * would lack the room for that, the map has weights by which they are spread instead.
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
     long shareHash = hashOf(Shares.of(object));

@@ -1,6 +1,5 @@
 package io.tenure.coordinator;
 
-import io.tenure.coordinator.placement.HeirWeights;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Arrivals;
@@ -12,6 +11,7 @@ import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.coordinator.placement.Evacuation;
+import io.tenure.coordinator.placement.HeirWeights;
 import io.tenure.coordinator.placement.Learners;
 import io.tenure.coordinator.placement.Leveller;
 import io.tenure.coordinator.placement.Moves;

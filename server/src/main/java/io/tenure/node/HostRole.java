@@ -1,6 +1,5 @@
 package io.tenure.node;
 
-import io.tenure.loop.Loop;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -16,6 +15,7 @@ import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;

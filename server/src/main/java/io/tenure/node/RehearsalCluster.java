@@ -1,17 +1,14 @@
 package io.tenure.node;
 
-import io.tenure.runtime.outgoing.EffectThreads;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.tenure.edge.HostLane;
-import io.tenure.wire.Ping;
-import io.tenure.wire.Timeouts;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.Message;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.tenure.cluster.Layout;
+import io.tenure.edge.HostLane;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.BareEdge;
@@ -25,6 +22,7 @@ import io.tenure.net.PrivatePort;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
@@ -35,9 +33,11 @@ import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Role;
+import io.tenure.wire.Timeouts;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -88,7 +88,15 @@ final class RehearsalCluster implements AutoCloseable {
               address(),
               loop,
               HostRole.tagged(node.meters, 0),
-              context -> new Host(context, types::type, loop, idleRelease, memory, router, EffectThreads.VIRTUAL));
+              context ->
+                  new Host(
+                      context,
+                      types::type,
+                      loop,
+                      idleRelease,
+                      memory,
+                      router,
+                      EffectThreads.VIRTUAL));
       dispatcher = new HostDispatcher(List.of(node.newMailbox(loop, host)));
       node.transport.register(address(), this);
     }

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * Notices that other processes leave a host almost no CPU.
  *
  * <p>Renewing a tenancy takes very little, so such a host keeps its objects although their calls
- * wait for many seconds. It is <em>starved</em> when its threads wait long for a core, and the cores
- * go to other processes. A host that is merely overloaded is not, and would only spread its
+ * wait for many seconds. It is <em>starved</em> when its threads wait long for a core, and the
+ * cores go to other processes. A host that is merely overloaded is not, and would only spread its
  * overload by giving objects away.
  *
  * <p>A host without objects cannot tell whether it would still starve. So it tries again after a
@@ -40,8 +40,7 @@ final class Starvation {
    * @param runs how often it has got one
    * @param processNanosPerCore the CPU time of the whole process, divided by the cores it may use
    */
-  record Sample(
-      long atNanos, long queuedNanos, long runs, long processNanosPerCore) {}
+  record Sample(long atNanos, long queuedNanos, long runs, long processNanosPerCore) {}
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -58,7 +57,9 @@ final class Starvation {
     return isStarved ? Optional.of(COMPLAINT) : Optional.empty();
   }
 
-  /** To be called each second, always on the same thread, which must be one that calls pass through. */
+  /**
+   * To be called each second, always on the same thread, which must be one that calls pass through.
+   */
   void look() {
     long nowNanos = System.nanoTime();
     if (!isMeasurable) {
@@ -71,10 +72,7 @@ final class Starvation {
       String[] times = Files.readString(THREAD_TIMES).strip().split(" ", -1);
       observe(
           new Sample(
-              nowNanos,
-              Long.parseLong(times[1]),
-              Long.parseLong(times[2]),
-              processNanosPerCore));
+              nowNanos, Long.parseLong(times[1]), Long.parseLong(times[2]), processNanosPerCore));
     } catch (IOException e) {
       log.debug("cannot read the loop's times", e);
     }

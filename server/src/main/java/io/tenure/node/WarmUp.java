@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
  * Decides when a node that has just started plays its {@link Rehearsal}, and how long it counts as
  * <em>cold</em>.
  *
- * <p>A call costs a new JVM many times what it costs a warm one. So a cold edge tells
- * balancers to wait, and standbys hand no objects back to a cold host. Neither refuses anything, however: a cluster in
- * which every node is cold still serves.
+ * <p>A call costs a new JVM many times what it costs a warm one. So a cold edge tells balancers to
+ * wait, and standbys hand no objects back to a cold host. Neither refuses anything, however: a
+ * cluster in which every node is cold still serves.
  *
  * <p>The first rounds gain most, and the node is cold only during those. It plays the rest while it
  * has nothing better to do. Real calls warm it as well, so they end the rehearsal.

@@ -69,7 +69,12 @@ class LackOfRoomTest {
   }
 
   private void add(String id, Role role, int calls, int cpuPercent, int roomPercent) {
-    overview.getMapBuilder().addNodesBuilder().setId(id).setRegion(id.substring(0, 1)).addRoles(role);
+    overview
+        .getMapBuilder()
+        .addNodesBuilder()
+        .setId(id)
+        .setRegion(id.substring(0, 1))
+        .addRoles(role);
     var vitals = Vitals.newBuilder().setCpuPercent(cpuPercent).setRoomPercent(roomPercent);
     if (role == Role.HOST) {
       shard.addHosts(id);

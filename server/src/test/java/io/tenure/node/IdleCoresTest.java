@@ -12,7 +12,8 @@ class IdleCoresTest {
   @TempDir Path proc;
 
   @Test
-  void processIsHeldToTwoOfThreeCores_onlyTheirIdleTimeSinceTheLastSampleCounts() throws IOException {
+  void processIsHeldToTwoOfThreeCores_onlyTheirIdleTimeSinceTheLastSampleCounts()
+      throws IOException {
     Files.createDirectory(proc.resolve("self"));
     Files.writeString(
         proc.resolve("self/status"), "Cpus_allowed:\t00000000,00000006\nCpus_allowed_list:\t1-2\n");

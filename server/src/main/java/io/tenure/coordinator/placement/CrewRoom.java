@@ -23,7 +23,9 @@ final class CrewRoom {
   /** With fewer calls, a host's use of the CPU is mostly not their doing. */
   private static final int LEAST_CALLS_PER_SECOND = 500;
 
-  /** Even a full machine gives some time to further work. So hosts that are all full count alike. */
+  /**
+   * Even a full machine gives some time to further work. So hosts that are all full count alike.
+   */
   private static final double LEAST_ROOM_PER_CORE = 2;
 
   /** A host may claim any number. */
@@ -38,7 +40,8 @@ final class CrewRoom {
   }
 
   /** The usual weight is the one that it has as an heir if the map says nothing of room. */
-  private record Hand(int index, Place place, int usualWeight, int calls, double load, double room) {
+  private record Hand(
+      int index, Place place, int usualWeight, int calls, double load, double room) {
     boolean isAtHome() {
       return place == Place.HOME;
     }
@@ -131,7 +134,8 @@ final class CrewRoom {
     return Math.max(partRedirected(home, before, after), partRedirected(standbys, before, after));
   }
 
-  private static double partRedirected(List<Hand> heirs, List<Integer> before, List<Integer> after) {
+  private static double partRedirected(
+      List<Hand> heirs, List<Integer> before, List<Integer> after) {
     return sum(heirs, it -> Math.abs(part(it, heirs, before) - part(it, heirs, after))) / 2;
   }
 

@@ -52,7 +52,8 @@ public final class HeirWeights {
   private void review(String home, List<Group.Builder> shards, Census census, Layout layout) {
     // A region's shards are all lost at once, and so have to share each survivor's room.
     Map<String, Integer> shardsByHost = new HashMap<>();
-    shards.forEach(it -> it.getHostsList().forEach(host -> shardsByHost.merge(host, 1, Integer::sum)));
+    shards.forEach(
+        it -> it.getHostsList().forEach(host -> shardsByHost.merge(host, 1, Integer::sum)));
     Map<Integer, List<Integer>> wanted = new HashMap<>();
     double change = 0;
     for (Group.Builder shard : shards) {

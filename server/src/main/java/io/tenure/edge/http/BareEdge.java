@@ -1,14 +1,14 @@
 package io.tenure.edge.http;
 
-import java.util.Optional;
-import io.tenure.admin.ClusterControls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
+import io.tenure.admin.ClusterControls;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** An edge that belongs to no node: it serves calls and sockets, and has nothing to administer. */

@@ -147,7 +147,10 @@ final class Rebalancer {
         prefersBusy
             && releasesInTick >= LEAST_PER_TICK
             && nowNanos - activation.lastCalledNanos() > BUSY_NANOS;
-    if (best.equals(self) || isLeftForLater || !activation.isGranted() || !activation.hasServedFor(STAY_NANOS)) {
+    if (best.equals(self)
+        || isLeftForLater
+        || !activation.isGranted()
+        || !activation.hasServedFor(STAY_NANOS)) {
       needsRound = true;
     } else {
       releasesLeft--;

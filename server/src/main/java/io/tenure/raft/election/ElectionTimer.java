@@ -89,7 +89,8 @@ public final class ElectionTimer {
    * them.
    */
   private boolean isResting(int ownRank, long nowNanos) {
-    return ownRank == LAST_RANK && (quietNanos(nowNanos) / (4 * timeoutNanos) % 3 == 2 || turns.isGivingWay(nowNanos));
+    return ownRank == LAST_RANK
+        && (quietNanos(nowNanos) / (4 * timeoutNanos) % 3 == 2 || turns.isGivingWay(nowNanos));
   }
 
   /** Whether a pre-vote granted to this replica still counts. */

@@ -30,7 +30,9 @@ final class PartialVoterTurns {
     askedNanos = nowNanos;
   }
 
-  /** The rival has asked, with a log that is no lower. Returns whether this one now falls silent. */
+  /**
+   * The rival has asked, with a log that is no lower. Returns whether this one now falls silent.
+   */
   boolean givesWay(boolean hasLowerName, long nowNanos) {
     boolean hasHadItsTurn =
         !isATurnAgo(askedNanos, nowNanos) && isATurnAgo(turnBeganNanos, nowNanos);

@@ -3,8 +3,9 @@ package io.tenure.raft.snapshot;
 import java.util.function.BooleanSupplier;
 
 /**
- * Says when a checkpoint is due: after so many bytes or entries of log, or early to free space, unless {@link
- * LogRetention} holds it back for a follower that is catching up. Any thread may use it.
+ * Says when a checkpoint is due: after so many bytes or entries of log, or early to free space,
+ * unless {@link LogRetention} holds it back for a follower that is catching up. Any thread may use
+ * it.
  */
 public final class CheckpointSchedule {
   /** What an entry costs in the log beyond its data, roughly. */

@@ -12,8 +12,8 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
- * A table for tests and rehearsals of the logic above it. It keeps a tombstone for each row that was deleted by
- * its key, as a null value, so that it can cut scans short as a real table does.
+ * A table for tests and rehearsals of the logic above it. It keeps a tombstone for each row that
+ * was deleted by its key, as a null value, so that it can cut scans short as a real table does.
  */
 public final class MemoryTable implements Table {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);

@@ -1,14 +1,14 @@
 package io.tenure.raft.election;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.Timeouts;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader's last word came at 0 ms. Replica b has rank 1, and c rank 2. */
 class ElectionTimerTest {

@@ -54,7 +54,9 @@ class ReplayBudgetTest {
       }
 
       // The files may change while they are being read.
-      await().ignoreException(DiskException.class).until(() -> RocksTable.verify(rocks, files) > 50);
+      await()
+          .ignoreException(DiskException.class)
+          .until(() -> RocksTable.verify(rocks, files) > 50);
     }
   }
 
