@@ -13,6 +13,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.ResultRouter;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
@@ -70,6 +71,7 @@ final class HostRole {
     var buffers = HostBudgets.ofHeap();
     var hints = new Hints(HINTS);
     var laneBudgets = Budgets.ofHeap();
+    var results = new ResultRouter(threads);
     var rollCall = new RollCall(threads);
     loops = new HostLoops("host", threads);
     for (int i = 0; i < threads; i++) {
@@ -98,6 +100,7 @@ final class HostRole {
               address,
               loop,
               tagged(wiring.meters, number),
+              outbox -> results.watch(number, outbox),
               context ->
                   new Host(
                       context,
@@ -137,7 +140,7 @@ final class HostRole {
               () -> it.host().standAside(impairment().isPresent() || it.host().lacksCode()));
     }
     wiring.transport.register(
-        address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
+        address, new HostDispatcher(running.stream().map(Running::mailbox).toList(), results));
   }
 
   Optional<String> obstacle() {
