@@ -51,6 +51,8 @@ next grew, and further collections at the start changed nothing. But a JVM refus
 
 ## What we left out
 
+Both were [built later](warming-up.md).
+
 - **The AOT cache** works with ZGC, and takes about a second off a start. But it takes only a tenth off the compiling, is 51 MB, and needs a cluster under load at every build.
 - **A rehearsal.** Its row above was played from outside, to see what one could gain. It takes five seconds of a full core, at every start. A short one has little to gain: the very first write took only
   0.1 to 0.3 s longer than the second, and every run above had had 2,000 calls already.

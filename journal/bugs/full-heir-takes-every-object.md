@@ -26,6 +26,8 @@ A short overload places some objects in another region, from where they return s
 
 ## What is open
 
+[Heirs are now weighted by their room](../heirs-by-room.md), with which the script passed once and failed once. What follows was measured before that.
+
 The script still fails. In four runs, three of them with added measurements, the idle standby took part of the objects (about half, where that was counted), but the last was back only after 16 to 18 s.
 So this has not yet made that failover faster. The measurements show where the time goes:
 

@@ -1,6 +1,6 @@
 # Two partial voters spoil each other's elections
 
-This bug is open. It costs availability, and loses nothing. We found it by running the tests of one group with delays added.
+It cost availability, and lost nothing. We found it by running the tests of one group with delays added.
 
 ## How it showed
 
@@ -16,6 +16,11 @@ We let the one with the lower name go first. Under a heavier load than above, th
 
 We did not keep that. It does not end the bug, and the one that goes first then never holds back. If it cannot win, because its log is lower or it cannot reach b, it could keep the other from winning for much longer than now. A fix has to make the two take turns.
 
+## Fix
+
+The two take turns (`PartialVoterTurns`). The one with the higher name falls silent for four time-outs when it grants the other a pre-vote. The other gives way in the same manner once it has been asking for three.
+We did not repeat the trials under load above with this fix.
+
 ## Tests
 
-`MembershipTest.…_andOneIsFar_oneLeadsInTime_expectedToFail` shows it in some runs, and is skipped in the others.
+`MembershipTest.…_andOneIsFar_oneLeadsInTime` demands a leader within 10 s, with the same delays as before. `ElectionTimerTest` demands that each of the two gets time alone, also when neither wins.

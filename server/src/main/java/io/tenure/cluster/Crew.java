@@ -81,7 +81,8 @@ public final class Crew {
   public boolean isNextInLine(String host, int share) {
     int ring = ringOf(host);
     String owner = chooseForShare(share, _ -> true).orElse("");
-    if (ring > 0 && byRoom(standbys, hashOf(share), _ -> true) instanceof Hand heir) {
+    Hand heir = ring > 0 ? byRoom(standbys, hashOf(share), _ -> true) : null;
+    if (heir != null) {
       return heir.host.equals(host);
     }
     return chooseForShare(share, it -> !it.equals(owner) && (ring == 0 || ringOf(it) == ring))
