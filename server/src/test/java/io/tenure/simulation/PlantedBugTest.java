@@ -14,10 +14,13 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The simulation can fail: with any of these bugs in the server, it names the broken promise. */
+@Execution(ExecutionMode.CONCURRENT)
 class PlantedBugTest {
   private static final int SEEDS = 200;
 
@@ -29,6 +32,8 @@ class PlantedBugTest {
     "GUESS_TRUSTS_ANY_LEASE, P0",
     "KEYS_NOT_SAVED, P4",
     "READ_JOINS_EARLIER_CALL, P2",
+    "SAVED_STATE_LAGS, P2",
+    "READ_PASSES_OWN_WRITE, order",
     "NO_STANDBY_HOSTS, P5",
     "NO_RESET, events",
     "CALL_OVERTAKES_READ, order"
@@ -36,6 +41,13 @@ class PlantedBugTest {
   void withAPlantedBug_someSeedBreaksThePromise(
       PlantedBug bug, String promise, @TempDir Path scratch) throws Exception {
     assertBreaks(Simulation.class, bug, promise, 1, scratch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ_PASSES_VERDICT", "STORED_STATE_SHOWN_AT_ONCE"})
+  void ifAReadPassesAWriteThatHasShown_itsScenarioBreaksTheOrder(
+      PlantedBug bug, @TempDir Path scratch) throws Exception {
+    assertBreaks(UnsavedWrite.class, bug, "P2", 0, 2, scratch);
   }
 
   @ParameterizedTest
