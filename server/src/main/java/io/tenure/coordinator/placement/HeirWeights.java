@@ -38,7 +38,10 @@ public final class HeirWeights {
     List<Group.Builder> shards =
         map.getGroupsBuilderList().stream().filter(it -> it.getHostsCount() > 0).toList();
     shards.stream()
-        .filter(shard -> !shard.getHostsList().equals(layout.group(shard.getId()).getHostsList()))
+        .filter(
+            shard ->
+                shard.getHeirWeightsCount() != shard.getHostsCount()
+                    || !shard.getHostsList().equals(layout.group(shard.getId()).getHostsList()))
         .forEach(Group.Builder::clearHeirWeights);
     boolean isDue = samplesOfChange.isEmpty() || census.nowNanos() - sampledNanos >= SAMPLE_NANOS;
     if (isDue && layout.hasFormat(Formats.THIRD)) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,8 +25,8 @@ import org.junit.jupiter.api.Test;
 class HeirWeightsTest {
   private static final int SHARD = 1;
   private static final List<String> HOSTS = List.of("a1", "a2", "a3", "b1", "c1");
-  private static final Predicate<String> REGION_LOST = host -> !host.startsWith("a");
-  private static final Predicate<String> HOST_LOST = host -> !host.equals("a1");
+  private static final Predicate<String> REGION_LOST = Set.of("b1", "c1")::contains;
+  private static final Predicate<String> HOST_LOST = Predicate.not("a1"::equals);
 
   private final ClusterMap.Builder map = ClusterMap.newBuilder().setFormat(Formats.THIRD);
   private final Map<String, Report.Builder> reports = new HashMap<>();
