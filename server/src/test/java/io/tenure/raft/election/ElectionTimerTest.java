@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.Timeouts;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader's last word came at 0 ms. Replica b has rank 1, and c rank 2. */
 class ElectionTimerTest {
@@ -53,6 +56,33 @@ class ElectionTimerTest {
     }
 
     assertThat(mayStand).isTrue();
+  }
+
+  /** Neither ever wins here, as if only the other could reach the third replica. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "150, 0", "-150, 0", "1500, 0", "-1500, 0", "0, 6000"})
+  void twoPartialVoters_eachSoonHasASecondInWhichOnlyItAsks(int laterByMillis, int cutForMillis) {
+    long timeoutNanos = Timeouts.DEFAULT.electionNanos();
+    var rivals =
+        List.of(
+            new ElectionTimer(timeoutNanos, false, at(0)),
+            new ElectionTimer(timeoutNanos, false, at(laterByMillis)));
+    int[] timesAlone = new int[2];
+    int[] mostTimesAlone = new int[2];
+    for (int millis = 0; millis < cutForMillis + 16_000; millis++) {
+      long nowNanos = at(millis);
+      List<Boolean> asks =
+          rivals.stream().map(it -> it.takeTurn(ElectionTimer.LAST_RANK, nowNanos)).toList();
+      for (int asker = 0; asker < 2 && millis >= cutForMillis; asker++) {
+        if (asks.get(asker)) {
+          rivals.get(1 - asker).grantedToRival(/* hasLowerName= */ asker == 1, nowNanos);
+          timesAlone[1 - asker] = 0;
+          mostTimesAlone[asker] = Math.max(mostTimesAlone[asker], ++timesAlone[asker]);
+        }
+      }
+    }
+
+    assertThat(Math.min(mostTimesAlone[0], mostTimesAlone[1])).isGreaterThan(5);
   }
 
   private long timesAskedByAPartialVoter(int fromMillis, int toMillis) {
