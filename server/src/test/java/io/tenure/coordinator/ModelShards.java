@@ -36,8 +36,8 @@ final class ModelShards {
   /** One home's names in one share. */
   record Part(int home, int share) {}
 
-  ToDoubleFunction<Part> bytes = _ -> 1e6;
-  ToDoubleFunction<Part> calls = _ -> 1;
+  ToDoubleFunction<Part> bytes = _ -> 0;
+  ToDoubleFunction<Part> calls = _ -> 0;
 
   /** Calls on top of the others. These objects' home is the one with the lowest id. */
   final Map<String, Double> hotObjects = new TreeMap<>();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ShareTables;
+import io.tenure.wire.Shares;
 import io.tenure.wire.TransferOrder;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
@@ -32,17 +33,26 @@ class SharePlannerTest {
 
   @Test
   void fromThreeStoresToTwelve_everyStoreIsNearTheMean_andNothingMovesTwice() {
-    found(1);
+    foundEmpty(1);
     int imported = inA().getFirst().getId();
     shards.bytes = part -> part.home() == imported ? 1e6 : 0;
     shards.calls = part -> part.home() == imported ? 10 : 0;
 
     growTo(4);
 
-    assertThat(fleet.layout().homes()).hasSize(3);
     assertNearMean(byStore(shards::bytesOf), 0.1);
     assertNearMean(byStore(shards::callsOf), 0.1);
-    assertThat(shards.partsMoved).isCloseTo(3 * 768, withinPercentage(5));
+    assertThat(shards.partsMoved).isCloseTo(768, withinPercentage(5));
+  }
+
+  @Test
+  void anEmptyClusterGrows_newNamesGoToEveryShard_andNothingMoves() {
+    foundEmpty(1);
+
+    growTo(4);
+
+    assertThat(homesOfSomeNames()).containsAll(inA().stream().map(Group::getId).toList());
+    assertThat(shards.partsMoved).isZero();
   }
 
   @Test
@@ -75,7 +85,8 @@ class SharePlannerTest {
     fleet.settle();
 
     assertThat(fleet.shards()).hasSize(3);
-    assertThat(shards.partsMoved).isLessThanOrEqualTo(2 * movedOut);
+    int ofAddedShards = 9 * Shares.COUNT;
+    assertThat(shards.partsMoved).isLessThanOrEqualTo(2 * movedOut + ofAddedShards);
   }
 
   @Test
@@ -218,6 +229,15 @@ class SharePlannerTest {
   }
 
   private void found(int storesPerRegion) {
+    foundEmpty(storesPerRegion);
+    // Later shards begin empty.
+    int lastFounder = fleet.shards().getLast().getId();
+    shards.bytes = part -> part.home() <= lastFounder ? 1e6 : 0;
+    shards.calls = part -> part.home() <= lastFounder ? 1 : 0;
+    fleet.settle();
+  }
+
+  private void foundEmpty(int storesPerRegion) {
     fleet = new Fleet(new Policy(3 * storesPerRegion, 6, 1, Duration.ofMinutes(5)));
     fleet.modelShards = Optional.of(shards);
     fleet.traffic = shard -> (int) shards.callsOf(shard);

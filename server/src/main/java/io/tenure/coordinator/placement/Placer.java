@@ -3,22 +3,15 @@ package io.tenure.coordinator.placement;
 import io.tenure.coordinator.Policy;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
-import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Creates groups. Each gets an id that no group has had, since old routes may still name those. */
 public final class Placer {
-  /** With this, a shard has at least 64 shares on average, which is fine enough to level by. */
-  private static final int MOST_SHARDS_PER_HOME = 16;
-
   private final ClusterMap.Builder map;
   private final Workforce workforce;
   private final Policy policy;
@@ -77,19 +70,11 @@ public final class Placer {
     Map<String, Integer> counts = new HashMap<>();
     for (String home : homes) {
       int id = map.getGroupsCount() + map.getRetiredShardsCount();
-      boolean isExtension = kind == Group.Kind.SHARD && hasEnoughHomes(home);
       int round = counts.merge(home, 1, Integer::sum) - 1;
       if (round == rounds.size()) {
         rounds.add(new ArrayList<>());
       }
-      rounds
-          .get(round)
-          .add(
-              map.addGroupsBuilder()
-                  .setId(id)
-                  .setKind(kind)
-                  .setHome(home)
-                  .setIsExtension(isExtension));
+      rounds.get(round).add(map.addGroupsBuilder().setId(id).setKind(kind).setHome(home));
     }
     List<Group.Builder> groups = rounds.stream().flatMap(List::stream).toList();
     for (int seat = 0; seat < Seats.MEMBERS; seat++) {
@@ -100,21 +85,6 @@ public final class Placer {
       }
     }
     levelThirdMembers(groups, seats);
-  }
-
-  /** A further home would draw new names to itself, and spoil the edges' guesses at old ones. */
-  private boolean hasEnoughHomes(String region) {
-    if (!workforce.layout.hasFormat(Formats.THIRD) || !workforce.layout.hasOpenShardIn(region)) {
-      return false;
-    }
-    Predicate<GroupOrBuilder> isThere =
-        group -> group.getKind() == Group.Kind.SHARD && group.getHome().equals(region);
-    long shards = map.getGroupsOrBuilderList().stream().filter(isThere).count();
-    long homes =
-        Stream.concat(map.getGroupsOrBuilderList().stream(), map.getRetiredShardsList().stream())
-            .filter(isThere.and(shard -> !shard.getIsExtension()))
-            .count();
-    return shards < MOST_SHARDS_PER_HOME * homes;
   }
 
   /** The last to choose had the least choice. Mending that is free until the groups exist. */

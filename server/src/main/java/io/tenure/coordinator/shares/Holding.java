@@ -18,6 +18,9 @@ final class Holding {
   final double[] bytes = new double[Shares.COUNT];
   final double[] callsPerSecond = new double[Shares.COUNT];
 
+  /** The part of each share's bytes that no survey has reported by itself. */
+  private final double[] guessedBytes = new double[Shares.COUNT];
+
   Holding(boolean isHome) {
     Arrays.fill(homes, isHome ? 1 : 0);
   }
@@ -46,9 +49,23 @@ final class Holding {
     to.homes[share] += homes[share];
     to.bytes[share] += bytes[share];
     to.callsPerSecond[share] += callsPerSecond[share];
+    to.guessedBytes[share] += guessedBytes[share];
     homes[share] = 0;
+    guessedBytes[share] = 0;
     bytes[share] = 0;
     callsPerSecond[share] = 0;
+  }
+
+  /**
+   * Takes a survey, which gives the total and the largest shares. Only growth is taken to be even,
+   * since the shares that came from an older shard hold far more than the shard's own.
+   */
+  void measure(double totalBytes, Map<Integer, Double> large) {
+    double rest = Math.max(0, totalBytes - large.values().stream().mapToDouble(it -> it).sum());
+    double kept = Math.min(1, rest / Math.max(1, sum(guessedBytes)));
+    double[] growth = spread(Math.max(0, rest - sum(guessedBytes)), Map.of());
+    Arrays.setAll(guessedBytes, share -> kept * guessedBytes[share] + growth[share]);
+    Arrays.setAll(bytes, share -> guessedBytes[share] + large.getOrDefault(share, 0.0));
   }
 
   /** Divides a total among the shares. Some have known parts, and the rest is taken to be even. */

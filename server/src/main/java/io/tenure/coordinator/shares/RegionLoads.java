@@ -119,8 +119,7 @@ final class RegionLoads {
     sizes.getLargeList().stream()
         .filter(it -> holding.has(it.getShare()))
         .forEach(it -> large.put(it.getShare(), (double) it.getBytes()));
-    double[] bytes = holding.spread((double) sizes.getTotalBytes(), large);
-    Arrays.setAll(holding.bytes, share -> bytes[share]);
+    holding.measure((double) sizes.getTotalBytes(), large);
   }
 
   /** Takes a sample of the calls, from the reports of the hosts that serve each shard. */

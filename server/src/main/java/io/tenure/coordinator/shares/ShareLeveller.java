@@ -68,7 +68,7 @@ final class ShareLeveller {
     if (scales.isLevel()) {
       lastLevelNanos = nowNanos;
     }
-    if (!isUnderWay && !scales.hasEmptyShard() && nowNanos - lastLevelNanos < LASTING_NANOS) {
+    if (!isUnderWay && !scales.hasNewShard() && nowNanos - lastLevelNanos < LASTING_NANOS) {
       return Optional.empty();
     }
     List<Integer> candidates = staying.stream().filter(free::contains).toList();
@@ -103,8 +103,9 @@ final class ShareLeveller {
           .allMatch(level -> Math.abs(level - 1) <= CLEAR_DIFFERENCE);
     }
 
-    boolean hasEmptyShard() {
-      return levels.values().stream().anyMatch(level -> level[BYTES] == 0);
+    /** Bytes do not come in bursts, so a shard with under half of the mean need not wait. */
+    boolean hasNewShard() {
+      return levels.values().stream().anyMatch(level -> level[BYTES] < 0.5);
     }
 
     Optional<Transfer> level(int measure, List<Integer> shards, Layout layout) {

@@ -32,6 +32,9 @@ class GrowthTest {
   private static final int COUNTERS = 40;
   private static final int ROOMS = 20;
 
+  /** All of the added shard's own names, and over a third of the first shard's. */
+  private static final int LEVEL_PERCENT = 68;
+
   @AutoClose private final Cluster cluster = Clusters.start("growth");
   @AutoClose private final Newcomer newHost = nameless("a", "host");
   @AutoClose private final Newcomer newStore = nameless("b", "store");
@@ -44,6 +47,7 @@ class GrowthTest {
   @Test
   void hostAndStoreJoinUnderLoad_theyTakeTheirShareAndNoCallOrSocketFails() {
     addObjectsInB();
+    addMegabytesInB();
     sockets.forEach(socket -> assertHello(socket, 0));
     callEveryObject();
 
@@ -56,7 +60,7 @@ class GrowthTest {
                 return onNewHost(counters) >= COUNTERS / 6
                     && onNewHost(rooms) > 0
                     && newStoreLeadsOneShardAndFollowsAnother()
-                    && shardsInB().getLast().at("/shares/percent").asDouble() >= 40;
+                    && shardsInB().getLast().at("/shares/percent").asDouble() >= LEVEL_PERCENT;
               });
       callEveryObject();
 
@@ -79,6 +83,14 @@ class GrowthTest {
       rooms.add(Name.fresh("chat"));
       sockets.add(cluster.edge("b").open(rooms.getLast()));
     }
+  }
+
+  /** A few kilobytes would not be worth a transfer. */
+  private void addMegabytesInB() {
+    String arguments = "{\"value\": \"%s\"}".formatted("x".repeat(64 << 10));
+    fresh("register", 128).parallelStream()
+        .forEach(
+            name -> cluster.edge("b").insist(name.post("set", arguments).withKey(Keys.timed())));
   }
 
   private void shrinkAgain() {
