@@ -27,6 +27,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [What the changes of 0.2.0 cost `peak`](cost-of-0.2.0.md)
 - [CPU for a request at moderate load](cpu-per-request.md)
 - [Dead letters](dead-letters.md)
+- [Decoding commits](decoding-commits.md)
 - [Deleting and listing objects, and counting a map](deleting-and-listing.md)
 - [Rehearsing the runbook](deployment.md)
 - [Deploys](deploys.md)
@@ -48,6 +49,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Full links between regions](full-links.md)
 - [Full survivors](full-survivors.md)
 - [Telling a getter's result from a member](getters-in-json.md)
+- [Sharing a loss by the survivors' room](heirs-by-room.md)
 - [A host's speed and memory](host-speed.md)
 - [Hosts beside their leader, or apart](hosts-and-stores.md)
 - [The heap's memory, early and in huge pages](huge-pages.md)
@@ -98,6 +100,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Sockets through a failover](sockets-through-failover.md)
 - [A SQLite database for every object](sql.md)
 - [Stalls](stalls.md)
+- [Standing heirs](standing-heirs.md)
 - [Values that come back as they were written](stored-values.md)
 - [Metrics by method, traces and logs](telemetry.md)
 - [The path from a socket to its turn](the-edges-path.md)
@@ -109,7 +112,9 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Two voters while a region is away](two-voters.md)
 - [A cluster of d105f5d5 can be upgraded, and its backups restored](upgrade-from-d105f5d5.md)
 - [Waiting for admission](waiting-for-admission.md)
+- [Warming a node up](warming-up.md)
 - [Where a write's wait goes, on real machines](where-the-wait-goes.md)
+- [Whose time is a failover at peak?](whose-time.md)
 - [Four wrong answers](wrong-answers.md)
 - [A deleted Yjs room stays deleted](yjs-deletion.md)
 - [Yjs](yjs.md)
