@@ -42,4 +42,5 @@ In the quiet runs the counters cost 8% more. A profile gives the copy and the co
 In a profile of `peak` the copy takes 0.2%. An object whose reads meet no writes has no copy.
 
 **`peak` gains nothing.** Its generator gives each popular object a single socket, which sends all of that object's calls without waiting. So the write that a read meets is nearly always its own socket's, and the read has to show it.
+With all of `peak` sent over HTTP instead, the read p99 above the floor does fall, from 83, 82 and 83 ms to 25, 26 and 24 (`10c7d4ff` against `ce9a2341`, with no change in CPU beyond the noise).
 From the popularity of the objects, we estimate that over a tenth of the reads are such. No design can bring that p99 under one commit while a socket's calls apply in the order sent.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The edge's and the host's threads take about 63% of a node's CPU in `peak`, and a request is to cost 0.7 of what it did at 0af4bc01. **The changes in this file do not get there. Together they save about 1%.**
+The edge's and the host's threads take about 63% of a node's CPU in `peak`, and a request is to cost 0.7 of what it did at 0af4bc01. **The changes in this file do not get there. By the profile they save about 1%.**
 
 ## The profile
 
@@ -37,7 +37,15 @@ Each figure is from one profile before and one after, in % of the node's CPU.
 | With tokens, a key's marker rides in the call's commit: saving it | 1.3 | 1.7 |
 | &emsp;applying it | 2.5 | 2.4 |
 
-The node makes 7% less garbage.
+The node makes 7% less garbage. **No benchmark shows a gain in CPU.** These are three runs of each version in turn, of `peak` at 20,000/s, and the later versions also have [reads from saved state](saved-reads.md).
+
+| µs a request; warm write p99 above the floor, ms | Before | After |
+|---|---|---|
+| Plain, `abbd08e5` against `b34a502c` | 267, 278, 256; 27, 31, 13 | 283, 271, 256; 35, 15, 19 |
+| With TLS and tokens | 302, 289, 287; 20, 22, 17 | 317, 299, 308; 28, 57, 102 |
+| The same, `10c7d4ff` against `ce9a2341`, which both have the single commit | 307, 286, 285; 14, 12, 12 | 282, 314, 280; 14, 13, 12 |
+
+We found no cause for the second row's loss, and the third did not repeat it. Security added 10 to 21% in `b34a502c`.
 
 **We expected more of the marker.** A keyed write with a token now makes one commit instead of two, but it still has two rows in storage and two records at the host, and those are the cost.
 One row would do if a lookup scanned all keys of that millisecond, but a client can give any number of keys one time. A mark on the lease with the latest time of any caller's key would need no row,

@@ -7,8 +7,10 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.testkit.Keys;
 import io.tenure.wire.Call;
 import io.tenure.wire.Question;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -153,6 +155,7 @@ class ColdTurnTest {
     for (int round = 0; round < 6; round++) {
       List<Integer> added = bench.world.random.ints(20, 0, 150_000).boxed().toList();
       List<Integer> removed = bench.world.random.ints(20, 0, 150_000).boxed().toList();
+      int sizeBefore = model.size();
       model.addAll(added);
       removed.forEach(model::remove);
       boolean counts = round >= 4;
@@ -168,10 +171,16 @@ class ColdTurnTest {
         bench.world.runFor(1);
       }
 
-      assertThat(bench.call(OBJECT, "size", Map.of()).asInt()).isEqualTo(model.size());
+      // A read with a key must see the unsaved write. One without may come just before it.
+      List<Result> plain = new ArrayList<>();
+      bench.send(OBJECT, "size", Map.of(), "", plain::add);
+      String key = Keys.timed(Instant.ofEpochMilli(bench.nowMillis()));
+      assertThat(bench.await(OBJECT, "size", Map.of(), key).value().toStringUtf8())
+          .isEqualTo("" + model.size());
       assertThat(all(added)).isEqualTo(added.stream().distinct().filter(model::contains).toList());
       bench.world.runFor(1000);
       assertThat(results).extracting(Result::code).containsExactly(Code.OK);
+      assertThat(plain.getFirst().value().toStringUtf8()).isIn("" + sizeBefore, "" + model.size());
       assertThat(results.getFirst().value().toStringUtf8())
           .isEqualTo("" + (counts ? model.size() : -1));
     }
