@@ -5,6 +5,7 @@ import io.tenure.api.spi.SurrogateEscapes;
 import java.net.URI;
 import java.net.http.WebSocket;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,6 @@ final class ResumingSubscription<E> implements Subscription {
       Map<String, Json> peers,
       Map<String, Json> changed,
       List<String> gone) {}
-
-  private static final Json NO_DATA = Json.parse("null");
 
   private final Caller caller;
   private final String path;
@@ -208,9 +207,10 @@ final class ResumingSubscription<E> implements Subscription {
   }
 
   private void show(int count, Map<String, Json> changed) {
-    changed.forEach((id, data) -> peers.put(id, Objects.requireNonNullElse(data, NO_DATA)));
+    peers.putAll(changed);
     if (subscriber instanceof Viewer<E> viewer) {
-      viewer.onPresence(new Presence(viewerId, count, Map.copyOf(peers)));
+      viewer.onPresence(
+          new Presence(viewerId, count, Collections.unmodifiableMap(new LinkedHashMap<>(peers))));
     }
   }
 

@@ -165,7 +165,7 @@ class PresenceTest {
 
       @Override
       public void onPresence(Presence presence) {
-        seen = presence.peers().values().stream().map(Object::toString).sorted().toList();
+        seen = presence.peers().values().stream().map(String::valueOf).sorted().toList();
       }
     }
     Name lounge = Name.fresh("lounge");
