@@ -64,7 +64,8 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
   }
 
   private FoundKey check(Request request) {
-    return keys.check(request, tenancy.recentKeys, tenancy.keyClock().getHorizonMillis());
+    long horizonMillis = Math.max(tenancy.keyClock().getHorizonMillis(), tenancy.keyClock().getRefusedUntilMillis());
+    return keys.check(request, tenancy.recentKeys, horizonMillis);
   }
 
   /** Results may be large, so a call that is not yet first is looked up only if there is room. */

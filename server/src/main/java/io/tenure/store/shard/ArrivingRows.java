@@ -110,7 +110,7 @@ record ArrivingRows(Table table, Ledger ledger) {
         .setEpoch(Math.max(theirs.getEpoch(), own.getEpoch()))
         .setArrival(transfer)
         .setReplacedMovedTo(isUpdate ? own.getReplacedMovedTo() : own.getMovedTo())
-        .setLeftByMove(own.getLeftByMove())
+        .setLeftByMove(isUpdate ? own.getLeftByMove() : lastDeparture(own))
         .build();
   }
 

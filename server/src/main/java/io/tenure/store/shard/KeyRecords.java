@@ -172,6 +172,8 @@ final class KeyRecords {
       return mark == null
           ? FoundKey.getDefaultInstance()
           : findMarked(ByteBuffer.wrap(mark).getLong(), object, key);
+    } else if (keyMillis < clock.getRefusedUntilMillis()) {
+      return FoundKey.newBuilder().setExpired(true).build();
     }
     FoundKey found = read(Rows.keyResult(keyMillis, object, key), keyMillis);
     long filedMillis = found.getRecord().getFiledMillis();
@@ -256,7 +258,7 @@ final class KeyRecords {
    * ahead, which would otherwise refuse every key until that time.
    */
   void move(KeyClock step) {
-    KeyClock.Builder next = step.toBuilder().setFirstKeyMillis(clock.getFirstKeyMillis());
+    KeyClock.Builder next = step.toBuilder().setFirstKeyMillis(clock.getFirstKeyMillis()).setRefusedUntilMillis(clock.getRefusedUntilMillis());
     if (hasForgotten(clock)) {
       next.setNowMillis(Math.max(step.getNowMillis(), clock.getNowMillis()));
       next.setHorizonMillis(Math.max(step.getHorizonMillis(), clock.getHorizonMillis()));
@@ -272,14 +274,24 @@ final class KeyRecords {
 
   /**
    * Prepares for objects from a shard with that clock. Whatever that shard has forgotten must be
-   * refused here too, so the horizon moves up to its horizon.
+   * refused here too. The horizon stays, since it may lag by hours, and moving it would drop fresh
+   * results that this shard has filed by its own clock.
    */
-  void adoptClock(KeyClock source) {
+  void adoptRefusals(KeyClock source) {
     long firstMillis = source.getFirstKeyMillis();
     if (firstMillis != 0
         && (clock.getFirstKeyMillis() == 0 || firstMillis < clock.getFirstKeyMillis())) {
       save(clock.toBuilder().setFirstKeyMillis(firstMillis));
     }
+    if (refusedUntilMillis(source) > clock.getRefusedUntilMillis()) {
+      save(clock.toBuilder().setRefusedUntilMillis(refusedUntilMillis(source)));
+    }
+  }
+
+  /** The same for a restore, which has dated all results afresh, so that the horizon may move. */
+  void adoptClock(KeyClock source) {
+    // Without its horizon, a clock of an earlier format sets nothing that such a release lacks.
+    adoptRefusals(source.toBuilder().clearHorizonMillis().build());
     if (hasForgotten(source) && source.getHorizonMillis() > clock.getHorizonMillis()) {
       move(
           clock.toBuilder()
@@ -301,6 +313,11 @@ final class KeyRecords {
     KeyRecord stored = Records.parse(KeyRecord.parser(), value);
     long filedMillis = HashedKeys.filedMillis(row.periodMillis(), stored);
     hashed.file(row.object(), row.hash(), stored, filedMillis, clock, table::put);
+  }
+
+  /** A shard with this clock refuses every UUIDv7 from before this time, for good. */
+  static long refusedUntilMillis(KeyClock clock) {
+    return Math.max(hasForgotten(clock) ? clock.getHorizonMillis() : 0, clock.getRefusedUntilMillis());
   }
 
   static boolean hasForgotten(KeyClock clock) {

@@ -149,6 +149,7 @@ public final class MovedObjects {
     if (KeyRecords.hasForgotten(other) && other.getHorizonMillis() > clock.getHorizonMillis()) {
       merged.setNowMillis(other.getNowMillis()).setHorizonMillis(other.getHorizonMillis());
     }
+    merged.setRefusedUntilMillis(Math.max(clock.getRefusedUntilMillis(), other.getRefusedUntilMillis()));
     clock = merged.build();
   }
 }

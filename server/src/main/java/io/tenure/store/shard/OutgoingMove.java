@@ -240,7 +240,7 @@ final class OutgoingMove {
     Lease lease = moves.ledger.lease(id.object());
     KeyClock clock = moves.ledger.keys.clock();
     // This shard refuses every key before its horizon, and so speaks for the others there.
-    long refusedUntilMillis = KeyRecords.hasForgotten(clock) ? clock.getHorizonMillis() : 0;
+    long refusedUntilMillis = KeyRecords.refusedUntilMillis(clock);
     // The horizon may have moved into the gap while that was sought.
     here.setGapFromMillis(Math.max(here.getGapFromMillis(), refusedUntilMillis));
     List<EarlierHome> others =

@@ -226,7 +226,7 @@ final class TransferRules {
         && !hasHeir()) {
       inTheWay = arriving.findObjectsInTheWay(piece);
       if (inTheWay.isEmpty()) {
-        adoptClock(piece);
+        adoptRefusals(piece);
         arriving.add(piece, KeyClockLag.behindAnotherShard(arrival.getClockLeadMillis()));
         TransferState.Builder next = state().toBuilder();
         next.getArrivalBuilder()
@@ -245,22 +245,28 @@ final class TransferRules {
         || !ShareTables.mayAccept(shard, ledger.shares.table(), first.getLineageList())) {
       return;
     }
-    long sourceMillis = adoptClock(first).getNowMillis();
-    long leadMillis = sourceMillis == 0 ? 0 : ledger.keys.clock().getNowMillis() - sourceMillis;
+    long sourceMillis = adoptRefusals(first).getNowMillis();
+    long leadMillis = sourceMillis == 0 ? 0 : leadMillisOver(sourceMillis);
     ArrivalRecord.Builder arrival =
         ArrivalRecord.newBuilder()
             .setTransfer(first.getTransfer())
             .setFromShard(first.getFromShard())
             .addAllLineage(first.getLineageList())
             .setPieces(1)
-            .setClockLeadMillis(Math.max(0, leadMillis));
+            .setClockLeadMillis(leadMillis);
     save(state().toBuilder().setLastArrival(first.getTransfer()).setArrival(arrival));
   }
 
+  /** Key clocks move in steps, so one that seems only a little behind may not be behind at all. */
+  private long leadMillisOver(long sourceMillis) {
+    KeyClock own = ledger.keys.clock();
+    return Math.clamp(0L, own.getNowMillis() - sourceMillis, KeyClockKeeper.latestNextMillis(own) - sourceMillis);
+  }
+
   /** A key that the source has forgotten must be refused here too. */
-  private KeyClock adoptClock(TransferPiece piece) {
+  private KeyClock adoptRefusals(TransferPiece piece) {
     KeyClock theirs = Records.parse(KeyClock.parser(), piece.getKeyClock());
-    ledger.keys.adoptClock(theirs);
+    ledger.keys.adoptRefusals(theirs);
     return theirs;
   }
 

@@ -1,0 +1,115 @@
+package io.tenure.store.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.store.kv.MemoryTable;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Formats;
+import io.tenure.wire.KeyClock;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Lease;
+import io.tenure.wire.RowChange;
+import io.tenure.wire.ShareTable;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.TransferCommand;
+import io.tenure.wire.TransferPiece;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Shares arrive in a shard whose key clock is a day behind, as after a long stop. */
+class ArrivalTest {
+  private static final String OBJECT = "counter/x";
+  private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+  private static final long OWN_MILLIS = 1_800_000_000_000L;
+  private static final long SOURCE_MILLIS = OWN_MILLIS + 24 * HOUR_MILLIS;
+  private static final String FORGOTTEN_KEY = timedKey(SOURCE_MILLIS - HOUR_MILLIS - 1);
+
+  private final MemoryTable table = new MemoryTable();
+  private final Ledger ledger = new Ledger(table, Contents.EVENTS_KEPT, () -> 1 << 20);
+
+  ArrivalTest() {
+    ledger.keys.useFormat(Formats.THIRD);
+    ledger.keys.move(clockAt(OWN_MILLIS).build());
+  }
+
+  @Test
+  void shardHasAFreshResultOfItsOwn_thatIsKept() {
+    ledger.keys.add(OBJECT, KeyRecord.newBuilder().setKey("order-7").build(), Lease.newBuilder());
+
+    beginArrival();
+
+    assertThat(ledger.keys.find(OBJECT, "order-7").hasRecord()).isTrue();
+  }
+
+  @Test
+  void resultsArrive_theyAreDatedBackByAlmostTheWholeLag() {
+    beginArrival();
+
+    assertThat(Duration.ofMillis(-ledger.transfers.state().getArrival().getClockLeadMillis()))
+        .isBetween(Duration.ofDays(1).minusMinutes(2), Duration.ofDays(1));
+  }
+
+  @Test
+  void sourceHasForgottenAKey_itIsRefused_alsoAfterTheClocksNextStep() {
+    beginArrival();
+
+    ledger.keys.move(clockAt(OWN_MILLIS + 1000).build());
+
+    assertThat(ledger.keys.find(OBJECT, FORGOTTEN_KEY).getExpired()).isTrue();
+    assertThat(ledger.keys.find(OBJECT, timedKey(SOURCE_MILLIS - HOUR_MILLIS)).getExpired()).isFalse();
+  }
+
+  @Test
+  void sourceHasForgottenAKey_itIsRefusedAfterARestoreToo() {
+    beginArrival();
+    var backup = new MovedObjects();
+    backup.note(1, ExportPage.newBuilder().setKeyClock(ledger.keys.clock().toByteString()).build());
+    var restored = new Ledger(new MemoryTable(), Contents.EVENTS_KEPT, () -> 1 << 20);
+
+    restored.importer.add(ExportPage.newBuilder().setKeyClock(backup.keyClock()).build());
+
+    assertThat(restored.keys.find(OBJECT, FORGOTTEN_KEY).getExpired()).isTrue();
+  }
+
+  /** A record from before format 3 is ranked by its count of moves, which an arrival raises. */
+  @Test
+  void arrivalOverAnOldForwardIsUndone_aLaterForwardStillOutranksThat() {
+    ledger.leases.put(OBJECT, Lease.newBuilder().setMovedTo(7).setMoves(1).build());
+    beginArrival();
+    var rows = new ArrivingRows(table, ledger);
+    bring(rows, Lease.newBuilder().setSequence(1).setMoves(4));
+    rows.remove(Rows.lease(OBJECT));
+
+    bring(rows, Lease.newBuilder().setMovedTo(8).setMoves(3));
+
+    assertThat(ledger.leases.of(OBJECT).getMovedTo()).isEqualTo(8);
+  }
+
+  private void beginArrival() {
+    KeyClock source = clockAt(SOURCE_MILLIS).setFirstKeyMillis(SOURCE_MILLIS - 2 * HOUR_MILLIS).build();
+    TransferPiece.Builder first =
+        TransferPiece.newBuilder()
+            .setTransfer(1)
+            .setNumber(1)
+            .setFromShard(2)
+            .setKeyClock(source.toByteString())
+            .addAllLineage(ShareTables.lineageOf(2, ShareTable.getDefaultInstance(), ShareTables.all()));
+    ledger.transfers.apply(1, TransferCommand.newBuilder().setPiece(first).build());
+    ledger.commit(1);
+  }
+
+  private static void bring(ArrivingRows rows, Lease.Builder lease) {
+    RowChange.Builder row =
+        RowChange.newBuilder().setKey(ByteString.copyFrom(Rows.lease(OBJECT))).setValue(lease.build().toByteString());
+    rows.add(TransferPiece.newBuilder().setTransfer(1).addRows(row).build(), KeyClockLag.behindAnotherShard(0));
+  }
+
+  private static KeyClock.Builder clockAt(long millis) {
+    return KeyClock.newBuilder().setNowMillis(millis).setHorizonMillis(millis - HOUR_MILLIS).setWindowMillis(HOUR_MILLIS);
+  }
+
+  private static String timedKey(long millis) {
+    return "%08x-%04x-7000-8000-000000000000".formatted(millis >> 16, millis & 0xffff);
+  }
+}
