@@ -61,6 +61,7 @@ final class SocketWriter {
 
   private long backlogBytes;
   private long sentBytes;
+  private boolean waitsBehindCrowd;
   private boolean closing;
 
   /** Writes through {@code wire} go straight to the socket. */
@@ -72,8 +73,10 @@ final class SocketWriter {
   }
 
   /** A whole frame whose text is the start, the JSON value, and a closing brace. */
-  static ByteBuffer frame(String start, byte[] json) {
-    return begin(start, json.length, json.length + 1).put(json).put((byte) '}').flip();
+  static ByteBuffer frame(String start, ByteString json) {
+    ByteBuffer frame = begin(start, json.size(), json.size() + 1);
+    json.copyTo(frame);
+    return frame.put((byte) '}').flip();
   }
 
   /** A frame up to its JSON value, in a buffer with room for so much more. */
@@ -154,7 +157,7 @@ final class SocketWriter {
   /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
   boolean write(String start, ByteString json) {
     if (json.size() <= Holdings.COPIED_BYTES) {
-      writeAnySize(frame(start, json.toByteArray()));
+      writeAnySize(frame(start, json));
       return true;
     }
     if (isOpenForMore()) {
@@ -188,7 +191,7 @@ final class SocketWriter {
         closeAsTooSlow();
       } else if (wire.channel().isActive()) {
         owed = new ArrayList<>(2);
-        flusher.add(this);
+        waitsBehindCrowd = flusher.add(this);
       }
     }
     return owed != null && !closing;
@@ -198,7 +201,20 @@ final class SocketWriter {
     close(WebSocketCloseStatus.TRY_AGAIN_LATER, "reading too slowly; resume with ?after=");
   }
 
+  boolean waitsBehindCrowd() {
+    return waitsBehindCrowd;
+  }
+
+  /** What has been written is not to wait until a big room has been flushed. */
+  void hurry() {
+    if (waitsBehindCrowd) {
+      waitsBehindCrowd = false;
+      flusher.hurry(this);
+    }
+  }
+
   void flush() {
+    waitsBehindCrowd = false;
     if (owed != null) {
       List<ByteBuffer> frames = owed;
       owed = null;
@@ -235,7 +251,7 @@ final class SocketWriter {
     int bytes = sizeOf(frames);
     ByteBuf copy = wire.alloc().ioBuffer(bytes);
     for (ByteBuffer frame : frames) {
-      copy.writeBytes(frame.duplicate());
+      copy.writeBytes(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
     }
     backlogBytes += bytes;
     holding.addUnsent(bytes);

@@ -60,6 +60,20 @@ public enum PlantedBug {
   /** A key's result is not looked for in the shards that its object has left. */
   MOVE_FORGETS_KEYS("host/idempotency/KeyCheck.java", "lease.getEarlierHomesList()", "List.of()"),
 
+  /** The saved state lacks the commits of the latest batch that was acknowledged. */
+  SAVED_STATE_LAGS(
+      "host/object/SavedState.java",
+      "!unsaved.isEmpty() && unsaved.element().batch() <=",
+      "!unsaved.isEmpty() && unsaved.element().batch() <"),
+
+  READ_PASSES_OWN_WRITE("edge/rooms/SocketCalls.java", "call.seat.openCalls > 1", "false"),
+
+  /** A read passes over the commit in which a callee applies an acknowledged transaction. */
+  READ_PASSES_VERDICT(
+      "host/object/SavedState.java", "isPlain ? awaitedBatch : batch", "awaitedBatch"),
+
+  STORED_STATE_SHOWN_AT_ONCE("admin/Envoy.java", "ReadLag.LONGEST_NANOS", "0"),
+
   /** A transfer of shares ends while hosts still run some of their objects. */
   TRANSFER_BEFORE_RELEASE("store/shard/OutgoingTransfer.java", "held.isEmpty() && ", ""),
 
@@ -131,7 +145,10 @@ public enum PlantedBug {
   /** Any host may read a generated name as unwritten, while its heir may be starting it. */
   TRIAL_IGNORES_HEIR("store/shard/UnusedNames.java", "trial.getShard() == shard && heir.getId() == trial.getTenancy()", "true"),
   /** An heir reads a generated name as unwritten, although it has just started that object. */
-  TRIAL_BESIDE_OWN_OBJECT("host/object/Trials.java", "shards.apply(home).runs(object)", "false"),
+  TRIAL_BESIDE_OWN_OBJECT(
+      "host/lease/ShardClient.java",
+      "boolean runs(String object) {",
+      "boolean runs(String object) { if (true) return false;"),
   /** A receiver takes a copy of a message for a new one. */
   MESSAGE_APPLIED_AGAIN(
       "host/outbox/IncomingMessage.java",
