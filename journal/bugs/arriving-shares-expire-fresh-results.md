@@ -11,6 +11,6 @@ Arriving results are dated back by the lag, less a margin, so that they do not o
 ## Forwards in a circle
 
 Forwarding records from before format 3 do not say which move made them, so a merge ranks them by their count of moves. An aborted move back to a shard raises that count, and the older of two records could then win.
-That needs an object which has left two shards of one region, and is then sent to the first again. It cannot happen: a move's target is chosen by rendezvous hashing, the first shard had already lost to the second, and earlier releases removed no shard.
+That needs an object which has left two shards of one region, and is then sent to the first again. Earlier releases could not do that: a move's target is chosen by rendezvous hashing, the first shard had already lost to the second, and no shard was ever removed.
 
-An aborted *transfer* did raise the count in that way. The target now notes the record's rank when it replaces it.
+Once shares move, a transfer or a single move can be aimed at any shard of the region. So both now note an old record's rank before they raise its count.

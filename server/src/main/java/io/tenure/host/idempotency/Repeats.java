@@ -64,7 +64,8 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
   }
 
   private FoundKey check(Request request) {
-    long horizonMillis = Math.max(tenancy.keyClock().getHorizonMillis(), tenancy.keyClock().getRefusedUntilMillis());
+    long horizonMillis =
+        Math.max(tenancy.keyClock().getHorizonMillis(), tenancy.keyClock().getRefusedUntilMillis());
     return keys.check(request, tenancy.recentKeys, horizonMillis);
   }
 

@@ -91,7 +91,7 @@ public final class Trials {
   private void read(Request request) {
     String object = request.call.getObject();
     int home = shardOfGenerated(object);
-    if (home != 0 && runsHere(object, home)) {
+    if (home != 0 && shards.apply(home).runs(object)) {
       found.accept(request, home);
     } else {
       namesOnTrial.add(object);
@@ -103,14 +103,10 @@ public final class Trials {
   TrialLease.Builder tenancyFor(String object) {
     int home = shardOfGenerated(object);
     // The map may have changed since the read began, and now name a shard where the object runs.
-    boolean isKeptApart = home != 0 && !runsHere(object, home);
+    boolean isKeptApart = home != 0 && !shards.apply(home).runs(object);
     return TrialLease.newBuilder()
         .setShard(home)
         .setTenancy(isKeptApart ? shards.apply(home).tenancyId() : 0);
-  }
-
-  private boolean runsHere(String object, int home) {
-    return shards.apply(home).runs(object);
   }
 
   /** Gives 0 for any other name. */

@@ -258,7 +258,10 @@ final class KeyRecords {
    * ahead, which would otherwise refuse every key until that time.
    */
   void move(KeyClock step) {
-    KeyClock.Builder next = step.toBuilder().setFirstKeyMillis(clock.getFirstKeyMillis()).setRefusedUntilMillis(clock.getRefusedUntilMillis());
+    KeyClock.Builder next =
+        step.toBuilder()
+            .setFirstKeyMillis(clock.getFirstKeyMillis())
+            .setRefusedUntilMillis(clock.getRefusedUntilMillis());
     if (hasForgotten(clock)) {
       next.setNowMillis(Math.max(step.getNowMillis(), clock.getNowMillis()));
       next.setHorizonMillis(Math.max(step.getHorizonMillis(), clock.getHorizonMillis()));
@@ -317,7 +320,8 @@ final class KeyRecords {
 
   /** A shard with this clock refuses every UUIDv7 from before this time, for good. */
   static long refusedUntilMillis(KeyClock clock) {
-    return Math.max(hasForgotten(clock) ? clock.getHorizonMillis() : 0, clock.getRefusedUntilMillis());
+    return Math.max(
+        hasForgotten(clock) ? clock.getHorizonMillis() : 0, clock.getRefusedUntilMillis());
   }
 
   static boolean hasForgotten(KeyClock clock) {

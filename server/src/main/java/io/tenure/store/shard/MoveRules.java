@@ -127,6 +127,10 @@ final class MoveRules {
         || (wouldBegin && ledger.transfers.isLeaving(object))) {
       return;
     }
+    if (numbersForwards && lease.getMovedTo() != 0 && lease.getLeftByMove() == 0) {
+      // A forward of an earlier format is ranked by its count of moves, which this may raise.
+      lease = lease.toBuilder().setLeftByMove(lease.getMoves()).build();
+    }
     switch (command.getKindCase()) {
       case REQUEST -> begin(object, lease, command.getRequest());
       case STEP -> take(object, lease, command.getStep());

@@ -149,7 +149,8 @@ public final class MovedObjects {
     if (KeyRecords.hasForgotten(other) && other.getHorizonMillis() > clock.getHorizonMillis()) {
       merged.setNowMillis(other.getNowMillis()).setHorizonMillis(other.getHorizonMillis());
     }
-    merged.setRefusedUntilMillis(Math.max(clock.getRefusedUntilMillis(), other.getRefusedUntilMillis()));
+    merged.setRefusedUntilMillis(
+        Math.max(clock.getRefusedUntilMillis(), other.getRefusedUntilMillis()));
     clock = merged.build();
   }
 }

@@ -260,7 +260,8 @@ final class TransferRules {
   /** Key clocks move in steps, so one that seems only a little behind may not be behind at all. */
   private long leadMillisOver(long sourceMillis) {
     KeyClock own = ledger.keys.clock();
-    return Math.clamp(0L, own.getNowMillis() - sourceMillis, KeyClockKeeper.latestNextMillis(own) - sourceMillis);
+    return Math.clamp(
+        0L, own.getNowMillis() - sourceMillis, KeyClockKeeper.latestNextMillis(own) - sourceMillis);
   }
 
   /** A key that the source has forgotten must be refused here too. */

@@ -9,6 +9,8 @@ import io.tenure.wire.Formats;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
+import io.tenure.wire.MoveCommand;
+import io.tenure.wire.MoveVerdict;
 import io.tenure.wire.RowChange;
 import io.tenure.wire.ShareTable;
 import io.tenure.wire.ShareTables;
@@ -57,7 +59,8 @@ class ArrivalTest {
     ledger.keys.move(clockAt(OWN_MILLIS + 1000).build());
 
     assertThat(ledger.keys.find(OBJECT, FORGOTTEN_KEY).getExpired()).isTrue();
-    assertThat(ledger.keys.find(OBJECT, timedKey(SOURCE_MILLIS - HOUR_MILLIS)).getExpired()).isFalse();
+    assertThat(ledger.keys.find(OBJECT, timedKey(SOURCE_MILLIS - HOUR_MILLIS)).getExpired())
+        .isFalse();
   }
 
   @Test
@@ -86,27 +89,49 @@ class ArrivalTest {
     assertThat(ledger.leases.of(OBJECT).getMovedTo()).isEqualTo(8);
   }
 
+  @Test
+  void moveBackOverAnOldForwardIsAborted_aLaterForwardStillOutranksThat() {
+    ledger.leases.put(OBJECT, Lease.newBuilder().setMovedTo(7).setMoves(1).build());
+    ledger.moves.useFormat(Formats.THIRD);
+    var aborted = MoveVerdict.newBuilder().setMove(4);
+    ledger.moves.apply(MoveCommand.newBuilder().setObject(OBJECT).setVerdict(aborted).build());
+    beginArrival();
+
+    bring(new ArrivingRows(table, ledger), Lease.newBuilder().setMovedTo(8).setMoves(3));
+
+    assertThat(ledger.leases.of(OBJECT).getMovedTo()).isEqualTo(8);
+  }
+
   private void beginArrival() {
-    KeyClock source = clockAt(SOURCE_MILLIS).setFirstKeyMillis(SOURCE_MILLIS - 2 * HOUR_MILLIS).build();
+    KeyClock source =
+        clockAt(SOURCE_MILLIS).setFirstKeyMillis(SOURCE_MILLIS - 2 * HOUR_MILLIS).build();
     TransferPiece.Builder first =
         TransferPiece.newBuilder()
             .setTransfer(1)
             .setNumber(1)
             .setFromShard(2)
             .setKeyClock(source.toByteString())
-            .addAllLineage(ShareTables.lineageOf(2, ShareTable.getDefaultInstance(), ShareTables.all()));
+            .addAllLineage(
+                ShareTables.lineageOf(2, ShareTable.getDefaultInstance(), ShareTables.all()));
     ledger.transfers.apply(1, TransferCommand.newBuilder().setPiece(first).build());
     ledger.commit(1);
   }
 
   private static void bring(ArrivingRows rows, Lease.Builder lease) {
     RowChange.Builder row =
-        RowChange.newBuilder().setKey(ByteString.copyFrom(Rows.lease(OBJECT))).setValue(lease.build().toByteString());
-    rows.add(TransferPiece.newBuilder().setTransfer(1).addRows(row).build(), KeyClockLag.behindAnotherShard(0));
+        RowChange.newBuilder()
+            .setKey(ByteString.copyFrom(Rows.lease(OBJECT)))
+            .setValue(lease.build().toByteString());
+    rows.add(
+        TransferPiece.newBuilder().setTransfer(1).addRows(row).build(),
+        KeyClockLag.behindAnotherShard(0));
   }
 
   private static KeyClock.Builder clockAt(long millis) {
-    return KeyClock.newBuilder().setNowMillis(millis).setHorizonMillis(millis - HOUR_MILLIS).setWindowMillis(HOUR_MILLIS);
+    return KeyClock.newBuilder()
+        .setNowMillis(millis)
+        .setHorizonMillis(millis - HOUR_MILLIS)
+        .setWindowMillis(HOUR_MILLIS);
   }
 
   private static String timedKey(long millis) {

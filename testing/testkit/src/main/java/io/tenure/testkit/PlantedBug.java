@@ -143,7 +143,7 @@ public enum PlantedBug {
   /** A share also covers the leases that living hosts hold. */
   SHARE_COVERS_HELD_LEASE("store/shard/Heirs.java", ": isOrphan(lease))", ": true)"),
   /** Any host may read a generated name as unwritten, while its heir may be starting it. */
-  TRIAL_IGNORES_HEIR("store/shard/UnusedNames.java", "trial.getShard() == shard && heir.getId() == trial.getTenancy()", "true"),
+  TRIAL_IGNORES_HEIR("store/shard/UnusedNames.java", "heir.getId() == trial.getTenancy()", "true"),
   /** An heir reads a generated name as unwritten, although it has just started that object. */
   TRIAL_BESIDE_OWN_OBJECT(
       "host/lease/ShardClient.java",
