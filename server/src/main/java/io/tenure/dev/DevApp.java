@@ -52,7 +52,7 @@ final class DevApp {
     for (Path jar : jars) {
       Preflight.checkJar(jar);
     }
-    DevDeploys.copiesOf(distinctJars(), folder)
+    DevDeploys.copiesOf(DevDeploys.withLibraries(distinctJars()), folder)
         .forEach(jar -> Collections.addAll(flags, "--app", jar.toString()));
     if (isUsersOwn()) {
       // The copies never change, so this is for the configuration.

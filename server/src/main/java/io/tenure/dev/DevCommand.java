@@ -169,9 +169,13 @@ public final class DevCommand implements Callable<Integer> {
     var deploys = new DevDeploys(app.distinctJars(), commands, out);
     processes.start(commands);
     processes.awaitReady(new DevFounding(commands));
-    if (app.isUsersOwn()
-        && !commands.flags(commands.nodes().getFirst()).contains("--await-restore")) {
-      deploys.catchUp();
+    Optional<String> replacement = Optional.empty();
+    if (!commands.flags(commands.nodes().getFirst()).contains("--await-restore")) {
+      if (app.isUsersOwn()) {
+        deploys.catchUp();
+      } else if (!folder.isFirstStart()) {
+        replacement = deploys.replacementOfQuillroom();
+      }
     }
     var announcement = new Announcement(folder, processes.all(), commands.roundTrips());
     served = true;
@@ -180,7 +184,8 @@ public final class DevCommand implements Callable<Integer> {
     }
     folder.publish(announcement.json());
     demo.ifPresent(page -> page.start(new FaultInjector(processes, commands)));
-    String advice = app.advice(commands.nodes().getFirst(), demo.map(DemoServer::url));
+    String advice =
+        replacement.orElse(app.advice(commands.nodes().getFirst(), demo.map(DemoServer::url)));
     if (awaitsRestore) {
       advice =
           "If it is new, it serves nothing until you run\n\n  ./tenure restore PLACE --url %s\n"

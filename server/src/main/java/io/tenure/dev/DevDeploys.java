@@ -7,6 +7,7 @@ import io.tenure.code.Signer;
 import io.tenure.code.command.Deployer;
 import io.tenure.code.command.EdgeClient;
 import io.tenure.code.local.JarBundles;
+import io.tenure.runtime.loading.ClassPath;
 import io.tenure.security.certificates.DeployKeys;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,7 +23,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +42,7 @@ final class DevDeploys {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final List<Path> jars;
+  private final List<Path> copies;
   private final NodeCommands commands;
   private final PrintWriter out;
   private final Path lastBuildFile;
@@ -55,10 +60,28 @@ final class DevDeploys {
     this.lastBuildFile = commands.folder().path().resolve("dev.build");
     this.handledStamps = stamps();
     commands.nodes().stream().filter(node -> node.has("edge")).forEach(edges::add);
-    List<Path> copies = copiesOf(jars, commands.folder());
-    for (int i = 0; i < jars.size(); i++) {
+    List<Path> all = withLibraries(jars);
+    this.copies = copiesOf(all, commands.folder());
+    for (int i = 0; i < all.size(); i++) {
       Files.createDirectories(copies.get(i).getParent());
-      Files.copy(jars.get(i), copies.get(i), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(all.get(i), copies.get(i), StandardCopyOption.REPLACE_EXISTING);
+    }
+  }
+
+  /** Adds the files that manifests name, since those would not lie beside a copy or a bundle. */
+  static List<Path> withLibraries(List<Path> jars) {
+    Set<Path> all = new LinkedHashSet<>();
+    jars.forEach(jar -> addWithLibraries(jar, all));
+    return List.copyOf(all);
+  }
+
+  private static void addWithLibraries(Path jar, Set<Path> all) {
+    try {
+      if (all.add(jar)) {
+        ClassPath.filesNamedBy(jar).forEach(library -> addWithLibraries(library, all));
+      }
+    } catch (IOException _) {
+      // The hosts will say what is wrong with this file.
     }
   }
 
@@ -70,7 +93,7 @@ final class DevDeploys {
 
   /** Call this once the cluster serves. It returns when the cluster runs the right build. */
   void catchUp() throws CannotStart, IOException {
-    String build = digestOf(copiesOf(jars, commands.folder()));
+    String build = digestOf(copies);
     if (Files.exists(lastBuildFile) && Files.readString(lastBuildFile).equals(build)) {
       return;
     }
@@ -82,6 +105,24 @@ final class DevDeploys {
       }
     } catch (CodeRefused | EdgeClient.NoAnswer | GeneralSecurityException e) {
       throw new CannotStart("cannot deploy %s: %s".formatted(jars, e.getMessage()));
+    }
+  }
+
+  /** Says so if a deploy to this folder's cluster has taken the place of Quillroom. */
+  Optional<String> replacementOfQuillroom() throws CannotStart, IOException {
+    try (EdgeClient edge = connect()) {
+      return Optional.of(deployerAt(edge).present())
+          .filter(present -> !Bundles.isOwnJars(present.getBase()))
+          .map(Deployments::describe)
+          .map(
+              """
+              Instead of its own Quillroom, this cluster runs %s.
+              ./tenure deploy --rollback goes back one version, and another --data starts afresh.
+              """
+                  ::formatted);
+    } catch (CodeRefused | EdgeClient.NoAnswer | GeneralSecurityException _) {
+      // A remark is not worth failing the start for.
+      return Optional.empty();
     }
   }
 
@@ -113,8 +154,9 @@ final class DevDeploys {
   }
 
   private void deploy(EdgeClient edge) throws IOException, GeneralSecurityException {
-    String build = digestOf(jars);
-    Deployer.Done done = deployerAt(edge).deploy(JarBundles.pack(jars), Deployments.ALL_NAMES);
+    List<Path> all = withLibraries(jars);
+    String build = digestOf(all);
+    Deployer.Done done = deployerAt(edge).deploy(JarBundles.pack(all), Deployments.ALL_NAMES);
     Files.writeString(lastBuildFile, build);
     done.hosts()
         .forEach(

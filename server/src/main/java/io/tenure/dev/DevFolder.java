@@ -111,6 +111,10 @@ final class DevFolder {
     }
   }
 
+  boolean isFirstStart() {
+    return !madeByFirstStart.isEmpty();
+  }
+
   /** Removes a cluster that never served, so that the next try is free to differ. Logs stay. */
   void undoFirstStart() throws IOException {
     for (Path made : madeByFirstStart) {

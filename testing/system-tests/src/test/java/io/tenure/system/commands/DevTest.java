@@ -28,6 +28,14 @@ class DevTest {
     Name counter = Name.fresh("counter");
     try (Cluster first = Clusters.start("dev-twice")) {
       first.edge("a").send(add(counter, 5)).value();
+      List<String> deploy =
+          List.of(
+              "deploy",
+              "examples/quillroom/target/quillroom.jar",
+              "--url=" + first.edge("a").url());
+      try (Program command = Program.tenure(first.folder().resolve("deploy.log"), deploy)) {
+        assertThat(command.awaitExit()).isZero();
+      }
       first.node("b-node-1").freeze();
 
       Signals.send("TERM", first.dev().handle());
@@ -38,6 +46,8 @@ class DevTest {
       try (Cluster second = Clusters.startIn(first.folder())) {
         assertThat(second.edge("a")).isNotEqualTo(first.edge("a"));
         assertJson(second.edge("c").send(add(counter, 1)).value(), "6");
+        Patience.await("the remark on the deployed code")
+            .until(() -> second.dev().output().contains("this cluster runs deployment 1"));
       }
     }
   }
