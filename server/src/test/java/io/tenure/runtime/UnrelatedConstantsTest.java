@@ -37,13 +37,29 @@ class UnrelatedConstantsTest {
   void constantsOfOneNameLookAlike_eachComesBackAsItself(@TempDir Path folder) throws IOException {
     Path jar = Jars.compile(folder, "App", SOURCE, "-parameters");
     for (String method : List.of("paint", "ink", "mix")) {
-      var writer = new TestObject(Application.load(List.of(jar)).type("painter").orElseThrow());
+      var writer = painterOf(jar);
       writer.call(method);
-      var reader = new TestObject(Application.load(List.of(jar)).type("painter").orElseThrow());
+      var reader = painterOf(jar);
       reader.state = writer.state;
 
       assertThat(reader.call("which")).contains(method);
     }
+  }
+
+  @Test
+  void anotherNameOfTheConstantIsGoneInTheNextJar_itStillComesBackAsItself(@TempDir Path folder)
+      throws IOException {
+    String alias = "} class Defaults { static final Colour PEN = Paints.RED;";
+    var writer = painterOf(Jars.compile(folder, "App", SOURCE + alias));
+    writer.call("paint");
+    var reader = painterOf(Jars.compile(folder, "App", SOURCE));
+    reader.state = writer.state;
+
+    assertThat(reader.call("which")).contains("paint");
+  }
+
+  private static TestObject painterOf(Path jar) {
+    return new TestObject(Application.load(List.of(jar)).type("painter").orElseThrow());
   }
 
   public static final class Ruler extends DurableObject {

@@ -78,6 +78,24 @@ public final class ClassFiles {
                         && code.get(at - 3) instanceof NewObjectInstruction);
   }
 
+  /** Whether a static field is initialised with the value of another one. */
+  static boolean isAlias(Field field) {
+    List<Instruction> code =
+        modelOf(field.getDeclaringClass()).stream()
+            .flatMap(type -> type.methods().stream())
+            .filter(method -> method.methodName().equalsString("<clinit>"))
+            .flatMap(method -> instructionsOf(method).stream())
+            .filter(each -> each.opcode() != Opcode.CHECKCAST)
+            .toList();
+    return IntStream.range(1, code.size())
+        .anyMatch(
+            at ->
+                code.get(at - 1).opcode() == Opcode.GETSTATIC
+                    && code.get(at) instanceof FieldInstruction put
+                    && put.opcode() == Opcode.PUTSTATIC
+                    && put.name().equalsString(field.getName()));
+  }
+
   /** Whether the class's code names a method of this name and descriptor, in whichever class. */
   public static boolean refersToMethod(Class<?> type, String name, String descriptor) {
     return modelOf(type).stream()

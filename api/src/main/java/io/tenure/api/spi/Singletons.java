@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.util.ClassUtil;
@@ -341,6 +342,20 @@ public final class Singletons {
     if (hasOnlyFinalMembers(type) && !hasEquals(type)) {
       ConstantOwners.of(type, lineageOf(type)).forEach(owners::add);
     }
+    // An alias such as Settings.DEFAULT is the likeliest to change in the next version, so it comes
+    // last, and a value is stored under the name that it was made with.
+    Map<Boolean, List<Field>> byBeingAlias =
+        holdersIn(owners, type)
+            .collect(
+                Collectors.partitioningBy(
+                    field ->
+                        !relatives.contains(field.getDeclaringClass())
+                            && ClassFiles.isAlias(field)));
+    return Stream.concat(byBeingAlias.get(false).stream(), byBeingAlias.get(true).stream())
+        .toList();
+  }
+
+  private static Stream<Field> holdersIn(Set<Class<?>> owners, Class<?> type) {
     return owners.stream()
         .filter(owner -> !ClassUtil.isJDKClass(owner))
         .flatMap(Singletons::fieldsOf)
@@ -355,8 +370,7 @@ public final class Singletons {
                 !ClassUtil.isJDKClass(field.getType())
                     || field.getDeclaringClass() == type
                     || MEMBERS.get(type).isEmpty())
-        .filter(Field::trySetAccessible)
-        .toList();
+        .filter(Field::trySetAccessible);
   }
 
   private static Stream<Field> fieldsOf(Class<?> owner) {
