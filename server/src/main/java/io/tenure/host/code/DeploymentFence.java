@@ -103,11 +103,19 @@ public final class DeploymentFence {
 
   /** Call this before anything else acts on the result. */
   public void heard(BatchResult result) {
+    int shard = result.getShard();
     if (result.hasDeploymentMark()) {
-      heard(result.getShard(), result.getDeploymentMark());
-    } else {
+      heard(shard, result.getDeploymentMark());
+    } else if (!context.layout().hasFormat(Formats.THIRD)) {
       // A shard that is older than the format is older than every deploy, and none can miss it.
-      heard(result.getShard(), context.layout().hasFormat(Formats.THIRD) ? UNMARKED : 0);
+      heard(shard, 0);
+    } else if (!(marks.get(shard) instanceof Mark mark && mark.number != UNMARKED)) {
+      heard(shard, UNMARKED);
+    } else if (!mark.isBeingRaised) {
+      // The upgrade has just ended. Later hosts would take the shard for new, and need the
+      // registry.
+      mark.isBeingRaised = true;
+      raise(shard, mark);
     }
   }
 
@@ -197,11 +205,11 @@ public final class DeploymentFence {
             });
   }
 
-  /** Notes the deployment in each call, so that new code never calls a callee's older code. */
+  /** Notes the deployment in each call and message, so that new code never reaches older code. */
   public CallRouter stamping(CallRouter router) {
     return (call, maySend, then) -> {
       long deployment = code.present().deployment();
-      if (deployment == 0 || call.getOrigin().hasEnvelope() || Methods.isSignal(call.getMethod())) {
+      if (deployment == 0 || Methods.isSignal(call.getMethod())) {
         router.route(call, maySend, then);
       } else {
         ObjectOrigin.Builder origin = call.getOrigin().toBuilder().setDeployment(deployment);
