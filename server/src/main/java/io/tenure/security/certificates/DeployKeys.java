@@ -30,6 +30,7 @@ public final class DeployKeys {
         throw new IOException(each + " exists already");
       }
     }
+    Files.createDirectories(file.toAbsolutePath().getParent());
     KeyPair pair = KeyPairGenerator.getInstance(ALGORITHM).generateKeyPair();
     PemFiles.write(file, List.of(pair.getPrivate()));
     PemFiles.write(publicFileOf(file), List.of(pair.getPublic()));
