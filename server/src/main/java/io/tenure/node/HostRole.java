@@ -13,6 +13,7 @@ import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
+import io.tenure.host.ResultRouter;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.net.Mailbox;
@@ -68,6 +69,7 @@ final class HostRole {
     var buffers = HostBudgets.ofHeap();
     var hints = new Hints(HINTS);
     var laneBudgets = Budgets.ofHeap();
+    var results = new ResultRouter(threads);
     var rollCall = new RollCall(threads);
     loops = new HostLoops("host", threads);
     for (int i = 0; i < threads; i++) {
@@ -96,6 +98,7 @@ final class HostRole {
               address,
               loop,
               tagged(wiring.meters, number),
+              outbox -> results.watch(number, outbox),
               context ->
                   new Host(
                       context,
@@ -135,7 +138,7 @@ final class HostRole {
               () -> it.host().standAside(repair.impairment().isPresent() || it.host().lacksCode()));
     }
     wiring.transport.register(
-        address, new HostDispatcher(running.stream().map(Running::mailbox).toList()));
+        address, new HostDispatcher(running.stream().map(Running::mailbox).toList(), results));
   }
 
   Optional<String> obstacle() {

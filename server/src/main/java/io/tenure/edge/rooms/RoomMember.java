@@ -32,6 +32,12 @@ public final class RoomMember {
   /** Its latest call that may write, and has been sent, by the room's count of calls. */
   long lastWriteSent;
 
+  /** Its calls that have been admitted, and are not yet answered. */
+  int openCalls;
+
+  /** One of its calls has ended with an unknown outcome, and so may be being saved at any time. */
+  boolean hasCallInDoubt;
+
   /** Its read that is waiting to share a call, or null. */
   Invocation gatheringRead;
 
@@ -52,6 +58,11 @@ public final class RoomMember {
   /** How others in the room, and the object, know it. */
   public String id() {
     return SocketIds.format(id);
+  }
+
+  /** How many of this lane's sockets get the room's events. */
+  public int roomSize() {
+    return room.feed.size();
   }
 
   boolean mayWrite() {

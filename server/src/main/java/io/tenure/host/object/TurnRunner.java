@@ -59,6 +59,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** Null until the claim has been granted. */
   private LiveObject live;
 
+  /** Null unless reads have lately met unsaved writes. */
+  SavedState savedState;
+
   private EventRateLimiter eventRate;
   private Phase phase = Phase.READY;
 
@@ -92,7 +95,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** Whether a new one would do as well. */
   boolean isSpent() {
-    return waiting.isEmpty() && waiting.pressure() == 0 && eventRate == null;
+    return waiting.isEmpty() && waiting.pressure() == 0 && eventRate == null && savedState == null;
   }
 
   /** The first waiting call is running, or waits for something that it has asked for. */
@@ -203,7 +206,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return true;
     }
     if (start instanceof Start.RunCode) {
-      run(request, turn);
+      run(request, savedTurnOr(turn, request));
     } else if (start instanceof Start.End(Outcome outcome)) {
       commit(turn, outcome);
     } else if (start instanceof Start.Answer(var reply, var record)) {
@@ -213,6 +216,17 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       waiting.forEach(this::lookUpKeyIfNeeded);
     }
     return !(start instanceof Start.AwaitKey);
+  }
+
+  private Turn savedTurnOr(Turn ordinary, Request request) {
+    if (savedState == null && SavedState.wouldHelp(request, activation)) {
+      savedState = new SavedState(activation, () -> savedState = null);
+    }
+    return savedState == null ? ordinary : savedState.chooseTurn(request, ordinary);
+  }
+
+  private boolean readsSavedState() {
+    return savedState != null && savedState.isReading();
   }
 
   private Start prepare(Request request, Turn turn) {
@@ -241,7 +255,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       upkeep = upkeep.mayBeTriedAgain(startedNanos) ? null : upkeep;
       turn.follow(upkeep);
     }
-    Supplier<Outcome> untraced = request.work.code(request, activation, turn);
+    Supplier<Outcome> untraced =
+        readsSavedState() ? savedState.code(turn) : request.work.code(request, activation, turn);
     Supplier<Outcome> code =
         request.trace() == null ? untraced : request.trace().aroundTurn(untraced);
     int expectedBytes = expectedBytes();
@@ -272,7 +287,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         };
     Turns turns = tenancy.shared.turns();
     Ticket ticket = ticketOf(request, startedNanos);
-    if (misses >= MOST_RESTARTS && turns.canWait()) {
+    if (misses >= MOST_RESTARTS && turns.canWait() && !readsSavedState()) {
       waitingRun = new WaitingRun(activation, request, turn, /* isUpkeep= */ false);
       turn.waitThrough(waitingRun);
       ticket = ticket.as(Ticket.Mode.WAITING);
@@ -338,6 +353,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (activation.isClosed()) {
       return;
     }
+    if (readsSavedState() && savedState.rejects(turn, outcome)) {
+      resume();
+      return;
+    }
     phase = Phase.READY;
     if (turn.missing() != null && live.isOverfull()) {
       turn.failWith(Turn.READS_TOO_MUCH);
@@ -369,6 +388,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (!activation.isClosed()) {
       live.emptyCache(tenancy.lastAppliedBatch());
       phase = Phase.READY;
+      if (savedState != null) {
+        savedState.abandon();
+      }
       commit(live.newTurn(), Trials.UNSTOPPABLE);
       activation.advance();
     }
@@ -562,7 +584,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     reply.setObjectPressure(waiting.pressure());
     tenancy.shared.outputSizes().record(request, response.bytes());
-    committer.send(response);
+    if (savedState != null && savedState.end(request)) {
+      tenancy.hold(tenancy.lastAppliedBatch(), response);
+    } else {
+      committer.send(response);
+    }
     waiting.takeExcess().forEach(activation::shed);
   }
 
