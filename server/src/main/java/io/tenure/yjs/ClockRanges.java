@@ -1,5 +1,6 @@
 package io.tenure.yjs;
 
+import io.tenure.runtime.sandbox.StopCheck;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ final class ClockRanges {
 
   /** Returns whether any of it was new. */
   boolean add(long start, long end) {
+    StopCheck.checkLoop();
     Map.Entry<Long, Long> before = endByStart.floorEntry(start);
     if (start == end || (before != null && before.getValue() >= end)) {
       return false;

@@ -10,7 +10,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -45,7 +47,12 @@ final class FiledDeletions {
   /** The blocks whose stretches overlap these ranges of ids. */
   Collection<byte[]> near(List<Deletion> ranges) {
     NavigableMap<Struct.Id, String> keys = readIndex();
-    return byBlock(ranges, keys).keySet().stream().map(keys::get).map(blocks::get).toList();
+    return read(byBlock(ranges, keys).keySet(), keys).values();
+  }
+
+  /** There may be thousands, which after a failover must not take a round trip each. */
+  private Map<String, byte[]> read(Set<Struct.Id> stretches, Map<Struct.Id, String> keys) {
+    return blocks.getAll(stretches.stream().map(keys::get).filter(Objects::nonNull).toList());
   }
 
   /** Numbers the blocks that it writes from {@code firstNumber}, and returns the next number. */
@@ -53,11 +60,13 @@ final class FiledDeletions {
     NavigableMap<Struct.Id, String> keys = readIndex();
     keys.putIfAbsent(FIRST_ID, null);
     long number = firstNumber;
-    for (Map.Entry<Struct.Id, List<Deletion>> stretch : byBlock(ranges, keys).entrySet()) {
+    Map<Struct.Id, List<Deletion>> stretches = byBlock(ranges, keys);
+    Map<String, byte[]> stored = read(stretches.keySet(), keys);
+    for (Map.Entry<Struct.Id, List<Deletion>> stretch : stretches.entrySet()) {
       String key = keys.get(stretch.getKey());
       var block = new MergedUpdates();
       if (key != null) {
-        block.add(ByteString.copyFrom(blocks.get(key)));
+        block.add(ByteString.copyFrom(stored.get(key)));
       }
       if (block.addAll(stretch.getValue())) {
         if (key != null) {

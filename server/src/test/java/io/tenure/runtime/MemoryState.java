@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.Outgoing;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** An object's whole state in a map. */
@@ -15,6 +17,8 @@ public class MemoryState implements TurnState {
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   final List<String> events = new ArrayList<>();
   final List<Outgoing> outbox = new ArrayList<>();
+  private final Set<ByteString> fetched = new HashSet<>();
+  int fetches;
 
   MemoryState copy() {
     var copy = new MemoryState();
@@ -26,7 +30,16 @@ public class MemoryState implements TurnState {
 
   @Override
   public ByteString get(ByteString key) {
+    fetches += fetched.add(key) ? 1 : 0;
     return entries.get(key);
+  }
+
+  @Override
+  public List<ByteString> getAll(List<ByteString> keys) {
+    int before = fetches;
+    List<ByteString> values = TurnState.super.getAll(keys);
+    fetches = before + 1;
+    return values;
   }
 
   @Override

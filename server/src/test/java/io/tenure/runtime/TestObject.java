@@ -44,6 +44,11 @@ public final class TestObject {
     return run(method, body(json));
   }
 
+  /** The last turn's reads by key, each of which is a round trip if nothing is in memory. */
+  public int fetches() {
+    return state.fetches;
+  }
+
   public long lastEvent() {
     return state.lastEvent();
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,23 @@ class OldDocumentTest {
     send(all);
     run("restore", "{'update':%s}", base64(Updates.everyOtherDeleted(1, 10_000)));
     assertThat(room.lastEvent()).isEqualTo(events);
+  }
+
+  @Test
+  void deletionsFallIntoAThousandBlocks_thoseAreFetchedTogether() {
+    send(Updates.everyOtherDeleted(1, 500_000));
+    for (int i = 0; i < 5; i++) {
+      send(Updates.typing(2, i * 70_000L, 70_000, 0));
+    }
+    ByteString scattered =
+        UpdateWriter.of(
+            LongStream.range(0, 20_000)
+                .mapToObj(i -> new Deletion(1, i * 50, i * 50 + 3))
+                .toList());
+
+    run("restore", "{'update':%s}", base64(scattered));
+
+    assertThat(room.fetches()).isLessThan(100);
   }
 
   @Test
