@@ -1,5 +1,6 @@
 package io.tenure.dev;
 
+import io.tenure.code.local.JarBundles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ final class DevApp {
     for (Path jar : jars) {
       Preflight.checkJar(jar);
     }
-    DevDeploys.copiesOf(DevDeploys.withLibraries(distinctJars()), folder)
+    DevDeploys.copiesOf(JarBundles.withLibraries(distinctJars()), folder)
         .forEach(jar -> Collections.addAll(flags, "--app", jar.toString()));
     if (isUsersOwn()) {
       // The copies never change, so this is for the configuration.

@@ -7,7 +7,6 @@ import io.tenure.code.Signer;
 import io.tenure.code.command.Deployer;
 import io.tenure.code.command.EdgeClient;
 import io.tenure.code.local.JarBundles;
-import io.tenure.runtime.loading.ClassPath;
 import io.tenure.security.certificates.DeployKeys;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,10 +22,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -60,28 +57,11 @@ final class DevDeploys {
     this.lastBuildFile = commands.folder().path().resolve("dev.build");
     this.handledStamps = stamps();
     commands.nodes().stream().filter(node -> node.has("edge")).forEach(edges::add);
-    List<Path> all = withLibraries(jars);
+    List<Path> all = JarBundles.withLibraries(jars);
     this.copies = copiesOf(all, commands.folder());
     for (int i = 0; i < all.size(); i++) {
       Files.createDirectories(copies.get(i).getParent());
       Files.copy(all.get(i), copies.get(i), StandardCopyOption.REPLACE_EXISTING);
-    }
-  }
-
-  /** Adds the files that manifests name, since those would not lie beside a copy or a bundle. */
-  static List<Path> withLibraries(List<Path> jars) {
-    Set<Path> all = new LinkedHashSet<>();
-    jars.forEach(jar -> addWithLibraries(jar, all));
-    return List.copyOf(all);
-  }
-
-  private static void addWithLibraries(Path jar, Set<Path> all) {
-    try {
-      if (all.add(jar)) {
-        ClassPath.filesNamedBy(jar).forEach(library -> addWithLibraries(library, all));
-      }
-    } catch (IOException _) {
-      // The hosts will say what is wrong with this file.
     }
   }
 
@@ -154,7 +134,7 @@ final class DevDeploys {
   }
 
   private void deploy(EdgeClient edge) throws IOException, GeneralSecurityException {
-    List<Path> all = withLibraries(jars);
+    List<Path> all = JarBundles.withLibraries(jars);
     String build = digestOf(all);
     Deployer.Done done = deployerAt(edge).deploy(JarBundles.pack(all), Deployments.ALL_NAMES);
     Files.writeString(lastBuildFile, build);

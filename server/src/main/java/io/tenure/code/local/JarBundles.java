@@ -3,6 +3,7 @@ package io.tenure.code.local;
 import com.google.protobuf.ByteString;
 import io.tenure.code.Bundles;
 import io.tenure.code.CodeRefused;
+import io.tenure.runtime.loading.ClassPath;
 import io.tenure.wire.Bundle;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -11,7 +12,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -25,6 +28,23 @@ public final class JarBundles {
   private static final LocalDateTime NO_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
 
   private JarBundles() {}
+
+  /** Adds the files that manifests name, since those would not lie beside a copy or a bundle. */
+  public static List<Path> withLibraries(List<Path> jars) {
+    Set<Path> all = new LinkedHashSet<>();
+    jars.forEach(jar -> addWithLibraries(jar, all));
+    return List.copyOf(all);
+  }
+
+  private static void addWithLibraries(Path jar, Set<Path> all) {
+    try {
+      if (all.add(jar)) {
+        ClassPath.filesNamedBy(jar).forEach(library -> addWithLibraries(library, all));
+      }
+    } catch (IOException _) {
+      // The hosts will say what is wrong with this file.
+    }
+  }
 
   public static Packed pack(List<Path> jars) throws IOException {
     long bytes = 0;
