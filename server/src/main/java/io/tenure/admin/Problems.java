@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toMap;
 import io.tenure.admin.Status.Group;
 import io.tenure.admin.Status.Node;
 import io.tenure.admin.Status.Replica;
+import io.tenure.wire.RegistryCalls;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -103,6 +104,27 @@ final class Problems {
         group -> group.kind().equals("shard") && group.hosts().stream().noneMatch(this::canHost),
         group -> secondsSilent(Stream.concat(group.hosts().stream(), removedHosts())),
         "without a living host. Start a host");
+    findShardsWithoutCode();
+  }
+
+  private void findShardsWithoutCode() {
+    List<Group> found =
+        groups.stream()
+            .filter(
+                group ->
+                    group.kind().equals("shard") && group.founded() && !down.contains(group.id()))
+            .filter(group -> group.hosts().stream().filter(this::canHost).allMatch(this::lacksCode))
+            .toList();
+    if (!found.isEmpty()) {
+      failures.add(
+          "Out of service: %s, without a host that can run the deployment. Mend what the hosts name below, or deploy again."
+              .formatted(named(found)));
+    }
+  }
+
+  private boolean lacksCode(String id) {
+    String obstacle = byId.get(id).obstacle();
+    return obstacle != null && obstacle.contains(RegistryCalls.CANNOT_RUN);
   }
 
   /** A shard goes on listing a node that has given up the role, if there is no other host. */

@@ -173,7 +173,7 @@ public final class CodeFollower implements CodeSource, Receiver {
   }
 
   private void failed(String why) {
-    Optional<String> found = Optional.of("this host cannot run the cluster's deployment: " + why);
+    Optional<String> found = Optional.of(RegistryCalls.CANNOT_RUN + why);
     if (!found.equals(trouble)) {
       log.error("Serving no objects, since {}", found.get());
     }

@@ -23,5 +23,8 @@ public final class RegistryCalls {
   /** Makes a {@link SignedDeployment} the present one. */
   public static final String ACTIVATE = "activate";
 
+  /** A host that cannot take up what the registry gave it reports this, followed by the reason. */
+  public static final String CANNOT_RUN = "this host cannot run the cluster's deployment: ";
+
   private RegistryCalls() {}
 }

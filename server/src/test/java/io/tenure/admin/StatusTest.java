@@ -8,6 +8,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Overview.Sighting;
+import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Role;
 import java.util.List;
@@ -128,6 +129,16 @@ class StatusTest {
 
     assertThat(status().ok()).isFalse();
     assertThat(text()).contains("for 40 s or more: group 7, without a living host. Start a host.");
+  }
+
+  @Test
+  void aShardsHostsCannotRunTheDeployment_itIsOutOfService() {
+    overview.getSightingsBuilderList().stream()
+        .filter(it -> it.getNode().equals("d-7"))
+        .forEach(it -> it.getVitalsBuilder().setObstacle(RegistryCalls.CANNOT_RUN + "no key fits"));
+
+    assertThat(status().ok()).isFalse();
+    assertThat(text()).contains("group 7, without a host that can run", "no key fits");
   }
 
   @Test

@@ -53,8 +53,11 @@ class MoveDuringArrivalTest {
             .setTransfer(TRANSFER)
             .setNumber(1)
             .setFromShard(2)
-            .addAllLineage(ShareTables.lineageOf(2, ShareTable.getDefaultInstance(), ShareTables.all()));
-    assertThat(shard.ask(Question.newBuilder().setTransferPiece(first)).getArrivalStatus().getPieces()).isOne();
+            .addAllLineage(
+                ShareTables.lineageOf(2, ShareTable.getDefaultInstance(), ShareTables.all()));
+    assertThat(
+            shard.ask(Question.newBuilder().setTransferPiece(first)).getArrivalStatus().getPieces())
+        .isOne();
   }
 
   private void moveObjectHere() {
@@ -65,7 +68,10 @@ class MoveDuringArrivalTest {
 
   private void assertObjectIsOpen() {
     Lease lease =
-        shard.ask(question().setDescribe(Question.Plain.getDefaultInstance())).getDescription().getLease();
+        shard
+            .ask(question().setDescribe(Question.Plain.getDefaultInstance()))
+            .getDescription()
+            .getLease();
     assertThat(lease.getSequence()).isEqualTo(LEASE.getSequence());
     assertThat(MoveRules.isBlocked(lease)).isFalse();
   }

@@ -43,7 +43,11 @@ class UnusedNamesTest {
 
   private boolean grantsTrial(int shardOfTenancy, long tenancy) {
     TrialLease.Builder lease =
-        TrialLease.newBuilder().setId(7).setLengthMillis(1000).setShard(shardOfTenancy).setTenancy(tenancy);
+        TrialLease.newBuilder()
+            .setId(7)
+            .setLengthMillis(1000)
+            .setShard(shardOfTenancy)
+            .setTenancy(tenancy);
     return !shard.ask(Question.newBuilder().setObject(NAME).setTrialLease(lease)).hasDeclined();
   }
 }
