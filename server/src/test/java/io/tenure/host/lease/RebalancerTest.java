@@ -60,6 +60,36 @@ class RebalancerTest {
   }
 
   @Test
+  void whenHomeReturns_busyObjectsGoFirst_andAllArriveActive() {
+    host.standInFor("b-1");
+    List<String> busy = OBJECTS.subList(0, 50);
+
+    host.steadyHosts.add("b-1");
+    for (int millis = 0; millis < 4000; millis += 40) {
+      busy.stream().filter(it -> !host.invited.contains(it)).forEach(this::call);
+      loop.runFor(40);
+    }
+
+    assertThat(host.invited).containsAll(busy).hasSizeLessThan(OBJECTS.size() / 2);
+    assertThat(heldAfterSeconds(8)).isZero();
+    assertThat(Set.copyOf(host.invited)).isEqualTo(Set.copyOf(OBJECTS));
+  }
+
+  @Test
+  void whileItsNodeIsCold_aHostAsksToBeHandedNothing_butDeclinesNoCall() {
+    host.setNodeIsCold(true);
+    Call.Builder call = Call.newBuilder().setObject("counter/new").setShard(StubbedHost.SHARD);
+    host.take(call.setMethod("get").setChosen(true).setMayDecline(true).build());
+    loop.runFor(2000);
+    assertThat(host.saidItIsFull).isTrue();
+    assertThat(replies).hasSize(OBJECTS.size() + 1).containsOnly(Status.OK);
+
+    host.setNodeIsCold(false);
+    loop.runFor(2000);
+    assertThat(host.saidItIsFull).isFalse();
+  }
+
+  @Test
   void untilTheNewcomerServes_nothingGoes() {
     host.shareWith("a-2");
     assertThat(heldAfterSeconds(30)).isEqualTo(OBJECTS.size());

@@ -8,6 +8,17 @@ import org.junit.jupiter.api.Test;
 
 class CheckpointScheduleTest {
   @Test
+  void idleShardLogsOnlyRenewals_itCheckpointsLongBeforeTheyFillItsBytes() {
+    var schedule = new CheckpointSchedule(128 << 20, new LogRetention(128 << 20));
+    int entries = 0;
+    for (; !schedule.begin(0); entries++) {
+      schedule.applied(20);
+    }
+
+    assertThat(entries).isEqualTo(50_000);
+  }
+
+  @Test
   void threeGroupsAreEquallyBusy_noTwoOfTheirReplicasCheckpointTogether() {
     List<Integer> moments = new ArrayList<>();
     for (int replica = 0; replica < 9; replica++) {
