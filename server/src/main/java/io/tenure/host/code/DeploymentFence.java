@@ -104,12 +104,13 @@ public final class DeploymentFence {
   /** Call this before anything else acts on the result. */
   public void heard(BatchResult result) {
     int shard = result.getShard();
+    Mark mark = marks.get(shard);
     if (result.hasDeploymentMark()) {
       heard(shard, result.getDeploymentMark());
     } else if (!context.layout().hasFormat(Formats.THIRD)) {
       // A shard that is older than the format is older than every deploy, and none can miss it.
       heard(shard, 0);
-    } else if (!(marks.get(shard) instanceof Mark mark && mark.number != UNMARKED)) {
+    } else if (mark == null || mark.number == UNMARKED) {
       heard(shard, UNMARKED);
     } else if (!mark.isBeingRaised) {
       // The upgrade has just ended. Later hosts would take the shard for new, and need the
