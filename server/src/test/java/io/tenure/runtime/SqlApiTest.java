@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.api.SqlException;
@@ -23,6 +24,21 @@ class SqlApiTest {
       "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) ";
 
   private record User(long id, String firstName) {}
+
+  public static final class Cart extends DurableObject {
+    public Cart() {
+      sql().migrate(1, "CREATE TABLE items (name)");
+    }
+
+    public void add() {
+      sql().execute("INSERT INTO items VALUES ('tea')");
+    }
+
+    public List<String> discard() {
+      deleteObject();
+      return sql().query(String.class, "SELECT name FROM items");
+    }
+  }
 
   private final SqlDesk desk = new SqlDesk();
 
@@ -47,6 +63,7 @@ class SqlApiTest {
             new UUID(1, 2),
             Instant.ofEpochSecond(5, 1),
             Instant.EPOCH,
+            Instant.parse("9999-12-31T23:59:59.999999999Z"),
             LocalDate.of(2027, 1, 8),
             Json.parse("{\"a\":[1.10]}"),
             BigInteger.TEN)) {
@@ -68,6 +85,9 @@ class SqlApiTest {
             "\ud800",
             BigDecimal.ONE,
             BigInteger.TWO.pow(63),
+            Instant.MAX,
+            Instant.MIN,
+            LocalDate.of(10_000, 1, 1),
             List.of(1),
             new byte[3 << 20])) {
       assertThat(desk.failureOf(sql -> sql.execute("SELECT ?", value)))
@@ -152,6 +172,25 @@ class SqlApiTest {
   }
 
   @Test
+  void aWriteWhoseResultDoesNotFit_failsTheTurn_evenIfThatIsCaught() {
+    desk.execute("CREATE TABLE t (v)");
+    for (String value : List.of("1 << 40", "CAST(x'ff' AS TEXT)")) {
+      String insert = "INSERT INTO t VALUES (" + value + ") RETURNING v";
+
+      String failure =
+          desk.failureOf(
+              sql -> {
+                var _ =
+                    catchThrowableOfType(
+                        RuntimeException.class, () -> sql.query(int.class, insert));
+              });
+
+      assertThat(failure).endsWith("in: " + insert);
+      assertThat(desk.query(int.class, "SELECT count(*) FROM t")).containsExactly(0);
+    }
+  }
+
+  @Test
   void aDeferredConstraint_failsTheTurnAtItsEnd() {
     desk.execute(
         "CREATE TABLE t (id PRIMARY KEY, parent REFERENCES t DEFERRABLE INITIALLY DEFERRED)");
@@ -202,6 +241,16 @@ class SqlApiTest {
         });
 
     assertThat(desk.query(String.class, "SELECT name FROM sqlite_schema")).containsExactly("young");
+  }
+
+  @Test
+  void aQueryAfterTheDeletion_doesNotBringTheObjectBack() {
+    TestObject cart = TestObject.of(Cart.class);
+    assertThat(cart.run("add")).isInstanceOf(Outcome.Returned.class);
+
+    assertThat(cart.run("discard")).isInstanceOf(Outcome.Returned.class);
+
+    assertThat(cart.state.entries).isEmpty();
   }
 
   @Test

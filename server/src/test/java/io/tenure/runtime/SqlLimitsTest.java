@@ -52,6 +52,7 @@ class SqlLimitsTest {
             "SELECT * FROM sqlite_stmt",
             "SELECT total_changes()",
             "SELECT fts3_tokenizer('simple')",
+            "PRAGMA temp.user_version = 7",
             "CREATE TEMP TABLE u (v)",
             "CREATE TABLE temp.u (v)",
             "CREATE TEMP VIEW t AS SELECT 2",

@@ -27,6 +27,7 @@ public final class GuardedState implements TurnState {
   private boolean writable;
   private boolean hasWritten;
   private long writtenBytes;
+  private long writtenBytesAtDeletion;
   private int postedItems;
   private long postedBytes;
   private Set<ByteString> cleared = Set.of();
@@ -80,6 +81,11 @@ public final class GuardedState implements TurnState {
   /** Whether the object's code has written, emitted or sent anything. */
   public boolean hasWritten() {
     return hasWritten;
+  }
+
+  /** Like {@link #hasWritten}, but a deletion of the object and what came before do not count. */
+  public boolean hasWrittenSinceDeletion() {
+    return hasWritten && writtenBytes > writtenBytesAtDeletion;
   }
 
   /** Null if nothing went wrong. */
@@ -197,6 +203,7 @@ public final class GuardedState implements TurnState {
   @Override
   public void deleteObject() {
     admitWrite(0);
+    writtenBytesAtDeletion = writtenBytes;
     try {
       state.deleteObject();
     } catch (Error e) {

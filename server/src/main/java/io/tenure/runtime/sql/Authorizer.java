@@ -74,11 +74,15 @@ final class Authorizer {
 
   /** Null if the action is allowed. The other arguments point to texts, or are 0. */
   private static String refusalOf(int action, long first, long second, long database) {
+    if ((action == INSERT || action == PRAGMA)
+        && database != 0
+        && nameAt(database).equals("temp")) {
+      return "an object has no temporary schema";
+    }
     return switch (action) {
       case TRANSACTION, SAVEPOINT ->
           "the turn is the transaction, so return to commit it, or throw to roll it back";
       case ATTACH, DETACH -> "an object has one database";
-      case INSERT -> nameAt(database).equals("temp") ? "an object has no temporary schema" : null;
       case FUNCTION ->
           REFUSED_FUNCTIONS.contains(nameAt(second)) ? "objects do not have this function" : null;
       case PRAGMA ->

@@ -69,7 +69,14 @@ public final class ObjectSql implements Sql {
 
   @SuppressWarnings("unchecked") // A RowType makes instances of its class, or of its wrapper.
   private <R> List<R> read(Class<R> rowType, String statement, Object[] values, int mostRows) {
-    return (List<R>) type.rowType(rowType).read(run(statement, values, mostRows), statement);
+    RowType reader = type.rowType(rowType);
+    SqlResult result = run(statement, values, mostRows);
+    try {
+      return (List<R>) reader.read(result, statement);
+    } catch (SqlException e) {
+      // Code that catches a SqlException takes the statement for undone, but this one has finished.
+      throw result.isWrite() ? object.state().remember(new Violation(e.getMessage(), e)) : e;
+    }
   }
 
   private SqlResult run(String statement, Object[] values, int mostRows) {
@@ -100,7 +107,7 @@ public final class ObjectSql implements Sql {
    * For a turn whose code has returned. A new database is kept only if the turn writes anything.
    */
   public void save(GuardedState state) {
-    if (turn != null && (turn.hasWritten() || state.hasWritten())) {
+    if (turn != null && (turn.hasWritten() || state.hasWrittenSinceDeletion())) {
       turn.save();
     }
   }

@@ -7,8 +7,13 @@ import java.util.List;
  *
  * @param rows each value is null, or a {@code Long}, {@code Double}, {@code String} or {@code
  *     byte[]}
+ * @param isWrite whether it is a statement that can change the database
  * @param changedRows how many rows it inserted, updated or deleted
  * @param isCutShort whether it had more rows than were wanted
  */
 public record SqlResult(
-    List<String> columns, List<Object[]> rows, long changedRows, boolean isCutShort) {}
+    List<String> columns,
+    List<Object[]> rows,
+    boolean isWrite,
+    long changedRows,
+    boolean isCutShort) {}

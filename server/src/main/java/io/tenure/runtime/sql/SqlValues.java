@@ -63,10 +63,16 @@ final class SqlValues {
       case Float number -> number.doubleValue();
       case Boolean flag -> flag ? 1L : 0L;
       case Enum<?> constant -> constant.name();
-      case Instant time -> WRITTEN_TIME.format(time);
-      case UUID _, LocalDate _, Json _ -> value.toString();
+      case Instant time -> textIfSortable(WRITTEN_TIME.format(time), time);
+      case LocalDate day -> textIfSortable(day.toString(), day);
+      case UUID _, Json _ -> value.toString();
       default -> value;
     };
+  }
+
+  /** A year outside 0 to 9999 is written with a sign, and would sort before all others. */
+  private static Object textIfSortable(String text, Object time) {
+    return Character.isDigit(text.charAt(0)) ? text : time;
   }
 
   /** Null if a column cannot be read as this type. The function is not given nulls. */

@@ -8,6 +8,8 @@ import io.tenure.api.SqlException;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
 import java.lang.foreign.Arena;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,6 +82,8 @@ final class Statement {
           throw unfit(index, "has half of a surrogate pair");
       case String string -> bindBytes(Sqlite.BIND_TEXT, index, string.getBytes(UTF_8), arena);
       case byte[] bytes -> bindBytes(Sqlite.BIND_BLOB, index, bytes, arena);
+      case Instant _, LocalDate _ ->
+          throw unfit(index, "is outside the years 0 to 9999, and so would not sort by time");
       default ->
           throw unfit(index, "is a " + value.getClass().getName() + ", which SQL cannot hold");
     };
@@ -129,11 +133,16 @@ final class Statement {
       hasRow = step();
     }
     if (hasInvalidText) {
-      throw new SqlException(
-          "a text in its result is not UTF-8; cast it to BLOB", text, Sqlite.MISMATCH);
+      String reason = "a text in its result is not UTF-8; cast it to BLOB";
+      // A write has finished by now, and only the failure of its turn can undo it.
+      throw isReadOnly ? new SqlException(reason, text, Sqlite.MISMATCH) : new Violation(reason);
     }
     return new SqlResult(
-        columns, rows, isReadOnly ? 0 : connection.changesSince(changesBefore), isCutShort);
+        columns,
+        rows,
+        !isReadOnly,
+        isReadOnly ? 0 : connection.changesSince(changesBefore),
+        isCutShort);
   }
 
   private boolean step() {
