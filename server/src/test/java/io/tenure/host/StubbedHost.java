@@ -154,6 +154,10 @@ public final class StubbedHost {
     host.watchNode(() -> isCatchingUp);
   }
 
+  public void setNodeIsCold(boolean isCold) {
+    host.watchWarmUp(() -> isCold);
+  }
+
   public void hear(Message fromShard) {
     host.receive(Address.replica(ID, SHARD), fromShard);
   }
