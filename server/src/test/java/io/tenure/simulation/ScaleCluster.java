@@ -77,11 +77,11 @@ final class ScaleCluster {
     add(region, List.of(role));
   }
 
-  private void add(String region, List<Role> roles) {
+  ScaleProcess add(String region, List<Role> roles) {
     int number = processes.size();
     String role = roles.getFirst().name().toLowerCase(Locale.ROOT);
     String id = "%s-%s-%d".formatted(region, role, number);
-    add(
+    return add(
         NodeInfo.newBuilder()
             .setId(id)
             .setRegion(region)
@@ -108,7 +108,7 @@ final class ScaleCluster {
     world.runFor(joinMillis + SETTLE_MILLIS);
   }
 
-  private void initUntilFounded() {
+  void initUntilFounded() {
     ScaleProcess seed =
         processes.stream().filter(it -> it.has(Role.COORDINATOR)).findFirst().orElseThrow();
     if (seed.layout.map().getVersion() == 0) {

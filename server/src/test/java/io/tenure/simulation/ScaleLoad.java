@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 final class ScaleLoad {
   private static final int OBJECTS_PER_HOST = 10;
   private static final int ROOMS_PER_EDGE = 200;
-  private static final int CALLS_PER_SECOND = 10;
+  static final int CALLS_PER_SECOND = 10;
 
   private record Waiting(ScaleProcess edge, long sinceNanos) {}
 

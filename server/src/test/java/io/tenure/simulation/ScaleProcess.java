@@ -12,6 +12,8 @@ import io.tenure.edge.routing.Hints;
 import io.tenure.host.Host;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.node.MappedGroups;
+import io.tenure.node.ShareReporters;
 import io.tenure.raft.api.Machine;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Turns;
@@ -24,10 +26,12 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
+import io.tenure.wire.SurveyRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -40,6 +44,7 @@ final class ScaleProcess implements Member.Owner {
 
   private final ScaleCluster cluster;
   private final Map<Integer, ScaleGroup> groups = new TreeMap<>();
+  private final ShareReporters shares = new ShareReporters();
 
   ScaleProcess(ScaleCluster cluster, NodeInfo info) {
     this.cluster = cluster;
@@ -138,8 +143,22 @@ final class ScaleProcess implements Member.Owner {
     return switch (group.getKind()) {
       case MAP -> parts -> new Coordinator(parts, cluster.policy, map);
       case PARTITION -> Partition::new;
-      default -> parts -> new Shard(parts, Duration.ofHours(1), () -> SimCluster.PLENTY_OF_BYTES);
+      default -> shares.watching(this::newShard);
     };
+  }
+
+  private Shard newShard(Machine.Parts parts) {
+    return new Shard(
+        parts,
+        Duration.ofHours(1),
+        () -> SimCluster.PLENTY_OF_BYTES,
+        (_, _) -> Optional.empty(),
+        new MappedGroups(() -> layout));
+  }
+
+  @Override
+  public void measureShares(SurveyRequest request) {
+    shares.measure(request);
   }
 
   @Override
@@ -148,11 +167,12 @@ final class ScaleProcess implements Member.Owner {
     groups.forEach(
         (id, group) -> {
           if (group.leader() == node) {
-            report
-                .addLedBuilder()
-                .setGroup(id)
-                .addAllVoters(group.voters())
-                .setRevision(group.revision());
+            Report.Led.Builder led =
+                Report.Led.newBuilder()
+                    .setGroup(id)
+                    .addAllVoters(group.voters())
+                    .setRevision(group.revision());
+            report.addLed(shares.addTo(led.build()));
           }
         });
     if (node.mailboxes.get(Address.host(node.id()).mailbox()) instanceof Host host) {
