@@ -1,6 +1,7 @@
 package io.tenure.admin;
 
 import io.tenure.cluster.Duties;
+import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
@@ -64,6 +65,7 @@ final class Survey {
     var problems = new Problems(nodes, groups, isLive, Generations.awaitsRestore(map));
     var deadLetters = DeadLetterTotals.of(sightings.values(), leaders);
     deadLetters.warning().ifPresent(problems::addWarning);
+    new LackOfRoom(new Layout(map), this::vitalsOf).warnings().forEach(problems::addWarning);
     return new Status(
         map.getVersion(),
         isLive,
@@ -146,6 +148,10 @@ final class Survey {
         nullIfEmpty(group.getLeaving()),
         group.getHostsList(),
         shares.get(group.getId()));
+  }
+
+  private Vitals vitalsOf(String node) {
+    return sightings.getOrDefault(node, Sighting.getDefaultInstance()).getVitals();
   }
 
   private Sighting sightingOf(NodeInfo node) {

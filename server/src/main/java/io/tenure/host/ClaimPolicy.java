@@ -23,6 +23,7 @@ public final class ClaimPolicy {
   private static final long LONGEST_BURST_NANOS = Duration.ofMillis(250).toNanos();
 
   private BooleanSupplier nodeIsCatchingUp = () -> false;
+  private BooleanSupplier nodeIsCold = () -> false;
   private boolean isImpaired;
 
   /** 0 unless the loop is full. */
@@ -59,6 +60,18 @@ public final class ClaimPolicy {
     nodeIsCatchingUp = isCatchingUp;
   }
 
+  void watchWarmUp(BooleanSupplier isCold) {
+    nodeIsCold = isCold;
+  }
+
+  /**
+   * Whether objects that run elsewhere are better left there for now. A cold host declines nothing,
+   * or after a restart of all nodes the first to be warm would get every region's objects.
+   */
+  public boolean isCold() {
+    return nodeIsCold.getAsBoolean();
+  }
+
   /** See {@link Host#awaitHomeLeaders}. */
   public boolean awaitsHomeLeaders() {
     return awaitsHomeLeaders;
@@ -68,7 +81,7 @@ public final class ClaimPolicy {
     awaitsHomeLeaders = awaits;
   }
 
-  /** Whether object code has done damage that only a restart mends. */
+  /** Whether it stands aside, as after damage by object code or while it is starved of CPU. */
   boolean isImpaired() {
     return isImpaired;
   }

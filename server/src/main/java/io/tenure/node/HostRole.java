@@ -16,6 +16,7 @@ import io.tenure.host.HostDispatcher;
 import io.tenure.host.ResultRouter;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.sandbox.HeapMonitor;
@@ -49,6 +50,7 @@ final class HostRole {
   private final LoadedCode code;
   private final HostLoops loops;
   private final CodeRepair repair;
+  private final Starvation starvation = new Starvation();
   private final List<Running> running = new ArrayList<>();
 
   /** It runs on the first loop, and serves all of them. */
@@ -135,7 +137,7 @@ final class HostRole {
       it.loop()
           .every(
               Duration.ofMillis(250),
-              () -> it.host().standAside(repair.impairment().isPresent() || it.host().lacksCode()));
+              () -> it.host().standAside(impairment().isPresent() || it.host().lacksCode()));
     }
     wiring.transport.register(
         address, new HostDispatcher(running.stream().map(Running::mailbox).toList(), results));
@@ -147,9 +149,18 @@ final class HostRole {
         .or(() -> running.stream().flatMap(it -> it.host().obstacle().stream()).findFirst());
   }
 
+  void watchWarmUp(BooleanSupplier isCold) {
+    running.forEach(it -> it.loop().execute(() -> it.host().watchWarmUp(isCold)));
+  }
+
   /** This is no obstacle: the node goes on serving, and all nodes may be impaired at once. */
   Optional<String> impairment() {
-    return repair.impairment();
+    return repair.impairment().or(starvation::complaint);
+  }
+
+  /** The loop must keep its thread. The host's own loops do not, least of all when they starve. */
+  void watchForStarvationOn(Loop loop) {
+    loop.every(Duration.ofSeconds(1), starvation::look);
   }
 
   /** Begins to give up every object. The result says whether that is done. */
@@ -182,7 +193,7 @@ final class HostRole {
   }
 
   /** The loops share the metrics by method, of which there would otherwise be too many. */
-  private static MeterRegistry tagged(MeterRegistry meters, int number) {
+  static MeterRegistry tagged(MeterRegistry meters, int number) {
     var tagged = new CompositeMeterRegistry().add(meters);
     tagged
         .config()
