@@ -32,6 +32,13 @@ public final class Crew {
   /** Before {@link Formats#THIRD}, the hosts at home divide the names singly. */
   private final boolean dividesHomeByShare;
 
+  /**
+   * By share, its owner's position in the first ring, from 1, or 0 until that has been drawn. A
+   * draw takes time in step with the ring's size. Threads may race here, since all write the same
+   * value.
+   */
+  private final char[] owners = new char[Shares.COUNT];
+
   Crew(Layout layout, Group shard) {
     home = shard.getHome();
     dividesHomeByShare = layout.hasFormat(Formats.THIRD);
@@ -65,13 +72,13 @@ public final class Crew {
    * would lack the room for that, the map has weights by which they are spread instead.
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
-    long shareHash = hashOf(Shares.of(object));
-    return choose(dividesHomeByShare ? shareHash : Hashes.of(object), shareHash, isUsable);
+    int share = Shares.of(object);
+    return choose(dividesHomeByShare ? hashOf(share) : Hashes.of(object), share, isUsable);
   }
 
   /** The same for all names in a share. It holds from {@link Formats#THIRD} on. */
   public Optional<String> chooseForShare(int share, Predicate<String> isUsable) {
-    return choose(hashOf(share), hashOf(share), isUsable);
+    return choose(hashOf(share), share, isUsable);
   }
 
   /**
@@ -94,11 +101,11 @@ public final class Crew {
     return Hashes.mix(share + 1L);
   }
 
-  private Optional<String> choose(long homeHash, long shareHash, Predicate<String> isUsable) {
+  private Optional<String> choose(long homeHash, int share, Predicate<String> isUsable) {
     for (int place = 0; place < rings.size(); place++) {
-      Hand chosen = place == 1 ? byRoom(standbys, shareHash, isUsable) : null;
+      Hand chosen = place == 1 ? byRoom(standbys, hashOf(share), isUsable) : null;
       if (chosen == null) {
-        chosen = chooseIn(rings.get(place), homeHash, shareHash, isUsable);
+        chosen = chooseIn(place, homeHash, share, isUsable);
       }
       if (chosen != null) {
         return Optional.of(chosen.host);
@@ -107,15 +114,30 @@ public final class Crew {
     return Optional.empty();
   }
 
-  private Hand chooseIn(
-      List<Hand> ring, long homeHash, long shareHash, Predicate<String> isUsable) {
+  private Hand chooseIn(int place, long homeHash, int share, Predicate<String> isUsable) {
+    List<Hand> ring = rings.get(place);
+    long shareHash = hashOf(share);
     boolean isHome = ring.getFirst().region.equals(home);
-    Hand first = draw(ring, isHome ? homeHash : shareHash, Hand::weight);
+    Hand first =
+        place == 0 && dividesHomeByShare
+            ? ownerOfShare(share)
+            : draw(ring, isHome ? homeHash : shareHash, Hand::weight);
     if (first != null && isUsable.test(first.host)) {
       return first;
     }
     Hand heir = byRoom(ring, shareHash, isUsable);
     return heir != null ? heir : evenly(ring, Hashes.mix(shareHash), isUsable);
+  }
+
+  /** Null if the first ring has only spares. */
+  private Hand ownerOfShare(int share) {
+    List<Hand> ring = rings.getFirst();
+    int position = owners[share];
+    if (position == 0) {
+      position = ring.indexOf(draw(ring, hashOf(share), Hand::weight)) + 1;
+      owners[share] = (char) position;
+    }
+    return position == 0 ? null : ring.get(position - 1);
   }
 
   /** Whether the host is among the first in line. */

@@ -71,7 +71,7 @@ public final class Layout {
         openShards.get(retired.getHome()).add(retired);
       }
     }
-    // A region keeps the same homes as it grows and shrinks, so edges still guess old names right.
+    // A retired shard stays a home if it ever was one, so edges still guess old names right.
     openShards.values().forEach(shards -> shards.removeIf(Group::getIsExtension));
     openShards.values().removeIf(List::isEmpty);
     for (Distance distance : map.getDistancesList()) {

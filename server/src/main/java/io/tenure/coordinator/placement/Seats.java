@@ -44,6 +44,9 @@ public final class Seats {
     }
   }
 
+  /** All that the choice of a group's next member depends on, besides the counts. */
+  private record Vacancy(String home, List<String> takenRegions) {}
+
   final Role role;
 
   private final Workforce workforce;
@@ -51,6 +54,11 @@ public final class Seats {
   private final Map<String, Integer> led = new HashMap<>();
   private final Tally inRegion = new Tally();
   private final Tally onNode = new Tally();
+
+  // Every plan asks about every group, and each answer looks at every store. So the answers are
+  // kept until a count changes.
+  private final Map<Vacancy, Optional<String>> bestMembers = new HashMap<>();
+  private final Map<String, String> bestLeaders = new HashMap<>();
 
   Seats(Group.Kind kind, List<? extends GroupOrBuilder> groups, Workforce workforce) {
     this.role = kind == Group.Kind.MAP ? Role.COORDINATOR : Role.STORE;
@@ -67,11 +75,13 @@ public final class Seats {
 
   /** The best node to join these members, in a region that has none of them. */
   Optional<String> next(String home, List<String> members) {
-    return next(home, members, not(workforce::isShunned)).or(() -> next(home, members, _ -> true));
+    List<String> taken = members.stream().map(workforce.layout::regionOf).sorted().toList();
+    return bestMembers.computeIfAbsent(
+        new Vacancy(home, taken),
+        _ -> best(home, taken, not(workforce::isShunned)).or(() -> best(home, taken, _ -> true)));
   }
 
-  private Optional<String> next(String home, List<String> members, Predicate<String> isEligible) {
-    List<String> taken = members.stream().map(workforce.layout::regionOf).toList();
+  private Optional<String> best(String home, List<String> taken, Predicate<String> isEligible) {
     List<String> free =
         workforce.fit(role).keySet().stream()
             .filter(region -> !taken.contains(region))
@@ -96,6 +106,10 @@ public final class Seats {
 
   /** The region must have a fit node. */
   String leaderIn(String region) {
+    return bestLeaders.computeIfAbsent(region, this::bestLeaderIn);
+  }
+
+  private String bestLeaderIn(String region) {
     Comparator<String> order = comparing(workforce::isShunned).thenComparingInt(this::led);
     return workforce.fit(role, region).stream()
         .min(order.thenComparingDouble(this::loadWithOneMore))
@@ -131,6 +145,8 @@ public final class Seats {
   }
 
   private void count(GroupOrBuilder group, int change) {
+    bestMembers.clear();
+    bestLeaders.clear();
     for (String member : group.getMembersList()) {
       held.merge(member, change, Integer::sum);
       inRegion.add(group.getHome(), workforce.layout.regionOf(member), change);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * Shares some shards among the hosts of one region. Each host has a few slots, in step with its
@@ -63,6 +64,11 @@ final class Slots {
     /** Batches between the two need no packets. */
     boolean isInProcessOf(Host host) {
       return members.contains(host.id);
+    }
+
+    /** The nodes that have one of its replicas or slots. */
+    Stream<String> nodes() {
+      return Stream.concat(members.stream(), hosts.keySet().stream().map(host -> host.id));
     }
 
     private double loadPerSlot(int more) {

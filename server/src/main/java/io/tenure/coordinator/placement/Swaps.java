@@ -2,7 +2,9 @@ package io.tenure.coordinator.placement;
 
 import io.tenure.coordinator.placement.Slots.Host;
 import io.tenure.coordinator.placement.Slots.Shard;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Lets two hosts swap a slot wherever that gathers shards on fewer hosts, or on the host beside
@@ -17,11 +19,21 @@ final class Swaps {
 
   /** Each swap raises the sum of the pairs' worths, so they come to an end. */
   static void gather(List<Host> hosts, List<Shard> shards) {
+    Map<String, Integer> places = new HashMap<>();
+    hosts.forEach(host -> places.put(host.id, places.size()));
     boolean hasSwapped = true;
     while (hasSwapped) {
       hasSwapped = false;
       for (Shard shard : shards) {
-        for (Host host : hosts) {
+        for (int place :
+            shard
+                .nodes()
+                .filter(places::containsKey)
+                .map(places::get)
+                .distinct()
+                .sorted()
+                .toList()) {
+          Host host = hosts.get(place);
           while ((host.slotsOf(shard) > 0 || shard.isInProcessOf(host)) && swapFor(host, shard)) {
             hasSwapped = true;
           }
