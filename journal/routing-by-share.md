@@ -16,8 +16,7 @@ A shard's log has two tables: to which shard each share has gone, and whose name
 
 - A transfer takes all that the source has in a share, and merges it with what the target has. That is the *remainder* of `gathering.pml`, and there is no other kind of transfer.
 - A shard that has given a share away takes it back only from where it went. Otherwise it would stop forwarding while its old names were elsewhere, and they would look new. The target checks this against the list that travels with the share.
-- A region keeps the *homes* that it began with, and new directory rows and generated names name only those, even after they have retired. A later shard gets objects only by transfer. Before, each added shard changed the hash, so growing
-  from one shard to four made three quarters of the edges' guesses at old names wrong. A region gets a further home only past 16 shards for each, since 1,024 shares are too coarse for hundreds of shards.
+- Every shard is a *home* that new directory rows and generated names may name, even after it has retired. At first a region kept only the homes that it began with: see [growing](growing.md).
 - The map copies each shard's forwards, and keeps those of retired shards. It only saves hops. A shard's own forward beats the map, since after a move there and back the map would send a call round in a circle.
 - `GroupClient` follows a forward for every question about an object, so event fetches, key lookups, trials, single moves and the admin views needed almost no code of their own.
 - Each answer to a listing carries the shard's tables, and the edge asks again until every share of every home has been in some answer. Beginning again at each transfer would starve listings during a long rebalance.
