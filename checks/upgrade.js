@@ -6,6 +6,7 @@
 //   node checks/upgrade.js OLD_TREE restore    this build restores a backup that the old one made
 //
 // Some turns have paid on the old build, and finish only while builds are mixed, after the format is raised, or in a cluster that this build has restored.
+// From 0.2.0 on, a call is saved only together with its turn, so those releases leave no such turns.
 // 0476bc1 has no alarms, messages, calls or backups, so it takes only `stop`, which checks its state, events and keys.
 // With --tls after these, the nodes have certificates. OLD_TREE is a built checkout. The exit status is that of the checks in defects/.
 const assert = require('assert'), fs = require('fs'), path = require('path'), { isDeepStrictEqual } = require('util');
@@ -19,6 +20,7 @@ const { store, requireOldEvents } = require('./upgrade/stored');
 const [oldTree, way] = process.argv.slice(2), SHOPS = 6, FLOOD = 100, label = { text: 'é😀', weight: 1.5, tags: [null, true] };
 const oldTreeHas = file => fs.existsSync(`${oldTree}/${file}`), hasSavedWork = oldTreeHas('api/src/main/java/io/tenure/api/Alarm.java');
 const hasCallLogs = oldTreeHas('server/src/main/java/io/tenure/host/calls/CallLogs.java');
+const hasAtomicCalls = oldTreeHas('server/src/main/java/io/tenure/host/calls/Participant.java');
 const flags = build => ['--partitions', '1', '--checkpoint-bytes', '8192', ...hasSavedWork ? ['--config', `build=${build}`] : []];
 const orders = [];
 let longestMs = 0, relays, halfDone;
@@ -130,7 +132,8 @@ check(async () => {
   }
   relays = await Relays.create(cluster);
   const mixesBuilds = way === 'rolling' || way === 'refill';
-  halfDone = await HalfDoneTurns.create(cluster, [...mixesBuilds ? ['mixed'] : [], 'raised', 'restored'], hasCallLogs);
+  const gates = hasAtomicCalls ? [] : [...mixesBuilds ? ['mixed'] : [], 'raised', 'restored'];
+  halfDone = await HalfDoneTurns.create(cluster, gates, hasCallLogs);
   await together(2 * SHOPS, () => place(cluster, true));
   await must(write(cluster.a, 'orders/sender/flood', { messages: FLOOD }));
   say('the old build has work waiting');
@@ -141,7 +144,7 @@ check(async () => {
 
   const later = path.join(tmp, 'later-backup'), backup = await tenure('.', 'backup', later, '--url', urlOf(cluster.a));
   if (backup.hasFailed) defect(`a backup of the upgraded cluster failed: ${backup.output}`);
-  if (hasCallLogs) await requireOldReleaseRefused(cluster, oldTree, later);
+  if (hasCallLogs || hasAtomicCalls) await requireOldReleaseRefused(cluster, oldTree, later);
   await restore(cluster, later).catch(error => defect(`the restore of the upgraded cluster failed: ${error.message}`));
   await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('restored')]);
   return `all ${orders.length} orders, and their alarms, messages and effects, were applied once, and no half-done turn paid twice`;
