@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -124,16 +125,21 @@ public final class Awareness {
 
   /** Returns a message that says that those whom the latest view lacks have left, if any have. */
   public Optional<ByteString> dropMissing() {
-    var changes = new ArrayList<Entry>();
+    // A client may have left several sockets, and its departure counts only under its latest clock.
+    Map<Long, Long> lastClocks = new TreeMap<>();
     for (String socket : List.copyOf(shown.keySet())) {
       if (!view.containsKey(socket)) {
         Entry last = shown.remove(socket).entry;
-        // It may have come back on another socket.
-        if (shown.values().stream().noneMatch(peer -> peer.entry.client == last.client)) {
-          changes.add(new Entry(last.client, last.clock, GONE));
-        }
+        lastClocks.merge(last.client, last.clock, Math::max);
       }
     }
+    // It may have come back on another socket. One with an older clock is merely slow to close.
+    for (Peer peer : shown.values()) {
+      lastClocks.computeIfPresent(
+          peer.entry.client, (_, clock) -> peer.entry.clock >= clock ? null : clock);
+    }
+    var changes = new ArrayList<Entry>();
+    lastClocks.forEach((client, clock) -> changes.add(new Entry(client, clock, GONE)));
     return encode(changes);
   }
 
