@@ -74,6 +74,7 @@ public final class Yjs extends DurableObject {
   static final int CHUNK_BYTES = 256 << 10;
 
   private static final int CHUNKS_PER_TURN = 6;
+  private static final int DELETIONS_PER_TURN = 45_000;
   private static final int BLOCKS_PER_PAGE = 128;
   private static final int MOST_UNFILED_DELETIONS = 4_096;
   private static final int MOST_UPDATES = 1_000;
@@ -337,14 +338,12 @@ public final class Yjs extends DurableObject {
   }
 
   private Tally compact(long firstNewChunk) {
-    SequencedMap<String, byte[]> oldest = chunks.first(CHUNKS_PER_TURN);
     SequencedMap<String, byte[]> recent = updates.all();
-    MergedUpdates merged = merge(oldest);
+    MergedUpdates merged = takeOldestChunks();
     MergedUpdates known = outlineWith(recent.values());
     known.addAll(merged.deletions());
     addLatest(recent.values(), merged);
     addFiledNear(merged.idsOfStructs(), merged);
-    oldest.forEach(this::removeChunk);
     recent.keySet().forEach(updates::remove);
     long next = saveOutline(known, firstNewChunk);
     for (ByteString chunk : merged.compactedStructs(CHUNK_BYTES)) {
@@ -367,6 +366,21 @@ public final class Yjs extends DurableObject {
   private int mostDeletionsInOutline() {
     boolean mayFile = hasFiled.get() || YjsType.MAY_FILE_DELETIONS.get().getAsBoolean();
     return mayFile ? MOST_UNFILED_DELETIONS : Integer.MAX_VALUE;
+  }
+
+  /**
+   * A chunk of deletions is far more work than its size suggests, so a turn takes fewer of those.
+   */
+  private MergedUpdates takeOldestChunks() {
+    var merged = new MergedUpdates();
+    for (Map.Entry<String, byte[]> chunk : chunks.first(CHUNKS_PER_TURN).entrySet()) {
+      if (merged.deletionCount() > DELETIONS_PER_TURN) {
+        break;
+      }
+      merged.add(ByteString.copyFrom(contentOf(chunk.getKey(), chunk.getValue())));
+      removeChunk(chunk.getKey(), chunk.getValue());
+    }
+    return merged;
   }
 
   private void removeChunk(String key, byte[] stored) {
