@@ -49,6 +49,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Full links between regions](full-links.md)
 - [Full survivors](full-survivors.md)
 - [Telling a getter's result from a member](getters-in-json.md)
+- [Growing from three nodes to a thousand](growing.md)
 - [Sharing a loss by the survivors' room](heirs-by-room.md)
 - [A host's speed and memory](host-speed.md)
 - [Hosts beside their leader, or apart](hosts-and-stores.md)

@@ -59,7 +59,7 @@ The first version asked whether its object was still wanted only when it loaded 
 
 [docs/sql.md](../docs/sql.md#figures) has them. The machine's load was about 45 on 32 cores, and the nodes and their client had three of those.
 
-- **Inserts.** One round of `bench/peers`. Tenure took 484 µs of CPU for each insert over its three replicas, and workerd 1,095. Tenure's 1,024 clients are a setting for four free cores, and 39% of their attempts failed. The tool does not record why; overload is likely.
+- **Inserts.** One round of `bench/peers`. Tenure took 484 µs of CPU for each insert over its three replicas, and workerd 1,095. Tenure's 1,024 clients are a setting for four free cores, and 32,759 of their attempts failed. The tool counts those over the whole job, but writes over ten seconds. In a second, unfinished run, about 230 failed in a second, and 99% of those were 429s.
   Workerd used only 1.5 cores. So the ratio is 3.8 by rate and 2.3 by CPU, and a run on four quiet cores is still owed. Tenure's round took about 200 s instead of 80, for a reason that was not found.
   In another run, cold nodes created only 376 databases a second.
 - **Point queries.** 80,000 `select`s and 80,000 `get`s of the mill's `OrderBook` took turns, and the nodes' CPU was divided by the calls. Over 5,000 objects the ratios were 1.97 on cold code, and then 1.60, 1.35, 1.64 and 1.24, some under a profiler. The requirement of 1.3 is met only on one object.

@@ -30,6 +30,14 @@ class SqlLimitsTest {
   }
 
   @Test
+  void columnsDefaultCountsTheConnectionsChanges_itIsRefusedWhenUsed() {
+    String script = "CREATE TABLE d (n DEFAULT (total_changes())); INSERT INTO d DEFAULT VALUES";
+
+    assertThat(desk.attempt(sql -> sql.execute(script)).toString())
+        .contains("objects do not have this function");
+  }
+
+  @Test
   void whatReachesBeyondTheTurnOrTheObject_isRefused(@TempDir Path folder) {
     String file = "'" + folder.resolve("other") + "'";
     for (String statement :

@@ -47,8 +47,7 @@ final class Authorizer {
   private static final Set<String> READABLE_PRAGMAS =
       Set.of("data_version", "page_size", "page_count", "freelist_count", "foreign_keys");
 
-  private static final Set<String> REFUSED_FUNCTIONS =
-      Set.of("load_extension", "fts3_tokenizer", "changes", "total_changes");
+  private static final Set<String> REFUSED_FUNCTIONS = Set.of("load_extension", "fts3_tokenizer");
 
   static final long CALLBACK =
       Native.pointerTo(

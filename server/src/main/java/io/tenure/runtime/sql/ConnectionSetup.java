@@ -3,8 +3,10 @@ package io.tenure.runtime.sql;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.Violation;
 import io.tenure.runtime.sandbox.StopCheck;
 import java.lang.foreign.Arena;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /** The limits and settings of every connection. None is left to how the library was built. */
@@ -49,6 +51,17 @@ final class ConnectionSetup {
             return visit.hasFailed() ? 1 : 0;
           });
 
+  /**
+   * They would count other objects' changes on the same connection. The authorizer is not asked
+   * about a column's default, so they are replaced instead.
+   */
+  private static final List<String> COUNTING_FUNCTIONS = List.of("changes", "total_changes");
+
+  private static final long REFUSAL =
+      Arena.global().allocateFrom("objects do not have this function").address();
+  private static final long REFUSING_FUNCTION =
+      Native.pointerTo((context, _, _, _, _, _) -> Sqlite.RESULT_ERROR.call(context, REFUSAL, -1));
+
   private ConnectionSetup() {}
 
   static void restrict(long handle) {
@@ -65,6 +78,12 @@ final class ConnectionSetup {
           Authorizer.MODULES.stream().mapToLong(it -> arena.allocateFrom(it).address());
       long[] kept = LongStream.concat(names, LongStream.of(0)).toArray();
       Sqlite.DROP_MODULES.call(handle, arena.allocateFrom(JAVA_LONG, kept).address());
+      for (String name : COUNTING_FUNCTIONS) {
+        if (Sqlite.createFunction(handle, arena.allocateFrom(name).address(), REFUSING_FUNCTION)
+            != Sqlite.OK) {
+          throw new Violation("SQLite has no memory for a connection");
+        }
+      }
     }
   }
 }

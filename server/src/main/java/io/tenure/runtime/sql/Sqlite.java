@@ -54,6 +54,7 @@ final class Sqlite {
   static final Function STEP = function("step");
   static final Function STMT_READONLY = function("stmt_readonly");
   static final Function STMT_STATUS = function("stmt_status");
+  static final Function RESULT_ERROR = function("result_error");
   static final Function TOTAL_CHANGES64 = function("total_changes64");
   static final Function TXN_STATE = function("txn_state");
 
@@ -63,6 +64,12 @@ final class Sqlite {
       Native.LINKER.downcallHandle(
           function("bind_double").code(),
           FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_DOUBLE));
+  private static final MethodHandle CREATE_FUNCTION =
+      Native.LINKER.downcallHandle(
+          function("create_function").code(),
+          FunctionDescriptor.of(
+              JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG,
+              JAVA_LONG));
   private static final MethodHandle COLUMN_DOUBLE =
       Native.LINKER.downcallHandle(
           function("column_double").code(),
@@ -79,6 +86,16 @@ final class Sqlite {
   }
 
   private Sqlite() {}
+
+  /** Gives a connection a SQL function without parameters. It hides a built-in one of that name. */
+  static int createFunction(long connection, long name, long callback) {
+    int utf8 = 1;
+    try {
+      return (int) CREATE_FUNCTION.invokeExact(connection, name, 0, utf8, 0L, callback, 0L, 0L);
+    } catch (Throwable thrown) {
+      throw Native.unchecked(thrown);
+    }
+  }
 
   static int bindDouble(long statement, int index, double value) {
     try {
