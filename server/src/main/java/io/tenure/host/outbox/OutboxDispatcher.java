@@ -49,10 +49,8 @@ public final class OutboxDispatcher {
   /** The wake-up is put off by a tenth of the time without progress, but at least by this. */
   private static final long SOONEST_WAKE_MILLIS = 3_000;
 
-  /** The positions of so many new receivers come in one load, for which the object's calls wait. */
-  private static final int ITEMS_PER_TURN = 512;
-
-  private static final int ITEMS_WHEN_FULL = 64;
+  /** Each new receiver may need a load, and the object's calls wait meanwhile. */
+  private static final int ITEMS_PER_TURN = 64;
 
   /** What a turn has loaded cannot be evicted until it has run. */
   private static final int BYTES_PER_TURN = 1 << 20;
@@ -218,7 +216,7 @@ public final class OutboxDispatcher {
 
   /** When the loop holds too many items, each object works through a small window of its own. */
   private boolean mayReadItems() {
-    return heldItems < ITEMS_WHEN_FULL || messaging.hasRoomForItems();
+    return heldItems < ITEMS_PER_TURN || messaging.hasRoomForItems();
   }
 
   private void readOn() {
@@ -232,8 +230,9 @@ public final class OutboxDispatcher {
       return 0;
     }
     long averageBytes = Math.max(0, head.getBytes()) / Math.max(1, head.getItems());
-    int most = messaging.hasRoomForItems() ? ITEMS_PER_TURN : ITEMS_WHEN_FULL;
-    return wasBookkeepingRefused ? 1 : Math.clamp(BYTES_PER_TURN / (averageBytes + 1), 1, most);
+    return wasBookkeepingRefused
+        ? 1
+        : Math.clamp(BYTES_PER_TURN / (averageBytes + 1), 1, ITEMS_PER_TURN);
   }
 
   void requestRound(Channel channel) {
@@ -370,13 +369,12 @@ public final class OutboxDispatcher {
       long after = Math.max(readThrough, head.getEmptyAtNumber());
       int limit = itemsToRead(head);
       List<OutboxItem> items = rows.items(after, head.getLastNumber(), limit);
-      Map<String, ChannelPosition> positions =
-          rows.sentTo(
-              items.stream()
-                  .map(OutboxItem::getReceiver)
-                  .filter(receiver -> !receiver.isEmpty() && !channels.containsKey(receiver))
-                  .distinct()
-                  .toList());
+      Map<String, ChannelPosition> positions = new HashMap<>();
+      for (OutboxItem item : items) {
+        if (!item.getReceiver().isEmpty() && !channels.containsKey(item.getReceiver())) {
+          positions.computeIfAbsent(item.getReceiver(), rows::sentTo);
+        }
+      }
       // Everything has been read, so the turn can no longer be cut short.
       isBookkeepingRequested = false;
       take(items, positions);

@@ -13,9 +13,7 @@ import io.tenure.wire.OutboxItem;
 import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Where messages and effects lie among an object's keys. This is a stored format.
@@ -110,13 +108,8 @@ public record OutboxRows(TurnState state) {
     state.put(StateKeys.OUTBOX_HEAD, head.build().toByteString());
   }
 
-  Map<String, ChannelPosition> sentTo(List<String> receivers) {
-    List<ByteString> rows = state.getAll(receivers.stream().map(it -> key(SENT, it)).toList());
-    Map<String, ChannelPosition> positions = new LinkedHashMap<>();
-    for (int i = 0; i < rows.size(); i++) {
-      positions.put(receivers.get(i), parse(ChannelPosition.parser(), rows.get(i)));
-    }
-    return positions;
+  ChannelPosition sentTo(String receiver) {
+    return parse(ChannelPosition.parser(), state.get(key(SENT, receiver)));
   }
 
   void putSentTo(String receiver, ChannelPosition position) {
