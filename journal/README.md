@@ -25,6 +25,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The garbage collector](collector.md)
 - [The console](console.md)
 - [What the changes of 0.2.0 cost `peak`](cost-of-0.2.0.md)
+- [What 0.3.0 does for the main job](cost-of-0.3.0.md)
 - [CPU for a request at moderate load](cpu-per-request.md)
 - [Dead letters](dead-letters.md)
 - [Decoding commits](decoding-commits.md)

@@ -60,7 +60,18 @@ With 100,000 alarms on three full cores, that made the bystanders' alarms 0.5 to
 
 In the simulation the window at first stayed small, and rightly: one message in a hundred holds up its link for up to 200 ms, which at thousands of messages looks just like a queue. The test of the rate turns that off.
 
-An outbox had a second limit. It read 64 items in a turn, and loaded each new receiver's position by itself, starting the turn again each time. It now reads 512, with one load.
+These are three runs each of 1dec419f and 69dfb53f, in turn, on 16 cores of a quiet machine with round trips of 30, 80 and 150 ms. The second also has standing heirs, which halve a wake-up's round trips, so they alone would give about twice the old rate.
+
+| 150,000 alarms at once | Before | After |
+|---|---|---|
+| Alarms a second, in the shard that is 80 ms from its peer | 1,369; 1,372; 1,380 | 21,277; 20,670; 20,317 |
+| A later alarm there is late by, s | 34.5; 34.4; 34.2 | 0.35; 0.22; 0.07 |
+| Other objects' writes in ten seconds of it: p99, ms | 97; 89; 89 | **283; 213; 192** |
+
+The old figures in the last row are from the storm's second ten seconds, and the new ones hold all of it. So calls do pay, for two or three seconds. Wake-ups share the host's queue with them, and the window doubles before it sees the delay.
+
+We guessed that an outbox had a second limit, since it reads 64 items in a turn and starts the turn again for each new receiver's position. Commit c687ae34 read 512 with one `getAll`.
+That made a fan-out to 100,000 new receivers take 70 to 74 s instead of 35 to 36 (three runs each). Probably it is because `getAll` learns of each absent key by itself, whereas a plain miss learns of a whole empty range. It is reverted.
 
 ## Tests
 

@@ -1,0 +1,15 @@
+# What 0.3.0 does for the main job
+
+These are three runs each of `peak` on 0af4bc01 and ca47a680, in turn, under the newer generator. The servers had 24 cores, and the run lasted 60 s.
+
+| | 0af4bc01 | ca47a680 |
+|---|---|---|
+| Time that the cores waited for the hypervisor | 34%; 28%; 17% | 18%; 23%; 22% |
+| CPU for a request, µs | 231; 156; 156 | 156; 153; 150 |
+| Success | 65.6%; 95.3%; 99.7% | 100%; 99.7%; 99.99% |
+| Warm write's median above the floor, ms | 8,970; 1,055; 389 | 270; 485; 92 |
+
+Other tenants took so much of the machine that both versions were overloaded, so the waits say nothing. No answer was wrong. A request's CPU fell by 2 to 4% at most, where 30% is wanted.
+
+Local changes have now been tried along the whole path: [the edge](the-edges-path.md), [the commit's decoding](decoding-commits.md) and [replication](the-tail-at-peak.md). None gained more than a few percent.
+A [failover at peak](whose-time.md) did not get faster either, since it is limited by the cost of the backlog's calls, and not by claims. What has not been tried is one loop for each core that owns its sockets, objects and batches.
