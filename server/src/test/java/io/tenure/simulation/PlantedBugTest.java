@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tenure.testkit.PlantedBug;
 import java.io.File;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulation can fail: with any of these bugs in the server, it names the broken promise. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -69,7 +71,6 @@ class PlantedBugTest {
   @CsvSource({
     "PROMISE_NOT_SAVED, MOVES, atomic",
     "DECISION_NOT_SAVED, MOVES, atomic",
-    "DECISION_FORGOTTEN_EARLY, FAULTS, atomic",
     "LOST_STEP_IGNORED, MOVES, atomic",
     "LATEST_STEP_PREPARED, CALM, atomic",
     "CALLS_IGNORE_BACKUP, RESTORE, atomic",
@@ -94,6 +95,20 @@ class PlantedBugTest {
   void ifAReplacedOwnerAnswers_itsScenarioBreaksTheRule(
       PlantedBug bug, String rule, @TempDir Path scratch) throws Exception {
     assertBreaks(ReplacedOwner.class, bug, rule, 0, 3, scratch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void ifARootForgetsItsDecisionEarly_aLostVerdictBreaksTheRuleInEverySeed(
+      long seed, @TempDir Path scratch) throws Exception {
+    assertBreaks(
+        LostVerdict.class, PlantedBug.DECISION_FORGOTTEN_EARLY, "atomic", seed, 1, scratch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void withNoBug_aLostVerdictBreaksNoRule(long seed) {
+    assertThatCode(() -> LostVerdict.run(seed)).doesNotThrowAnyException();
   }
 
   @Test

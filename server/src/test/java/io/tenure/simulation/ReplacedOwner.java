@@ -182,7 +182,7 @@ public final class ReplacedOwner {
         });
   }
 
-  private static Step step(String id, String account, Kind kind, long amount, Step... calls) {
+  static Step step(String id, String account, Kind kind, long amount, Step... calls) {
     return new Step(
         id,
         account,

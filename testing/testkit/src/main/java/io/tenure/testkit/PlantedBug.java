@@ -126,10 +126,7 @@ public enum PlantedBug {
   GUESS_TRUSTS_ANY_LEASE("host/lease/ShardClient.java", " && activation.hasBeenCalled()", ""),
 
   /** No object is ever served outside its home region, which shows only while that is away. */
-  NO_STANDBY_HOSTS(
-      "cluster/Crew.java",
-      "for (List<Hand> ring : rings) {",
-      "for (List<Hand> ring : rings.subList(0, 1)) {"),
+  NO_STANDBY_HOSTS("cluster/Crew.java", "place < rings.size()", "place < 1"),
 
   /** A subscriber that is owed events which are gone is not told so. */
   NO_RESET("edge/rooms/EventFeed.java", "seat.subscriber.reset(seat.next - 1);", ""),
