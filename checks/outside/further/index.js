@@ -3,7 +3,7 @@
 const fs = require('fs'), path = require('path'), run = require('util').promisify(require('child_process').execFile);
 const { now, sleep, file } = require('../util'), { uuid7 } = require('../client'), { REGIONS } = require('../cluster');
 
-const PARTS = ['disks', 'membership', 'hostile', 'objects', 'sockets', 'yjs', 'jars', 'operator', 'clients', 'certificates', 'credentials', 'storage', 'machines', 'churn'];
+const PARTS = ['disks', 'membership', 'hostile', 'objects', 'sockets', 'yjs', 'jars', 'operator', 'clients', 'certificates', 'credentials', 'storage', 'machines', 'churn', 'placement', 'reads'];
 
 async function findJdk() {
   const { stderr } = await run('./tenure', ['node', '--help'], { env: { ...process.env, JDK_JAVA_OPTIONS: '-XshowSettings:properties' } });
