@@ -6,6 +6,7 @@ RUN apt-get update && apt-get install --yes --no-install-recommends libsqlite3-0
 
 COPY . /opt/tenure
 RUN test -e /opt/tenure/RELEASE || { echo "Build this in an unpacked release archive." >&2; exit 1; }
+RUN /opt/tenure/tenure aot-cache
 RUN useradd --uid 7400 --user-group --no-create-home tenure \
   && install --directory --owner tenure --group tenure --mode 700 /var/lib/tenure
 

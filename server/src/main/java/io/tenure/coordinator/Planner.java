@@ -11,6 +11,7 @@ import io.tenure.coordinator.membership.ShrunkGroups;
 import io.tenure.coordinator.membership.StuckReplicas;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.coordinator.placement.Evacuation;
+import io.tenure.coordinator.placement.HeirWeights;
 import io.tenure.coordinator.placement.Learners;
 import io.tenure.coordinator.placement.Leveller;
 import io.tenure.coordinator.placement.Moves;
@@ -40,6 +41,7 @@ public final class Planner {
   private final Policy policy;
   private final Distances distances;
   private final StuckReplicas stuck;
+  private final HeirWeights heirWeights = new HeirWeights();
   private final Learners learners = new Learners();
   private final Arrivals arrivals = new Arrivals();
   private final ShardTraffic traffic = new ShardTraffic();
@@ -105,6 +107,7 @@ public final class Planner {
     // A shard without hosts runs no object, so nothing sees a restore that is half done.
     if (!Generations.awaitsRestore(map) && !Layout.awaitsDirectory(map)) {
       new Staffing(workforce).assignHosts(map);
+      heirWeights.note(map, census, workforce.layout);
     }
 
     shares.plan(map, workforce.layout, census, sound, arrivals.areLongOver(census.nowNanos()));

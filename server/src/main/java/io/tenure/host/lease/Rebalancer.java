@@ -34,6 +34,9 @@ final class Rebalancer {
   /** The host that they return to may have just started, and its code is slow until compiled. */
   private static final long RAMP_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** An object counts as busy if it has been called this recently. */
+  private static final long BUSY_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Tenancy tenancy;
   private final String self;
   private Crew crew;
@@ -45,10 +48,15 @@ final class Rebalancer {
   private long rampStartedNanos;
   private long releasedNanos;
   private boolean needsRound;
+
+  /** Every other round of a standby skips most idle objects, which brings most calls home first. */
+  private boolean prefersBusy;
+
   private int partsLeft;
   private int nextPart;
   private int mostObjects;
   private int releasesLeft;
+  private int releasesInTick;
 
   Rebalancer(Tenancy tenancy, Crew crew) {
     this.tenancy = tenancy;
@@ -77,6 +85,7 @@ final class Rebalancer {
     if (partsLeft == 0 && needsRound && nowNanos - restUntilNanos >= 0) {
       needsRound = false;
       partsLeft = Activations.PARTS;
+      prefersBusy = !prefersBusy && crew.isStandby(self);
       mostObjects = tenancy.activations.size();
     }
     if (partsLeft > 0) {
@@ -106,6 +115,7 @@ final class Rebalancer {
     if (nowNanos - releasedNanos >= RAMP_NANOS) {
       rampStartedNanos = nowNanos;
     }
+    releasesInTick = 0;
     // A part is taken whole, and what that overdraws is owed by the next ticks.
     releasesLeft = Math.min(releasesLeft, 0) + releasesPerTick(nowNanos);
     for (int looks = 0; partsLeft > 0 && releasesLeft > 0 && looks < LOOKS_PER_TICK; partsLeft--) {
@@ -115,7 +125,7 @@ final class Rebalancer {
       }
       nextPart = (nextPart + 1) % Activations.PARTS;
     }
-    restUntilNanos = nowNanos + REST_NANOS;
+    restUntilNanos = prefersBusy ? nowNanos : nowNanos + REST_NANOS;
   }
 
   private int releasesPerTick(long nowNanos) {
@@ -133,16 +143,24 @@ final class Rebalancer {
     String best =
         crew.choose(activation.object, host -> host.equals(self) || steadyHosts.contains(host))
             .orElse(self);
-    if (best.equals(self) || !activation.isGranted() || !activation.hasServedFor(STAY_NANOS)) {
+    boolean isLeftForLater =
+        prefersBusy
+            && releasesInTick >= LEAST_PER_TICK
+            && nowNanos - activation.lastCalledNanos() > BUSY_NANOS;
+    if (best.equals(self)
+        || isLeftForLater
+        || !activation.isGranted()
+        || !activation.hasServedFor(STAY_NANOS)) {
       needsRound = true;
     } else {
       releasesLeft--;
+      releasesInTick++;
       releasedNanos = nowNanos;
       tenancy.shared.handovers().increment();
       tenancy.makeWayFor(activation.object);
       activation.retire();
       // Hosts whose maps disagree would otherwise pass an idle object to and fro for ever.
-      if (activation.isClosed() && activation.hasBeenCalled() && !crew.isStandby(self)) {
+      if (activation.isClosed() && activation.hasBeenCalled()) {
         tenancy.hold(tenancy.nextBatch(), new Invitation(best, activation.object));
       }
     }
