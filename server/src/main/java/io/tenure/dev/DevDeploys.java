@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -38,6 +39,7 @@ final class DevDeploys {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final List<Path> jars;
+  private final List<Path> copies;
   private final NodeCommands commands;
   private final PrintWriter out;
   private final Path lastBuildFile;
@@ -55,10 +57,11 @@ final class DevDeploys {
     this.lastBuildFile = commands.folder().path().resolve("dev.build");
     this.handledStamps = stamps();
     commands.nodes().stream().filter(node -> node.has("edge")).forEach(edges::add);
-    List<Path> copies = copiesOf(jars, commands.folder());
-    for (int i = 0; i < jars.size(); i++) {
+    List<Path> all = JarBundles.withLibraries(jars);
+    this.copies = copiesOf(all, commands.folder());
+    for (int i = 0; i < all.size(); i++) {
       Files.createDirectories(copies.get(i).getParent());
-      Files.copy(jars.get(i), copies.get(i), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(all.get(i), copies.get(i), StandardCopyOption.REPLACE_EXISTING);
     }
   }
 
@@ -70,7 +73,7 @@ final class DevDeploys {
 
   /** Call this once the cluster serves. It returns when the cluster runs the right build. */
   void catchUp() throws CannotStart, IOException {
-    String build = digestOf(copiesOf(jars, commands.folder()));
+    String build = digestOf(copies);
     if (Files.exists(lastBuildFile) && Files.readString(lastBuildFile).equals(build)) {
       return;
     }
@@ -82,6 +85,24 @@ final class DevDeploys {
       }
     } catch (CodeRefused | EdgeClient.NoAnswer | GeneralSecurityException e) {
       throw new CannotStart("cannot deploy %s: %s".formatted(jars, e.getMessage()));
+    }
+  }
+
+  /** Says so if a deploy to this folder's cluster has taken the place of Quillroom. */
+  Optional<String> replacementOfQuillroom() throws CannotStart, IOException {
+    try (EdgeClient edge = connect()) {
+      return Optional.of(deployerAt(edge).present())
+          .filter(present -> !Bundles.isOwnJars(present.getBase()))
+          .map(Deployments::describe)
+          .map(
+              """
+              Instead of its own Quillroom, this cluster runs %s.
+              ./tenure deploy --rollback goes back one version, and another --data starts afresh.
+              """
+                  ::formatted);
+    } catch (CodeRefused | EdgeClient.NoAnswer | GeneralSecurityException _) {
+      // A remark is not worth failing the start for.
+      return Optional.empty();
     }
   }
 
@@ -113,8 +134,9 @@ final class DevDeploys {
   }
 
   private void deploy(EdgeClient edge) throws IOException, GeneralSecurityException {
-    String build = digestOf(jars);
-    Deployer.Done done = deployerAt(edge).deploy(JarBundles.pack(jars), Deployments.ALL_NAMES);
+    List<Path> all = JarBundles.withLibraries(jars);
+    String build = digestOf(all);
+    Deployer.Done done = deployerAt(edge).deploy(JarBundles.pack(all), Deployments.ALL_NAMES);
     Files.writeString(lastBuildFile, build);
     done.hosts()
         .forEach(

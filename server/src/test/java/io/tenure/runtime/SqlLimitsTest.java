@@ -30,6 +30,14 @@ class SqlLimitsTest {
   }
 
   @Test
+  void columnsDefaultCountsTheConnectionsChanges_itIsRefusedWhenUsed() {
+    String script = "CREATE TABLE d (n DEFAULT (total_changes())); INSERT INTO d DEFAULT VALUES";
+
+    assertThat(desk.attempt(sql -> sql.execute(script)).toString())
+        .contains("objects do not have this function");
+  }
+
+  @Test
   void whatReachesBeyondTheTurnOrTheObject_isRefused(@TempDir Path folder) {
     String file = "'" + folder.resolve("other") + "'";
     for (String statement :
@@ -52,6 +60,7 @@ class SqlLimitsTest {
             "SELECT * FROM sqlite_stmt",
             "SELECT total_changes()",
             "SELECT fts3_tokenizer('simple')",
+            "PRAGMA temp.user_version = 7",
             "CREATE TEMP TABLE u (v)",
             "CREATE TABLE temp.u (v)",
             "CREATE TEMP VIEW t AS SELECT 2",

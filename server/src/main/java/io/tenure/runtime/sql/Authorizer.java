@@ -47,8 +47,7 @@ final class Authorizer {
   private static final Set<String> READABLE_PRAGMAS =
       Set.of("data_version", "page_size", "page_count", "freelist_count", "foreign_keys");
 
-  private static final Set<String> REFUSED_FUNCTIONS =
-      Set.of("load_extension", "fts3_tokenizer", "changes", "total_changes");
+  private static final Set<String> REFUSED_FUNCTIONS = Set.of("load_extension", "fts3_tokenizer");
 
   static final long CALLBACK =
       Native.pointerTo(
@@ -74,11 +73,15 @@ final class Authorizer {
 
   /** Null if the action is allowed. The other arguments point to texts, or are 0. */
   private static String refusalOf(int action, long first, long second, long database) {
+    if ((action == INSERT || action == PRAGMA)
+        && database != 0
+        && nameAt(database).equals("temp")) {
+      return "an object has no temporary schema";
+    }
     return switch (action) {
       case TRANSACTION, SAVEPOINT ->
           "the turn is the transaction, so return to commit it, or throw to roll it back";
       case ATTACH, DETACH -> "an object has one database";
-      case INSERT -> nameAt(database).equals("temp") ? "an object has no temporary schema" : null;
       case FUNCTION ->
           REFUSED_FUNCTIONS.contains(nameAt(second)) ? "objects do not have this function" : null;
       case PRAGMA ->
