@@ -12,4 +12,4 @@ These are three runs each of `peak` on 0af4bc01 and ca47a680, in turn, under the
 Other tenants took so much of the machine that both versions were overloaded, so the waits say nothing. No answer was wrong. A request's CPU fell by 2 to 4% at most, where 30% is wanted.
 
 Local changes have now been tried along the whole path: [the edge](the-edges-path.md), [the commit's decoding](decoding-commits.md) and [replication](the-tail-at-peak.md). None gained more than a few percent.
-A [failover at peak](whose-time.md) did not get faster either, since it is limited by the cost of the backlog's calls, and not by claims. What has not been tried is one loop for each core that owns its sockets, objects and batches.
+A [failover at peak](whose-time.md) did not get faster either, probably because it is limited by the cost of the backlog's calls, and not by claims. What has not been tried is one loop for each core that owns its sockets, objects and batches.
