@@ -60,6 +60,7 @@ record Schedule(long seed, Rules rules, Path dataFolder, Trace trace) {
     if (isAtRest) {
       clients.ifPresent(TicketClients::awaitEveryObject);
       new LeakCheck(dataFolder, trace).check();
+      clients.ifPresent(TicketClients::awaitEveryObjectByFreshRoutes);
     }
     if (trace.isSafetyBroken()) {
       Scheduler.sleep(AFTERMATH);

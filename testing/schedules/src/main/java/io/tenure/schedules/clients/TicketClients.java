@@ -79,6 +79,20 @@ public final class TicketClients {
     }
   }
 
+  /**
+   * For a cluster at rest. Edges whose hints all lead to a share's old shard agree with each other,
+   * and nobody sees that the new shard lacks their writes. An edge without hints follows the map.
+   */
+  public void awaitEveryObjectByFreshRoutes() {
+    for (Node edge : cluster.nodes(Node::isEdge)) {
+      trace.fault("%s restarts, to forget its routes", edge);
+      cluster.kill(edge);
+      Scheduler.sleep(PAUSE);
+      cluster.start(edge);
+    }
+    awaitEveryObject();
+  }
+
   private void keepCalling(int client) {
     List<String> names = new ArrayList<>();
     for (int i = 0; i < TICKETS_EACH; i++) {
