@@ -72,6 +72,7 @@ The old figures in the last row are from the storm's second ten seconds, and the
 
 We guessed that an outbox had a second limit, since it reads 64 items in a turn and starts the turn again for each new receiver's position. Commit c687ae34 read 512 with one `getAll`.
 That made a fan-out to 100,000 new receivers take 70 to 74 s instead of 35 to 36 (three runs each). Probably it is because `getAll` learns of each absent key by itself, whereas a plain miss learns of a whole empty range. It is reverted.
+Without it (63601ed3), the fan-out takes 11.8, 10.4 and 10.3 s, beside 35.8, 36.8 and 35.8 for 0af4bc01. That just misses the 10 s that were wanted. Other objects' p99 stays within 5 ms of its level at rest.
 
 ## Tests
 

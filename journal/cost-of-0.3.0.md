@@ -11,5 +11,15 @@ These are three runs each of `peak` on 0af4bc01 and ca47a680, in turn, under the
 
 Other tenants took so much of the machine that both versions were overloaded, so the waits say nothing. No answer was wrong. A request's CPU fell by 2 to 4% at most, where 30% is wanted.
 
+A light load was timed on a quieter machine: `counters` at 3,000 writes a second, servers on 12 cores, 20 s after 25 s of warming up, three runs each in turn. A fan-out of messages ran on 16 other cores meanwhile.
+
+| | 0af4bc01 | 63601ed3 |
+|---|---|---|
+| Median above the floor, ms | 5.3; 5.7; 5.5 | 3.1; 2.0; 2.0 |
+| p99 above the floor, ms | 9.3; 9.9; 9.3 | 12.0; 6.8; 5.8 |
+| CPU for a write, µs | 506; 552; 522 | 1,011; 931; 888 |
+
+So waiting for no timer saves about 3 ms, and nearly doubles the CPU of a light load. It stops once half of the cores are busy.
+
 Local changes have now been tried along the whole path: [the edge](the-edges-path.md), [the commit's decoding](decoding-commits.md) and [replication](the-tail-at-peak.md). None gained more than a few percent.
 A [failover at peak](whose-time.md) did not get faster either, probably because it is limited by the cost of the backlog's calls, and not by claims. What has not been tried is one loop for each core that owns its sockets, objects and batches.
