@@ -23,3 +23,8 @@ So waiting for no timer saves about 3 ms, and nearly doubles the CPU of a light 
 
 Local changes have now been tried along the whole path: [the edge](the-edges-path.md), [the commit's decoding](decoding-commits.md) and [replication](the-tail-at-peak.md). None gained more than a few percent.
 A [failover at peak](whose-time.md) did not get faster either, probably because it is limited by the cost of the backlog's calls, and not by claims. What has not been tried is one loop for each core that owns its sockets, objects and batches.
+
+## A short soak
+
+One run of `bench soak` on 63601ed3 lasted 7 minutes instead of 30, with the servers on 24 idle cores. It had no election and no wrong answer. After the first minute a store's folder held 4,982 to 6,941 MiB, for 4 GB of state.
+The writes' p99 was 119 to 131 ms, but 358 in one minute. Resident memory rose in every minute, from 2,004 to 2,179 MiB, so it is not shown to be level.
