@@ -1,5 +1,7 @@
 package io.tenure.host;
 
+import io.tenure.node.HugeHeap;
+import java.io.IOException;
 import com.google.protobuf.ByteString;
 import io.tenure.wire.Call;
 import java.lang.management.ManagementFactory;
@@ -35,7 +37,8 @@ final class HostCosts {
     this.objects = objects;
   }
 
-  static void main(String[] arguments) {
+  static void main(String[] arguments) throws IOException {
+ HugeHeap.request();
     var costs = new HostCosts(arguments[0].equals("mix"), Integer.parseInt(arguments[1]));
     long emptyBytes = liveBytes();
     costs.fill();
@@ -49,22 +52,29 @@ final class HostCosts {
         costs.host.refused.get());
   }
 
+  /** Writes each object's entries at different times, so that they lie apart in memory. */
   private void fill() {
-    for (int first = 0; first < objects; first += 100) {
-      List<Call> calls = new ArrayList<>();
-      for (int object = first; object < Math.min(first + 100, objects); object++) {
-        for (int i = 0; i < (typeOf(object).equals("counter") ? 1 : ENTRIES); i++) {
-          calls.add(write(object, i));
+    int sent = 0;
+    for (int entry = 0; entry < ENTRIES; entry++) {
+      for (int first = 0; first < objects; first += 100) {
+        List<Call> calls = new ArrayList<>();
+        for (int object = first; object < Math.min(first + 100, objects); object++) {
+          if (entry == 0 || !typeOf(object).equals("counter")) {
+            calls.add(write(object, entry));
+          }
         }
+        host.take(calls, () -> {});
+        sent += calls.size();
+        // Code that is not yet compiled would be overloaded by more.
+        host.awaitFewerThan(Math.clamp(sent / 40, 100, 2000));
       }
-      host.take(calls, () -> {});
-      host.awaitFewerThan(5000);
     }
   }
 
   private void round(int rate) {
     int bunch = (int) (rate * BUNCH_NANOS / 1e9);
     long[] waits = new long[(int) (ROUND.toNanos() / BUNCH_NANOS)];
+    long allocatedBefore = host.allocatedBytes();
     var cpuBefore = LoneHost.cpuNanos(".*");
     long startNanos = System.nanoTime();
     for (int i = 0; i < waits.length; i++) {
@@ -78,8 +88,9 @@ final class HostCosts {
     long cpuNanos = LoneHost.cpuNanosSince(cpuBefore, "host.*|ForkJoinPool-.*");
     Arrays.sort(waits);
     System.out.printf(
-        "%.1f us a call, loop %d%% busy; wait for the loop: p99 %.1f ms, worst %.1f%n",
+        "%.1f us and %d B a call, loop %d%% busy; wait for the loop: p99 %.1f ms, worst %.1f%n",
         cpuNanos / 1e3 / bunch / waits.length,
+ (host.allocatedBytes() - allocatedBefore) / bunch / waits.length,
         100 * LoneHost.cpuNanosSince(cpuBefore, "host") / (System.nanoTime() - startNanos),
         waits[waits.length * 99 / 100] / 1e6,
         waits[waits.length - 1] / 1e6);
@@ -117,7 +128,7 @@ final class HostCosts {
   private Call.Builder call(int object, String method, String arguments) {
     return Call.newBuilder()
         .setObject(typeOf(object) + "/mfx3k2a9-a" + object)
-        .setShard(LoneHost.SHARD)
+        .setShard(LoneHost.SHARD).setTimeLeftMillis(60_000).setSentNanos(System.nanoTime()).setGivenUpWallMillis(System.currentTimeMillis() + 60_500)
         .setMethod(method)
         .setArguments(ByteString.copyFromUtf8(arguments));
   }

@@ -1,5 +1,12 @@
 package io.tenure.host;
 
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tenure.wire.Formats;
+import io.tenure.cluster.Layout;
+import java.util.stream.Gatherers;
+import com.google.protobuf.Message;
 import static java.util.stream.Collectors.toMap;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -8,7 +15,7 @@ import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import com.sun.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +42,7 @@ final class LoneHost {
                         loop,
                         loop,
                         IdleRelease.after(Duration.ofMinutes(2)),
-                        2L << 30,
+                        2L << 30, new CompositeMeterRegistry().add(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)),
                         reply -> {
                           if (reply.getStatus() != Status.OK) {
                             refused.incrementAndGet();
@@ -45,15 +52,26 @@ final class LoneHost {
                 loop)
             .join();
     meters = host.meters;
+    host.layout = new Layout(host.layout.map().toBuilder().setFormat(Formats.THIRD).build());
   }
 
   void take(List<Call> calls, Runnable reached) {
     unanswered.addAndGet(calls.size());
+    List<List<Message>> bunches = calls.stream().map(Message.class::cast).gather(Gatherers.windowFixed(32)).toList();
+    // A mailbox works out each message's size on the sender's thread.
+    var _ = calls.stream().mapToInt(Call::getSerializedSize).sum();
     loop.execute(
         () -> {
           reached.run();
-          calls.forEach(host::take);
+          bunches.forEach(host::takeBunch);
+ host.batches.clear();
         });
+  }
+
+  /** All the bytes that the loop's present thread has allocated. */
+  long allocatedBytes() {
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    return CompletableFuture.supplyAsync(threads::getCurrentThreadAllocatedBytes, loop).join();
   }
 
   void awaitFewerThan(int calls) {
@@ -64,7 +82,7 @@ final class LoneHost {
 
   /** By thread, for those whose names match. */
   static Map<Long, Long> cpuNanos(String names) {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    var threads = ManagementFactory.getThreadMXBean();
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> thread.getName().matches(names))
         .collect(toMap(Thread::threadId, thread -> threads.getThreadCpuTime(thread.threadId())));

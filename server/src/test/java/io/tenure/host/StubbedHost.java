@@ -73,7 +73,7 @@ public final class StubbedHost {
 
   public Function<String, Optional<ObjectType>> types = TYPES::type;
 
-  public final MeterRegistry meters = new SimpleMeterRegistry();
+  public final MeterRegistry meters;
 
   /** What the next claims get. */
   public final Lease.Builder lease = Lease.newBuilder().setTenancy(TENANCY).setEpoch(1);
@@ -129,6 +129,11 @@ public final class StubbedHost {
 
   public StubbedHost(
       Loop loop, Turns turns, IdleRelease idleRelease, long budgetBytes, Consumer<Reply> replies) {
+    this(loop, turns, idleRelease, budgetBytes, new SimpleMeterRegistry(), replies);
+  }
+
+  StubbedHost(Loop loop, Turns turns, IdleRelease idleRelease, long budgetBytes, MeterRegistry meters, Consumer<Reply> replies) {
+    this.meters = meters;
     this.loop = loop;
     this.replies = replies;
     var random = new SplittableRandom(1);
@@ -148,6 +153,12 @@ public final class StubbedHost {
 
   public void take(Call call) {
     host.receive(EDGE, call);
+  }
+
+  /** Announces the calls first, as a mailbox does. */
+  void takeBunch(List<Message> calls) {
+    host.expect(calls);
+    calls.forEach(call -> host.receive(EDGE, call));
   }
 
   public void setNodeIsCatchingUp(boolean isCatchingUp) {
@@ -252,10 +263,13 @@ public final class StubbedHost {
 
   private BatchResult applied(Batch batch) {
     saidItIsFull = batch.getHostIsFull();
-    gaveUpShares |= batch.getOperationsList().stream().anyMatch(Operation::hasGiveUpShares);
     for (Operation operation : batch.getOperationsList()) {
-      shares.or(Shares.decode(inheritsEverything ? operation.getTakeShares() : ByteString.EMPTY));
-      shares.andNot(Shares.decode(operation.getGiveUpShares()));
+      if (operation.hasTakeShares() && inheritsEverything) {
+        shares.or(Shares.decode(operation.getTakeShares()));
+      } else if (operation.hasGiveUpShares()) {
+        gaveUpShares = true;
+        shares.andNot(Shares.decode(operation.getGiveUpShares()));
+      }
     }
     BitSet vacant = inheritsEverything ? Shares.all() : new BitSet();
     vacant.andNot(shares);
