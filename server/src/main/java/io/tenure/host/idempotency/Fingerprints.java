@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.runtime.binding.PlainJsonReader;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.outgoing.MarkedSets;
 import io.tenure.runtime.outgoing.ObjectCall;
@@ -56,6 +57,17 @@ public final class Fingerprints {
   }
 
   private static long of(long method, Arguments json, boolean hasMarks) {
+    if (json.json().isEmpty()) {
+      return Hashes.mix(method + EMPTY_OBJECT);
+    }
+    try {
+      return hasMarks ? ofAnyJson(method, json, hasMarks) : Hashes.mix(method + PlainJsonReader.hashOf(json.json()));
+    } catch (PlainJsonReader.NotPlain _) {
+      return ofAnyJson(method, json, hasMarks);
+    }
+  }
+
+  private static long ofAnyJson(long method, Arguments json, boolean hasMarks) {
     try (JsonParser parser = json.parser()) {
       long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser, hasMarks);
       return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;

@@ -77,7 +77,11 @@ public final class JsonEncoder {
   }
 
   public ByteString encode(Object value) {
-    return isInput ? encodeForAnObject(value) : encode(value, writer);
+    if (isInput) {
+      return encodeForAnObject(value);
+    }
+    var out = new Output();
+    return PlainJsonWriter.tryToWrite(value, out) ? out.toByteString() : encode(value, writer);
   }
 
   /** The same JSON with {@link GetterMarks}, for a reader that makes Java values of it. */
@@ -130,12 +134,14 @@ public final class JsonEncoder {
   }
 
   /** Fails as soon as the limit is passed, rather than once the heap is full. */
-  private final class Output extends OutputStream {
+  private final class Output extends OutputStream implements PlainJsonWriter.Sink {
     /** A large value is kept in pieces, because growing one array would need thrice its size. */
     private static final int PIECE_BYTES = 1 << 20;
 
-    private ByteString earlierPieces = ByteString.EMPTY;
-    private byte[] bytes = {};
+    private static final byte[] NO_BYTES = {};
+
+ private ByteString earlierPieces = ByteString.EMPTY;
+    private byte[] bytes = NO_BYTES;
     private int size;
 
     @Override
