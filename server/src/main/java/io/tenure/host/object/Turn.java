@@ -86,8 +86,7 @@ public final class Turn implements TurnState {
   private Outcome failure;
   private boolean calledOff;
 
-  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
-  private int touched;
+  
 
   Turn(StateCache cache, long lastEventBefore) {
     this.cache = cache;
@@ -152,7 +151,7 @@ public final class Turn implements TurnState {
     byte[] lower = from.toByteArray();
     byte[] upper = to.toByteArray();
     List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(LEAST_TO_LOAD);
-    touched = cache.touchAround(lower);
+    
     boolean hasLoaded = false;
     while (readKnown(lower, upper, Integer.MAX_VALUE, /* downwards= */ false, found) != null) {
       Vicinity around = vicinity.get();
@@ -204,6 +203,9 @@ public final class Turn implements TurnState {
       int limit,
       boolean downwards,
       List<Map.Entry<ByteString, ByteString>> found) {
+    if (writes.isEmpty()) {
+      return downwards ? cache.readDown(lower, upper, limit, found) : cache.readUp(lower, upper, limit, found);
+    }
     NavigableMap<byte[], Entry> written = writes.subMap(lower, true, upper, false);
     int before = found.size();
     // Each write hides at most one stored entry, so this many are enough.
@@ -444,7 +446,8 @@ public final class Turn implements TurnState {
 
   /** Adds all that the turn has done to the object. */
   public void addTo(Commit.Builder commit) {
-    commit.addAllWrites(writes.values()).addAllEvents(events);
+    writes.forEach((_, write) -> commit.addWrites(write));
+    events.forEach(commit::addEvents);
     if (deletesObject || !clears.isEmpty()) {
       commit.setDeletesObject(deletesObject).addAllClears(clears);
     }

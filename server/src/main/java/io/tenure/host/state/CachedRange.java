@@ -3,23 +3,37 @@ package io.tenure.host.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.wire.StateKeys;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Map;
 
 /**
  * Every entry that an object has from one key up to, but not including, another.
  *
- * <p>A host has millions of entries, and nearly each one that it touches is a miss in the
- * processor's cache. So an entry is a single array: two bytes of length, the key, and the value.
+ * <p>A host has millions of entries, and every pointer that it follows to a cold one costs a wait
+ * for memory and a call into the collector. So a range packs its entries into one array of rows. A
+ * row is the lengths of its key and its value, and then those two.
+ *
+ * <p>Rows are only ever appended. When the array is full, the live rows move to a new one. So a
+ * value that has been read never changes, and a copy of the range can share the array.
  */
 public final class CachedRange {
   private static final int MOST_ENTRIES = 32;
   private static final int MOST_BYTES = 16 << 10;
-  private static final int OVERHEAD_BYTES = 72;
-  private static final int ENTRY_OVERHEAD_BYTES = 28;
-  private static final int KEY_START = 2;
-  private static final byte[][] NO_ENTRIES = {};
+  private static final int OVERHEAD_BYTES = 80;
+
+  /** A new array has this share to spare, so a byte that is written moves about so many others. */
+  private static final int SPARE_PARTS = 4;
+
+  private static final int VALUE_LENGTH_START = Character.BYTES;
+  private static final int KEY_START = VALUE_LENGTH_START + Integer.BYTES;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
+  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final byte[] NO_ROWS = {};
+  private static final long[] NO_SLOTS = {};
   private static final byte[] LAZY_KEYS = StateKeys.LAZY.toByteArray();
 
   final byte[] from;
@@ -30,8 +44,17 @@ public final class CachedRange {
 
   int lastUsedTurn;
 
-  private byte[][] entries = NO_ENTRIES;
-  private int bytes = OVERHEAD_BYTES;
+  private byte[] rows = NO_ROWS;
+
+  /**
+   * One for each entry, in the order of the keys. The upper half is the key's hash, so that finding a key reads no other row. The lower half is where its row starts.
+   */
+  private long[] slots = NO_SLOTS;
+
+  /** Where the next row goes. Only one of the ranges that share an array has any room left. */
+  private int end;
+
+  private int liveBytes;
 
   CachedRange(byte[] from, byte[] to) {
     this.from = from;
@@ -39,140 +62,202 @@ public final class CachedRange {
   }
 
   int bytes() {
-    return bytes;
+    return OVERHEAD_BYTES + rows.length + Long.BYTES * slots.length;
   }
 
+  /** Reads the start of both arrays, to bring it into the processor's cache. */
   int touch() {
-    return to.length + (entries.length == 0 ? 0 : entries[entries.length / 2].length);
+    return slots.length + rows.length;
   }
 
-  /** Reads a little of every entry. The sum means nothing. */
+  /** Asks memory for all the rows at once. The sum means nothing. */
   int touchAll() {
+    byte[] all = rows;
     int sum = 0;
-    for (byte[] entry : entries) {
-      sum += entry.length;
-    }
-    for (byte[] entry : entries) {
-      sum += entry[entry.length / 2] + entry[entry.length - 1];
+    for (int at = 0; at < end; at += CACHE_LINE_BYTES) {
+      sum += all[at];
     }
     return sum;
   }
 
   /** Returns null if there is no such key. */
   public ByteString get(byte[] key) {
-    int index = search(key);
-    return index < 0 ? null : valueOf(entries[index]);
+    int index = indexOf(key);
+    return index < 0 ? null : valueAt(startOf(index));
   }
 
-  /** How many entries lie below the key. */
+  /** How many entries lie below the key. A log grows at its end, so that is tried first. */
   int countBelow(byte[] key) {
-    int index = search(key);
-    return index < 0 ? -index - 1 : index;
+    int low = 0;
+    int high = slots.length - 1;
+    for (int index = high; low <= high; index = (low + high) >>> 1) {
+      int start = startOf(index);
+      if (Arrays.compareUnsigned(rows, start + KEY_START, keyEnd(start), key, 0, key.length) < 0) {
+        low = index + 1;
+      } else {
+        high = index - 1;
+      }
+    }
+    return low;
   }
 
   Map.Entry<ByteString, ByteString> entry(int index) {
-    byte[] entry = entries[index];
-    ByteString key = UnsafeByteOperations.unsafeWrap(entry, KEY_START, keyEnd(entry) - KEY_START);
-    return Map.entry(key, valueOf(entry));
+    int start = startOf(index);
+    return Map.entry(UnsafeByteOperations.unsafeWrap(rows, start + KEY_START, keyLength(start)), valueAt(start));
   }
 
-  void put(byte[] key, ByteString value) {
-    var entry = new byte[KEY_START + key.length + value.size()];
-    ByteBuffer.wrap(entry).putChar((char) key.length).put(key);
-    value.copyTo(entry, KEY_START + key.length);
-    int index = search(key);
-    if (index >= 0) {
-      bytes -= sizeOf(entries[index]);
-    } else {
-      index = -index - 1;
-      entries = Arrays.copyOf(entries, entries.length + 1);
-      for (int i = entries.length - 1; i > index; i--) {
-        entries[i] = entries[i - 1];
-      }
+  /** Returns false if the range has to be {@linkplain #splitFor split} first. */
+  boolean tryToPut(byte[] key, ByteString value) {
+    int index = indexOf(key);
+    int rowBytes = KEY_START + key.length + value.size();
+    int otherBytes = liveBytes - (index < 0 ? 0 : lengthOf(index));
+    if (otherBytes > 0 && (otherBytes + rowBytes > MOST_BYTES || (index < 0 && slots.length == MOST_ENTRIES))) {
+      return false;
     }
-    entries[index] = entry;
-    bytes += sizeOf(entry);
+    if (index < 0) {
+      index = countBelow(key);
+      long[] more = Arrays.copyOf(slots, slots.length + 1);
+      System.arraycopy(slots, index, more, index + 1, slots.length - index);
+      slots = more;
+    }
+    if (rowBytes > rows.length - end) {
+      repack(otherBytes + otherBytes / SPARE_PARTS + rowBytes, index);
+    }
+    CHARS.set(rows, end, (char) key.length);
+    INTS.set(rows, end + VALUE_LENGTH_START, value.size());
+    System.arraycopy(key, 0, rows, end + KEY_START, key.length);
+    value.copyTo(rows, end + KEY_START + key.length);
+    slots[index] = (long) Arrays.hashCode(key) << Integer.SIZE | end;
+    end += rowBytes;
+    liveBytes = otherBytes + rowBytes;
+    return true;
   }
 
   void remove(byte[] key) {
-    int index = search(key);
-    if (index >= 0) {
-      bytes -= sizeOf(entries[index]);
-      for (; index < entries.length - 1; index++) {
-        entries[index] = entries[index + 1];
-      }
-      entries = Arrays.copyOf(entries, entries.length - 1);
+    int index = indexOf(key);
+    if (index < 0) {
+      return;
+    }
+    liveBytes -= lengthOf(index);
+    long[] fewer = Arrays.copyOf(slots, slots.length - 1);
+    System.arraycopy(slots, index + 1, fewer, index, fewer.length - index);
+    slots = fewer;
+    if (liveBytes < rows.length / 2) {
+      repack(liveBytes, -1);
     }
   }
 
-  boolean isTooLarge() {
-    return entries.length > MOST_ENTRIES || (entries.length > 1 && bytes > MOST_BYTES);
-  }
-
-  /** Gives up its upper half; or its logs' entries, which fall out of use while the rest stays. */
-  CachedRange split() {
-    int eager = countBelow(LAZY_KEYS);
-    int kept = eager > 0 && eager < entries.length ? eager : entries.length / 2;
-    byte[] border = Arrays.copyOfRange(entries[kept], KEY_START, keyEnd(entries[kept]));
-    CachedRange upper = copy(border, to, kept, entries.length);
+  /**
+   * Gives up its upper half; or its logs' entries, which fall out of use while the rest stays. If it has only one entry, it parts that from the key.
+   */
+  CachedRange splitFor(byte[] key) {
+    byte[] border;
+    if (slots.length == 1) {
+      border = countBelow(key) == 1 ? key : keyOf(0);
+    } else {
+      int eager = countBelow(LAZY_KEYS);
+      border = keyOf(eager > 0 && eager < slots.length ? eager : slots.length / 2);
+    }
+    int kept = countBelow(border);
+    CachedRange upper = copy(border, to, kept, slots.length);
     to = border;
-    entries = Arrays.copyOf(entries, kept);
-    bytes -= upper.bytes - OVERHEAD_BYTES;
+    keepOnly(0, kept);
     return upper;
   }
 
   /** A copy of the part that lies within these bounds, or null if there is none. */
   CachedRange copyWithin(byte[] lower, byte[] upper) {
     byte[] start = Arrays.compareUnsigned(lower, from) > 0 ? lower : from;
-    byte[] end = Arrays.compareUnsigned(upper, to) < 0 ? upper : to;
-    return Arrays.compareUnsigned(start, end) < 0
-        ? copy(start, end, countBelow(start), countBelow(end))
+    byte[] stop = Arrays.compareUnsigned(upper, to) < 0 ? upper : to;
+    return Arrays.compareUnsigned(start, stop) < 0
+        ? copy(start, stop, countBelow(start), countBelow(stop))
         : null;
   }
 
   CachedRange copy() {
-    return copy(from, to, 0, entries.length);
+    return copy(from, to, 0, slots.length);
   }
 
-  private CachedRange copy(byte[] start, byte[] end, int firstIndex, int endIndex) {
-    var copy = new CachedRange(start, end);
+  private CachedRange copy(byte[] start, byte[] stop, int firstIndex, int endIndex) {
+    var copy = new CachedRange(start, stop);
     copy.lastBatch = lastBatch;
     copy.lastUsedTurn = lastUsedTurn;
-    copy.entries = Arrays.copyOfRange(entries, firstIndex, endIndex);
-    for (byte[] entry : copy.entries) {
-      copy.bytes += sizeOf(entry);
-    }
+    copy.rows = rows;
+    copy.slots = slots;
+    copy.end = rows.length;
+    copy.liveBytes = liveBytes;
+    copy.keepOnly(firstIndex, endIndex);
     return copy;
   }
 
-  /** Answers as {@link Arrays#binarySearch} does. A log grows at its end, so that comes first. */
-  private int search(byte[] key) {
-    int low = 0;
-    int high = entries.length - 1;
-    for (int index = high; low <= high; index = (low + high) >>> 1) {
-      byte[] entry = entries[index];
-      int order = Arrays.compareUnsigned(entry, KEY_START, keyEnd(entry), key, 0, key.length);
-      if (order == 0) {
-        return index;
-      } else if (order < 0) {
-        low = index + 1;
-      } else {
-        high = index - 1;
+  /** Afterwards the range shares its slots with no other. */
+  private void keepOnly(int firstIndex, int endIndex) {
+    boolean keepsAll = endIndex - firstIndex == slots.length;
+    slots = Arrays.copyOfRange(slots, firstIndex, endIndex);
+    if (!keepsAll) {
+      liveBytes = 0;
+      for (int i = 0; i < slots.length; i++) {
+        liveBytes += lengthOf(i);
+      }
+      repack(liveBytes, -1);
+    }
+  }
+
+  /** Moves the rows to a new array, in the order of their keys. It may leave one slot's out. */
+  private void repack(int capacityBytes, int skippedIndex) {
+    var packed = new byte[capacityBytes];
+    end = 0;
+    for (int i = 0; i < slots.length; i++) {
+      if (i != skippedIndex) {
+        int length = lengthOf(i);
+        System.arraycopy(rows, startOf(i), packed, end, length);
+        slots[i] += end - startOf(i);
+        end += length;
       }
     }
-    return -low - 1;
+    rows = packed;
   }
 
-  private static int keyEnd(byte[] entry) {
-    return KEY_START + ((entry[0] & 0xff) << Byte.SIZE | (entry[1] & 0xff));
+  /** Returns -1 if there is no such key. */
+  private int indexOf(byte[] key) {
+    int hash = Arrays.hashCode(key);
+    long[] all = slots;
+    for (int i = 0; i < all.length; i++) {
+      int start = (int) all[i];
+      if (all[i] >> Integer.SIZE == hash && Arrays.equals(rows, start + KEY_START, keyEnd(start), key, 0, key.length)) {
+        return i;
+      }
+    }
+    return -1;
   }
 
-  private static ByteString valueOf(byte[] entry) {
-    int start = keyEnd(entry);
-    return UnsafeByteOperations.unsafeWrap(entry, start, entry.length - start);
+  private int startOf(int index) {
+    return (int) slots[index];
   }
 
-  private static int sizeOf(byte[] entry) {
-    return entry.length + ENTRY_OVERHEAD_BYTES;
+  private int lengthOf(int index) {
+    int start = startOf(index);
+    return KEY_START + keyLength(start) + valueLength(start);
+  }
+
+  private byte[] keyOf(int index) {
+    int start = startOf(index);
+    return Arrays.copyOfRange(rows, start + KEY_START, keyEnd(start));
+  }
+
+  private ByteString valueAt(int start) {
+    return UnsafeByteOperations.unsafeWrap(rows, keyEnd(start), valueLength(start));
+  }
+
+  private int keyEnd(int start) {
+    return start + KEY_START + keyLength(start);
+  }
+
+  private int keyLength(int start) {
+    return (char) CHARS.get(rows, start);
+  }
+
+  private int valueLength(int start) {
+    return (int) INTS.get(rows, start + VALUE_LENGTH_START);
   }
 }

@@ -28,6 +28,7 @@ public final class StateCache {
   private static final int LATER_STRETCH_BYTES = 120;
 
   private static final int RECENT_TURNS = 16;
+ private static final int MANY_ENTRIES = 4;
 
   /**
    * The rows that only an object's own code reads lie between these: entries and database pages.
@@ -48,6 +49,9 @@ public final class StateCache {
   private int bytes;
   private int turn;
 
+  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
+  private int touched;
+
   /** For an object that has never been written. */
   public static StateCache knownToBeEmpty() {
     var cache = new StateCache();
@@ -65,13 +69,11 @@ public final class StateCache {
     return first == null ? 0 : first.touch();
   }
 
-  /**
-   * Brings the entries around a key into the processor's cache. It waits for all of them at once,
-   * whereas a reader would wait for each in turn. The sum means nothing.
-   */
-  public int touchAround(byte[] key) {
-    CachedRange stretch = stretchAt(key);
-    return stretch == null ? 0 : stretch.touchAll();
+  /** Waits for all of a stretch's rows at once, whereas a reader would wait for each in turn. */
+  private void touchIfMany(CachedRange stretch, long wantedEntries) {
+    if (wantedEntries >= MANY_ENTRIES) {
+      touched = stretch.touchAll();
+    }
   }
 
   public void startTurn() {
@@ -109,7 +111,8 @@ public final class StateCache {
       if (stretch == null) {
         return key;
       }
-      int end = stretch.countBelow(to);
+      touchIfMany(stretch, limit - found.size());
+ int end = stretch.countBelow(to);
       for (int i = stretch.countBelow(key); i < end && found.size() < limit; i++) {
         found.add(stretch.entry(i));
       }
@@ -126,7 +129,8 @@ public final class StateCache {
       if (stretch == null) {
         return key;
       }
-      int start = stretch.countBelow(from);
+      touchIfMany(stretch, limit - found.size());
+ int start = stretch.countBelow(from);
       for (int i = stretch.countBelow(key) - 1; i >= start && found.size() < limit; i--) {
         found.add(stretch.entry(i));
       }
@@ -277,17 +281,20 @@ public final class StateCache {
     var copy = new StateCache();
     copy.turn = turn;
     copy.counts = counts;
-    ranges().stream().filter(keep).map(CachedRange::copy).forEach(copy::add);
+    if (first != null && keep.test(first)) {
+      copy.add(first.copy());
+    }
+    if (later != null) {
+      for (CachedRange stretch : later.values()) {
+        if (keep.test(stretch)) {
+          copy.add(stretch.copy());
+        }
+      }
+    }
     return copy;
   }
 
-  private List<CachedRange> ranges() {
-    List<CachedRange> all = new ArrayList<>(later == null ? List.of() : later.values());
-    if (first != null) {
-      all.add(first);
-    }
-    return all;
-  }
+  
 
   private CachedRange gapFrom(byte[] start, byte[] end) {
     byte[] nextKnown = later == null ? null : later.higherKey(start);
@@ -295,18 +302,21 @@ public final class StateCache {
         start, nextKnown != null && compareUnsigned(nextKnown, end) < 0 ? nextKnown : end);
   }
 
-  private void store(CachedRange stretch, byte[] key, ByteString value) {
+  /** A null value deletes the key. */
+  private void store(CachedRange around, byte[] key, ByteString value) {
+    CachedRange stretch = around;
     bytes -= stretch.bytes();
     if (value == null) {
       stretch.remove(key);
-    } else {
-      stretch.put(key, value);
     }
-    CachedRange upper = stretch.isTooLarge() ? stretch.split() : null;
+    while (value != null && !stretch.tryToPut(key, value)) {
+      CachedRange upper = add(stretch.splitFor(key));
+      if (compareUnsigned(key, upper.from) >= 0) {
+        bytes += stretch.bytes() - upper.bytes();
+        stretch = upper;
+      }
+    }
     bytes += stretch.bytes();
-    if (upper != null) {
-      add(upper);
-    }
   }
 
   private CachedRange add(CachedRange stretch) {

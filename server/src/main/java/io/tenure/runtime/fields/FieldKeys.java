@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.wire.ByteSpan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -69,8 +70,11 @@ final class FieldKeys {
   }
 
   static String mapKey(ByteString prefix, ByteString entry) {
-    ByteString key = entry.substring(prefix.size());
-    return key.isValidUtf8() ? key.toStringUtf8() : decodeWithSurrogates(key);
+    var span = new ByteSpan(entry);
+    int start = span.start() + prefix.size();
+    var key = new String(span.array(), start, span.end() - start, UTF_8);
+    // Java's decoder puts this character in the place of a lone surrogate.
+    return key.indexOf('\ufffd') < 0 ? key : decodeWithSurrogates(entry.substring(prefix.size()));
   }
 
   /** The index takes no more bytes than it needs. Its width comes first, to keep the order. */

@@ -13,19 +13,20 @@ final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements Durabl
   /** A new version of the class may keep far fewer entries; their removal is spread out. */
   private static final int MAX_DROPS_PER_APPEND = 16;
 
+ private static final int LARGEST_FIRST_CAPACITY = 1 << 10;
+
   /** The entries [start, end) are stored. */
   private record Extent(long start, long end) {
     static Extent decode(ByteString stored) {
       if (stored == null) {
         return new Extent(0, 0);
       }
-      ByteBuffer bytes = stored.asReadOnlyByteBuffer();
-      return new Extent(bytes.getLong(), bytes.getLong());
+      byte[] bytes = stored.toByteArray();
+ return new Extent(Longs.at(bytes, 0), Longs.at(bytes, 1));
     }
 
     ByteString encode() {
-      return ByteString.copyFrom(
-          ByteBuffer.allocate(2 * Long.BYTES).putLong(start).putLong(end).flip());
+      return Longs.encode(start, end);
     }
   }
 
@@ -72,7 +73,7 @@ final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements Durabl
     long start = Math.max(from, firstKept(extent));
     long end = Math.min(to, extent.end());
     int count = start < end ? Math.toIntExact(end - start) : 0;
-    List<E> entries = new ArrayList<>();
+    List<E> entries = new ArrayList<>(Math.min(count, LARGEST_FIRST_CAPACITY));
     if (count > 0) {
       for (var entry : state().range(key(start), key(end), count, /* downwards= */ false)) {
         entries.add(decode(entry.getValue()));

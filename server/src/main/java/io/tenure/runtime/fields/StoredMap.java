@@ -96,7 +96,7 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
 
   /** For a map that has no entries. */
   private void recordFingerprint() {
-    fingerprint().ifPresent(own -> state().put(fingerprintKey, bytesOf(own)));
+    fingerprint().ifPresent(own -> state().put(fingerprintKey, Longs.encode(own)));
   }
 
   @Override
@@ -120,9 +120,9 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
     long count = state.count(prefix, end());
     if (state.isWritable()) {
       if (count > 0 || objectHasFields()) {
-        state.putDerived(headKey, bytesOf(count));
+        state.putDerived(headKey, Longs.encode(count));
       } else {
-        state.deferDerived(headKey, bytesOf(count));
+        state.deferDerived(headKey, Longs.encode(count));
       }
     }
     return count;
@@ -191,12 +191,10 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
   }
 
   private void setCount(long count) {
-    state().put(headKey, bytesOf(count));
+    state().put(headKey, Longs.encode(count));
   }
 
-  private static ByteString bytesOf(long number) {
-    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(number).flip());
-  }
+  
 
   static String describeHead(ByteString head) {
     return hasCount(head) ? "size " + longIn(head) : "size not counted";
@@ -207,6 +205,6 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
   }
 
   private static long longIn(ByteString stored) {
-    return stored.asReadOnlyByteBuffer().getLong();
+    return Longs.at(stored.toByteArray(), 0);
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.runtime.values;
 
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 
 /**
@@ -13,8 +15,10 @@ final class ByteSink {
     }
   }
 
-  private final int limitBytes;
-  private byte[] bytes = new byte[32];
+  private static final int SPARE_BYTES = 32;
+
+ private final int limitBytes;
+  private byte[] bytes = new byte[SPARE_BYTES];
   private int size;
 
   ByteSink(int limitBytes) {
@@ -73,12 +77,17 @@ final class ByteSink {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** Nothing may be written afterwards. It copies the bytes only if much room would be wasted. */
+  ByteString toByteString() {
+    return bytes.length - size > SPARE_BYTES ? ByteString.copyFrom(bytes, 0, size) : UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+  }
+
   private void reserve(int count) {
     if (!hasRoomFor(count)) {
       throw new Full();
     }
     if (count > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(size + count + 32, 2 * size));
+      bytes = Arrays.copyOf(bytes, Math.max(size + count + SPARE_BYTES, 2 * size));
     }
   }
 }

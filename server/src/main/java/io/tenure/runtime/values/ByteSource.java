@@ -7,22 +7,38 @@ import java.util.Arrays;
 /** Reads what a {@link ByteSink} wrote. Storage has checksums, so the bytes are trusted. */
 final class ByteSource {
   private final byte[] bytes;
+  
+  /** The value lies between these, and its offsets count from the first. */
+  private final int base;
+  private final int limit;
   private int position;
 
   ByteSource(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  ByteSource(byte[] bytes, int start, int end) {
     this.bytes = bytes;
+    this.base = start;
+    this.limit = end;
+    this.position = start;
   }
 
   int position() {
-    return position;
+    return position - base;
   }
 
   void seek(int offset) {
-    position = offset;
+    position = base + offset;
   }
 
   boolean isAtEnd() {
-    return position == bytes.length;
+    return position >= limit;
+  }
+
+  /** Whether it has read bytes that are not the value's, which only a damaged value can cause. */
+  boolean hasOverrun() {
+    return position > limit;
   }
 
   /** Moves past a length and that many bytes. */
@@ -37,8 +53,8 @@ final class ByteSource {
   }
 
   boolean hasAt(int offset, byte[] expected) {
-    int end = Math.min(bytes.length, offset + expected.length);
-    return Arrays.equals(bytes, offset, end, expected, 0, expected.length);
+    int end = Math.min(limit, base + offset + expected.length);
+ return Arrays.equals(bytes, base + offset, end, expected, 0, expected.length);
   }
 
   int readByte() {

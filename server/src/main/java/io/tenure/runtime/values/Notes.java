@@ -16,14 +16,14 @@ import java.util.TreeMap;
  * the same value if it were absent, so that an older jar erases nothing by dropping it.
  */
 final class Notes {
-  private final Map<Integer, String> singletons = new TreeMap<>();
+  private Map<Integer, String> singletons = Map.of();
   private final BitSet unset = new BitSet();
 
   /** Reads from the end of a value to the end of the bytes. */
   static Notes read(ByteSource in) {
     var notes = new Notes();
     for (int count = in.isAtEnd() ? 0 : in.readCount(); count > 0; count--) {
-      notes.singletons.put(in.readCount(), in.readText());
+      notes.addSingleton(in.readCount(), in.readText());
     }
     for (int offset = 0; !in.isAtEnd(); ) {
       offset += in.readCount();
@@ -53,7 +53,8 @@ final class Notes {
   }
 
   void addSingleton(int offset, String name) {
-    singletons.put(offset, name);
+    singletons = singletons.isEmpty() ? new TreeMap<>() : singletons;
+ singletons.put(offset, name);
   }
 
   void addUnset(int offset) {

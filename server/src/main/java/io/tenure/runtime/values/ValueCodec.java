@@ -1,5 +1,6 @@
 package io.tenure.runtime.values;
 
+import io.tenure.wire.ByteSpan;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
@@ -69,11 +70,11 @@ public final class ValueCodec {
       if (writer.hasUndeclaredClass()) {
         fingerprint = OptionalLong.empty();
       }
-      byte[] bytes = out.toByteArray();
+      ByteString bytes = out.toByteString();
       if (writer.needsReadBack() || (value == null && type.generic.isPrimitive())) {
         read(bytes);
       }
-      return UnsafeByteOperations.unsafeWrap(bytes);
+      return bytes;
     } catch (ByteSink.Full _) {
       throw tooLarge();
     }
@@ -86,7 +87,7 @@ public final class ValueCodec {
    */
   public Object decode(ByteString stored) {
     if (stored.byteAt(0) == MARKER) {
-      return read(stored.toByteArray());
+      return read(stored);
     } else if (isJson) {
       return stored.equals(JSON_NULL) ? null : JsonTexts.trusted(stored.toStringUtf8());
     }
@@ -100,7 +101,7 @@ public final class ValueCodec {
    * @param onDropped is then told the name of such a member
    */
   public Object decodeKnownMembers(ByteString stored, Consumer<String> onDropped) {
-    return stored.byteAt(0) == MARKER ? read(stored.toByteArray(), onDropped) : decode(stored);
+    return stored.byteAt(0) == MARKER ? read(stored, onDropped) : decode(stored);
   }
 
   /**
@@ -116,7 +117,7 @@ public final class ValueCodec {
     return type.toString();
   }
 
-  private Object read(byte[] bytes) {
+  private Object read(ByteString bytes) {
     return read(bytes, ValueCodec::refuseToDrop);
   }
 
@@ -124,11 +125,15 @@ public final class ValueCodec {
     throw new UnfitValue(member + ": it is stored, and the class has no such member");
   }
 
-  private Object read(byte[] bytes, Consumer<String> onDropped) {
-    var in = new ByteSource(bytes);
-    in.readFixed(2);
+  private Object read(ByteString bytes, Consumer<String> onDropped) {
+    var span = new ByteSpan(bytes);
+ var in = new ByteSource(span.array(), span.start(), span.end());
+ in.seek(2);
     var reader = new ValueReader(in);
     Object value = reader.read(type);
+    if (in.hasOverrun()) {
+      throw new UnfitValue("the stored value is cut short");
+    }
     if (reader.droppedMember() != null) {
       onDropped.accept(reader.droppedMember());
     }

@@ -1,0 +1,85 @@
+package io.tenure.host.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.wire.Entry;
+import io.tenure.wire.KeyRange;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class StateCacheTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  private record Modelled(StateCache cache, TreeMap<ByteString, ByteString> model) {}
+
+  @Test
+  void copiesThatShareRows_eachBehaveAsTheirOwnSortedMap() {
+    List<Modelled> all = new ArrayList<>();
+    all.add(new Modelled(StateCache.knownToBeEmpty(), new TreeMap<>(ByteString.unsignedLexicographicalComparator())));
+    List<Map.Entry<ByteString, ByteString>> readAndExpected = new ArrayList<>();
+    for (int step = 0; step < 40_000; step++) {
+      Modelled one = all.get(random.nextInt(Math.max(0, all.size() - 3), all.size()));
+      ByteString key = key();
+      int kind = random.nextInt(200);
+      if (kind < 120) {
+        ByteString value = bytes(random.nextInt(50) == 0 ? 40_000 : 200);
+        one.cache.write(Entry.newBuilder().setKey(key).setValue(value).build(), step);
+        one.model.put(key, value);
+      } else if (kind < 150) {
+        one.cache.write(Entry.newBuilder().setKey(key).build(), step);
+        one.model.remove(key);
+      } else if (kind < 155) {
+        all.add(new Modelled(one.cache.copy(), new TreeMap<>(one.model)));
+      } else if (kind < 156) {
+        one.cache.clear(KeyRange.newBuilder().setFrom(key).setTo(StateKeys.END).build(), step);
+        one.model.tailMap(key).clear();
+      } else {
+        ByteString read = one.cache.stretchAt(key.toByteArray()).get(key.toByteArray());
+        assertThat((Object) read).isEqualTo(one.model.get(key));
+        if (read != null) {
+          readAndExpected.add(Map.entry(read, one.model.get(key)));
+        }
+      }
+    }
+    assertThat(readAndExpected).isNotEmpty().allMatch(it -> it.getKey().equals(it.getValue()));
+    for (Modelled one : all) {
+      List<Map.Entry<ByteString, ByteString>> up = new ArrayList<>();
+      List<Map.Entry<ByteString, ByteString>> down = new ArrayList<>();
+      assertThat(one.cache.readUp(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, up)).isNull();
+      assertThat(one.cache.readDown(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, down)).isNull();
+      assertThat(up).isEqualTo(List.copyOf(one.model.entrySet())).isEqualTo(down.reversed());
+    }
+  }
+
+  @Test
+  void rowsThatAreReplacedOrRemoved_giveTheirMemoryBack() {
+    StateCache cache = StateCache.knownToBeEmpty();
+    int emptyBytes = cache.bytes();
+    ByteString value = ByteString.copyFrom(new byte[500]);
+    for (int i = 0; i < 1000; i++) {
+      cache.write(Entry.newBuilder().setKey(ByteString.copyFromUtf8("k" + i % 20)).setValue(value).build(), i);
+    }
+    assertThat(cache.bytes()).isBetween(20 * 500, 20 * 700);
+    for (int i = 0; i < 20; i++) {
+      cache.write(Entry.newBuilder().setKey(ByteString.copyFromUtf8("k" + i)).build(), 1000);
+    }
+    assertThat(cache.bytes()).isEqualTo(emptyBytes);
+  }
+
+  /** Many of these have the same hash. */
+  private ByteString key() {
+    return ByteString.copyFrom(new byte[] {(byte) random.nextInt(1, 100), (byte) (31 * random.nextInt(4))});
+  }
+
+  private ByteString bytes(int bound) {
+    var bytes = new byte[random.nextInt(bound)];
+    random.nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+}
