@@ -27,6 +27,15 @@ public final class Hashes {
     return mix(hash);
   }
 
+  /** For tables in memory, whose slots a caller must not be able to predict. Nothing stores it. */
+  public static long salted(long salt, String text) {
+    long hash = salt;
+    for (int i = 0; i < text.length(); i++) {
+      hash = Long.rotateLeft((hash ^ text.charAt(i)) * 0x9e3779b97f4a7c15L, 29);
+    }
+    return mix(hash);
+  }
+
   /** The finishing step of SplitMix64: every bit of the input reaches every bit of the output. */
   public static long mix(long value) {
     value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;

@@ -44,7 +44,7 @@ public final class Tenancy {
   final HeldShares shares;
   final Claims claims = new Claims(this);
   public final Loads loads;
-  public final RecentKeys recentKeys = new RecentKeys();
+  public final RecentKeys recentKeys;
   public final Activations activations;
 
   /** The runners of those that are not at rest. */
@@ -72,7 +72,9 @@ public final class Tenancy {
     this.shared = shared;
     this.shard = shard;
     this.id = id;
-    this.activations = new Activations(shared.context().random().nextLong());
+    long salt = shared.context().random().nextLong();
+    this.activations = new Activations(salt);
+    this.recentKeys = new RecentKeys(salt);
     this.clock = new TenancyClock(terms.getLengthMillis(), shared.context().loop());
     this.stream = new CommitStream(shared, shard, id, declinesClaims);
     this.shares = new HeldShares(shared, shard, stream, followsLostOne, claims::sharesGivenUp);

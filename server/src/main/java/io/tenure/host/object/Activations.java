@@ -100,11 +100,7 @@ public final class Activations {
 
   /** Salted, or a caller could choose names that all fall into one slot. */
   int hashOf(String object) {
-    long hash = salt;
-    for (int i = 0; i < object.length(); i++) {
-      hash = Long.rotateLeft((hash ^ object.charAt(i)) * 0x9e3779b97f4a7c15L, 29);
-    }
-    return (int) Hashes.mix(hash) & Integer.MAX_VALUE;
+ return (int) Hashes.salted(salt, object) & Integer.MAX_VALUE;
   }
 
   private static int partOf(int hash) {
