@@ -509,6 +509,7 @@ public final class Host implements Receiver {
     }
     shared.asker().tick();
     shared.fence().tick();
+    methodMeters.tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
     invitations.tick();

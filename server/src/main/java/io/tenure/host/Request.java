@@ -257,7 +257,7 @@ public final class Request {
   }
 
   public String kind() {
-    return typeName + "." + call.getMethod();
+    return meters != null ? meters.kind() : typeName + "." + call.getMethod();
   }
 
   /** The arguments that the call itself carries. */

@@ -108,11 +108,14 @@ public final class CommitStream {
   }
 
   public boolean hasRoom() {
+    if (window.unansweredBytes() < BATCH_BYTES) {
+      return true;
+    }
     // The window learns only from answers, and a shard that has stalled gives none.
     boolean isSlow =
         !inFlight.isEmpty()
             && context.nanoTime() - inFlight.element().firstSent().nanos() > RESEND_NANOS / 2;
-    return isSlow ? window.unansweredBytes() < BATCH_BYTES : window.hasRoom();
+    return !isSlow && window.hasRoom();
   }
 
   /** Many objects are about to commit at once, and should not wait for the window to open. */

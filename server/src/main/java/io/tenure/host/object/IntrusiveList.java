@@ -14,14 +14,6 @@ public final class IntrusiveList<M extends IntrusiveList.Member<M>> {
     private M ahead;
     private M behind;
 
-    /** For the {@link Prefetcher}: leaving the line writes to both. */
-    final int touchNeighbours() {
-      Member<M> before = ahead;
-      Member<M> after = behind;
-      return (before == null || before.behind == null ? 0 : 1)
-          + (after == null || after.ahead == null ? 0 : 1);
-    }
-
     final void leaveLine() {
       if (line != null) {
         line.link(ahead, behind);

@@ -43,6 +43,9 @@ final class SavedState {
   /** Copying a cache takes time on the loop, and the copy counts toward the host's memory. */
   private static final int MOST_BYTES = 1 << 20;
 
+  /** A new copy shares its rows. Up to this size, that is cheaper than a write to the old one. */
+  private static final int RECOPIED_BYTES = 32 << 10;
+
   /**
    * A socket's reset tells of the oldest event that the shard keeps, and the read that follows must
    * reach that one. A shard keeps at least 1,000.
@@ -203,6 +206,10 @@ final class SavedState {
   private void catchUp() {
     if (copy == null || isReading()) {
       return;
+    }
+    if (!unsaved.isEmpty() && live.lastBatch() <= tenancy.lastAppliedBatch() && live.bytes() <= RECOPIED_BYTES) {
+      copy = live.copyForReading();
+      unsaved.clear();
     }
     while (!unsaved.isEmpty() && unsaved.element().batch() <= tenancy.lastAppliedBatch()) {
       Unsaved saved = unsaved.remove();

@@ -76,6 +76,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private long firstLoadNanos;
 
+  /** When the last run came back to the loop. */
+  private long endedNanos;
+
   /** How long the last turn took, until its call is answered. */
   private long turnNanos;
 
@@ -279,7 +282,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             request.giveUp(Replies.of(outcome));
             ran(turn, turn.callOff());
           } else {
-            turnNanos = tenancy.nanoTime() - startedNanos - waitedNanos;
+            endedNanos = tenancy.nanoTime();
+ turnNanos = endedNanos - startedNanos - waitedNanos;
             codeNanos = Math.max(0, codeNanos - waitedNanos);
             request.turnTook(turnNanos);
             ran(turn, outcome);
@@ -376,7 +380,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       live.discardInstance();
       callOut(waiting.first(), turn);
     } else if (!turn.wasCalledOff()) {
-      live.hadTurn(codeNanos, tenancy.nanoTime());
+      live.hadTurn(codeNanos, endedNanos);
       end(waiting.first().calls(), turn, outcome);
     }
     activation.advance();

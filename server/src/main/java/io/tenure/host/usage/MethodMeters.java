@@ -32,7 +32,9 @@ public final class MethodMeters {
           Status.SHARD_UNREACHABLE,
           Status.INTERRUPTED);
 
-  /** Finds the meters of a method that is known to exist, and registers them at its first call. */
+  private static final int MOST_GATHERED_WAITS = 256;
+
+/** Finds the meters of a method that is known to exist, and registers them at its first call. */
   public static final class Index {
     private final MeterRegistry registry;
     private final Map<String, Map<String, MethodMeters>> byType = new HashMap<>();
@@ -41,11 +43,16 @@ public final class MethodMeters {
       this.registry = registry;
     }
 
+    /** Passes the times that have been gathered on to the registry. */
+    public void tick() {
+      byType.values().forEach(byMethod -> byMethod.values().forEach(MethodMeters::flush));
+    }
+
     public MethodMeters of(String type, String method) {
       Map<String, MethodMeters> byMethod = byType.computeIfAbsent(type, _ -> new HashMap<>());
       MethodMeters meters = byMethod.get(method);
       if (meters == null) {
-        meters = new MethodMeters(registry, Tags.of("type", type, "method", method));
+        meters = new MethodMeters(registry, type, method);
         byMethod.put(method, meters);
       }
       return meters;
@@ -58,9 +65,17 @@ public final class MethodMeters {
   private final Counter turnSeconds;
   private final Map<Status, Counter> outcomes = new EnumMap<>(Status.class);
 
-  private MethodMeters(MeterRegistry registry, Tags tags) {
+  private final String kind;
+
+  /** All loops share the registry's meters, so times are gathered here and passed on many at once. */
+  private final long[] gatheredWaitNanos = new long[MOST_GATHERED_WAITS];
+  private int gatheredWaits;
+  private long gatheredTurnNanos;
+
+  private MethodMeters(MeterRegistry registry, String type, String method) {
+    this.kind = type + "." + method;
     this.registry = registry;
-    this.tags = tags;
+    this.tags = Tags.of("type", type, "method", method);
     this.waits =
         Timer.builder(BY_METHOD + "wait")
             .tags(tags)
@@ -71,14 +86,32 @@ public final class MethodMeters {
     counterOf(Status.OBJECT_FAILED);
   }
 
+  /** The "type.method". */
+  public String kind() {
+    return kind;
+  }
+
   public void turnTook(long nanos) {
-    turnSeconds.increment(nanos / 1e9);
+    gatheredTurnNanos += nanos;
   }
 
   public void replied(Status status, long waitNanos) {
     if (!NOT_ANSWERS.contains(status)) {
       counterOf(status).increment();
-      waits.record(waitNanos, NANOSECONDS);
+      gatheredWaitNanos[gatheredWaits++] = waitNanos;
+      if (gatheredWaits == MOST_GATHERED_WAITS) {
+        flush();
+      }
+    }
+  }
+
+  private void flush() {
+    while (gatheredWaits > 0) {
+      waits.record(gatheredWaitNanos[--gatheredWaits], NANOSECONDS);
+    }
+    if (gatheredTurnNanos > 0) {
+      turnSeconds.increment(gatheredTurnNanos / 1e9);
+      gatheredTurnNanos = 0;
     }
   }
 
