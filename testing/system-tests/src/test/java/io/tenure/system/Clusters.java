@@ -6,6 +6,8 @@ import io.tenure.testkit.Program;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts the tests' clusters. */
 public final class Clusters {
@@ -19,6 +21,8 @@ public final class Clusters {
           "--jvm-option=-Xmx1g",
           "--jvm-option=-Dtenure.heapReserveMib=0");
 
+  private static final Map<String, Integer> USES_BY_NAME = new ConcurrentHashMap<>();
+
   private Clusters() {}
 
   public static Cluster start(String name, String... options) {
@@ -31,8 +35,10 @@ public final class Clusters {
     return Cluster.start(folder, all);
   }
 
+  /** A name that is used again gets a number, since the tests that use it may run at once. */
   public static Path emptyFolder(String name) {
-    return Folders.emptied(
-        Program.repository().resolve("testing/system-tests/target/clusters/" + name));
+    int use = USES_BY_NAME.merge(name, 1, Integer::sum);
+    Path all = Program.repository().resolve("testing/system-tests/target/clusters");
+    return Folders.emptied(all.resolve(use == 1 ? name : name + "." + use));
   }
 }
