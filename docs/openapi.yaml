@@ -163,6 +163,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Type"
         - $ref: "#/components/parameters/Name"
+        - {name: field, in: query, description: Only this field., schema: {type: string}}
+        - {name: key, in: query, description: "With a field: only this key of a map, or index of a log.", schema: {type: string}}
         - {name: from, in: query, description: The "next" of the page before., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
       responses:
@@ -183,6 +185,31 @@ paths:
                         key: {type: [string, "null"], description: A map's key or a log's index.}
                         value: {type: string, description: "Text for people, cut short after 2,000 characters."}
                   next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/log:
+    get:
+      summary: Show what an object's code has lately logged, on any host. A read-only admin token may not
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: after, in: query, description: The "next" of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: Lines in the order of their hosts' clocks.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  lines:
+                    type: array
+                    items:
+                      type: object
+                      properties: {time: {type: string, format: date-time}, node: {type: string}, method: {type: string}, text: {type: string}}
+                  next: {type: string}
+                  more: {type: boolean, description: Whether later lines are there already.}
+                  dropped: {type: boolean, description: "Whether a host has had to drop lines, perhaps this object's, since the page before."}
+                  silentHosts: {type: array, items: {type: string}, description: Hosts that have not answered.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/objects/{type}/{name}/sql:
     get:

@@ -43,7 +43,7 @@ class ArchitectureTest {
           Map.entry("code", "wire loop cluster host runtime security"),
           Map.entry("code.local", "wire code host runtime"),
           Map.entry("code.command", "wire admin code code.local runtime security yjs"),
-          Map.entry("backup", "wire cluster admin security store.shard"),
+          Map.entry("backup", "wire cluster admin security store.shard runtime"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
           Map.entry(
               "edge.http", "yjs code edge flow net loop admin security wire telemetry api.spi"));

@@ -1,6 +1,6 @@
 package io.tenure.admin;
 
-import com.google.protobuf.ByteString;
+import io.tenure.wire.LogPosition;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,7 +27,10 @@ public interface ClusterControls {
   CompletableFuture<Status> status();
 
   /** Fails if no replica answers in time. */
-  CompletableFuture<StateReader.StatePage> state(String object, ByteString from, int limit);
+  CompletableFuture<StateReader.StatePage> state(String object, StateSelection wanted, int limit);
+
+  /** What the object's code has logged after a position. Fails if no replica answers in time. */
+  CompletableFuture<LogReader.LogPage> log(String object, LogPosition after);
 
   /** Everything, on a node that is not an edge. */
   Reachability reachability();

@@ -128,7 +128,21 @@ final class Contact {
     send(verb, "nodes/" + node + suffix);
   }
 
-  private void readCredentials() throws Failure {
+  /** The path of an object that is given as "type/name". */
+  static String pathOf(String object) {
+    String[] parts = object.split("/", 2);
+    return "objects/" + escaped(parts[0]) + "/" + escaped(parts[1]);
+  }
+
+  /** Dots are escaped too, or the name ".." would lead to another path. */
+  static String escaped(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20").replace(".", "%2E");
+  }
+
+  private synchronized void readCredentialsOnce() throws Failure {
+    if (client != null) {
+      return;
+    }
     try {
       token = credentials.token();
       client = credentials.newClient();
@@ -138,16 +152,18 @@ final class Contact {
   }
 
   String send(String verb, String path) throws Failure, InterruptedException {
-    if (client == null) {
-      readCredentials();
-    }
+    return send(verb, path, new byte[0]);
+  }
+
+  String send(String verb, String path, byte[] body) throws Failure, InterruptedException {
+    readCredentialsOnce();
     try {
       HttpRequest.Builder request =
           HttpRequest.newBuilder(url.resolve("/v1/admin/" + path))
               // The node refuses the request if a proxy has changed its path, and so its object.
               .header("Tenure-Path", url.resolve("/v1/admin/" + path).getRawPath())
               .timeout(TIMEOUT)
-              .method(verb, HttpRequest.BodyPublishers.noBody());
+              .method(verb, HttpRequest.BodyPublishers.ofByteArray(body));
       token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
       HttpResponse<String> response =
           client.send(request.build(), HttpResponse.BodyHandlers.ofString());

@@ -1,8 +1,7 @@
 package io.tenure.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.tenure.admin.Contact.escaped;
 
-import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
@@ -94,12 +93,6 @@ record DeadLetterClient(Contact contact) {
   }
 
   private static String pathOf(String object) {
-    String[] parts = object.split("/", 2);
-    return "objects/" + escaped(parts[0]) + "/" + escaped(parts[1]) + "/dead-letters";
-  }
-
-  /** Dots are escaped too, or the name ".." would lead to another path. */
-  static String escaped(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
+    return Contact.pathOf(object) + "/dead-letters";
   }
 }

@@ -1,14 +1,17 @@
 package io.tenure.admin;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
+import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Leader;
+import io.tenure.wire.LogLines;
+import io.tenure.wire.LogPosition;
+import io.tenure.wire.LogWanted;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Question;
@@ -48,6 +51,7 @@ public final class Envoy implements ClusterControls, Receiver {
   private final GroupClient groupClient;
   private final ReachabilityProbe probe;
   private final StateReader stateReader;
+  private final LogReader logReader;
   private final Supplier<Optional<String>> whyNoMap;
 
   /** For each status that is polling the nodes, their answers so far. The oldest is first. */
@@ -58,6 +62,7 @@ public final class Envoy implements ClusterControls, Receiver {
     this.context = context;
     this.groupClient = new GroupClient(context);
     this.stateReader = new StateReader(context, groupClient);
+    this.logReader = new LogReader(context);
     this.probe = new ReachabilityProbe(context);
     if (context.self().getRolesList().contains(Role.EDGE)) {
       probe.start();
@@ -84,20 +89,36 @@ public final class Envoy implements ClusterControls, Receiver {
   }
 
   @Override
-  public CompletableFuture<StateReader.StatePage> state(String object, ByteString from, int limit) {
+  public CompletableFuture<StateReader.StatePage> state(
+      String object, StateSelection wanted, int limit) {
     var done = new CompletableFuture<StateReader.StatePage>();
+    askShards(done, () -> stateReader.read(object, wanted, limit, done));
+    return done.thenApplyAsync(
+        page -> page, task -> context.loop().after(ReadLag.LONGEST_NANOS, task));
+  }
+
+  @Override
+  public CompletableFuture<LogReader.LogPage> log(String object, LogPosition after) {
+    var done = new CompletableFuture<LogReader.LogPage>();
+    askShards(
+        done,
+        () ->
+            stateReader.findShard(
+                object, done, shard -> logReader.read(object, shard, after, done)));
+    return done;
+  }
+
+  private void askShards(CompletableFuture<?> done, Runnable asking) {
     context.loop().after(PATIENCE_NANOS, () -> done.completeExceptionally(new TimeoutException()));
     context
         .loop()
         .execute(
             () -> {
               if (context.layout().canServe()) {
-                stateReader.read(object, from, limit, done);
+                asking.run();
                 tickUntil(done);
               }
             });
-    return done.thenApplyAsync(
-        page -> page, task -> context.loop().after(ReadLag.LONGEST_NANOS, task));
   }
 
   private void pollNodes(CompletableFuture<?> asked, Map<String, Report> reports) {
@@ -201,6 +222,8 @@ public final class Envoy implements ClusterControls, Receiver {
           polls.forEach(poll -> poll.put(report.getNode().getId(), report));
         }
       }
+      case LogWanted wanted -> context.outbox().send(from, ObjectLog.RECENT.answer(wanted));
+      case LogLines lines -> logReader.heard(from.node(), lines);
       case Answer answer -> groupClient.answered(answer);
       case Leader leader -> groupClient.heardOf(leader);
       default -> {}

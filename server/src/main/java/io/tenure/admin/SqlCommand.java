@@ -1,6 +1,6 @@
 package io.tenure.admin;
 
-import static io.tenure.admin.DeadLetterClient.escaped;
+import static io.tenure.admin.Contact.escaped;
 
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -51,13 +51,11 @@ public final class SqlCommand implements Callable<Integer> {
     if (!object.matches("(?s)[^/]+/.+")) {
       throw new ParameterException(command.commandLine(), "Name the object as TYPE/NAME.");
     }
-    String[] parts = object.split("/", 2);
     try {
       String answer =
           contact.send(
               "GET",
-              "objects/%s/%s/sql?limit=%s&q=%s"
-                  .formatted(escaped(parts[0]), escaped(parts[1]), limit, escaped(statement)));
+              "%s/sql?limit=%s&q=%s".formatted(Contact.pathOf(object), limit, escaped(statement)));
       System.out.println(json ? answer : tableOf(JsonMapper.shared().readTree(answer)));
       return 0;
     } catch (Contact.Failure e) {

@@ -7,6 +7,7 @@ import io.tenure.cluster.Homes;
 import io.tenure.runtime.fields.StateEntry;
 import io.tenure.runtime.sql.SqlKeys;
 import io.tenure.wire.Entry;
+import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
@@ -47,23 +48,52 @@ public final class StateReader {
   }
 
   /** Stops asking if something else completes {@code done} first. */
-  void read(String object, ByteString from, int limit, CompletableFuture<StatePage> done) {
-    IntConsumer readAt =
+  void read(String object, StateSelection wanted, int limit, CompletableFuture<StatePage> done) {
+    findHome(
+        object,
+        done,
         shard -> {
           if (shard == 0) {
             done.complete(new StatePage(List.of(), null));
           } else {
-            new Reading(object, shard, limit, done).loadFrom(from);
+            new Reading(object, shard, limit, done).load(wanted);
           }
-        };
+        });
+  }
+
+  /** Gives the shard that has the object now, or 0 if the name was never used. */
+  void findShard(String object, CompletableFuture<?> done, IntConsumer then) {
+    findHome(object, done, home -> follow(object, home, done, then));
+  }
+
+  private void follow(String object, int shard, CompletableFuture<?> done, IntConsumer then) {
+    if (shard == 0) {
+      then.accept(0);
+      return;
+    }
+    Load.Builder little = Load.newBuilder().setTo(StateKeys.LAZY).setLimit(1).setMostBytes(1);
+    groupClient.askWhereItIs(
+        shard,
+        Question.newBuilder().setObject(object).setLoad(little),
+        () -> !done.isDone(),
+        (answer, answeredBy) -> {
+          if (answer.getPage().getMovedTo() == 0) {
+            then.accept(answeredBy);
+          } else {
+            follow(object, answer.getPage().getMovedTo(), done, then);
+          }
+        });
+  }
+
+  private void findHome(String object, CompletableFuture<?> done, IntConsumer then) {
     homes.find(
         object,
         () -> !done.isDone(),
         shard -> {
           if (shard == 0) {
-            homes.confirm(object, () -> !done.isDone(), readAt);
+            homes.confirm(object, () -> !done.isDone(), then);
           } else {
-            readAt.accept(shard);
+            then.accept(shard);
           }
         });
   }
@@ -85,35 +115,38 @@ public final class StateReader {
       this.done = done;
     }
 
-    void loadFrom(ByteString from) {
-      if (done.isDone()) {
+    void load(StateSelection wanted) {
+      if (done.isDone() || wanted.ranges().isEmpty()) {
+        done.complete(new StatePage(entries, null));
         return;
       }
-      Load.Builder load = Load.newBuilder().setFrom(from).setTo(StateKeys.LASTING).setLimit(limit);
+      KeyRange first = wanted.ranges().getFirst();
+      Load.Builder load =
+          Load.newBuilder().setFrom(first.getFrom()).setTo(first.getTo()).setLimit(limit);
       groupClient.ask(
           shard,
           Question.newBuilder().setObject(object).setLoad(load),
           () -> !done.isDone(),
-          answer -> loaded(from, answer.getPage()));
+          answer -> loaded(wanted, answer.getPage()));
     }
 
     /** A shard may give more than was asked for at the start, and less at the end. */
-    private void loaded(ByteString from, Page page) {
+    private void loaded(StateSelection wanted, Page page) {
       if (page.getMovedTo() != 0) {
         shard = page.getMovedTo();
-        loadFrom(from);
+        load(wanted);
         return;
       }
       awaitedSequence = awaitedSequence < 0 ? page.getPreparedSequence() : awaitedSequence;
       if (awaitedSequence != 0 && awaitedSequence == page.getPreparedSequence()) {
-        context.loop().after(VERDICT_POLL_NANOS, () -> loadFrom(from));
+        context.loop().after(VERDICT_POLL_NANOS, () -> load(wanted));
         return;
       }
       for (Entry entry : page.getEntriesList()) {
-        if (ByteString.unsignedLexicographicalComparator().compare(entry.getKey(), from) < 0) {
+        if (!wanted.shows(entry.getKey())) {
           continue;
         } else if (SqlKeys.isOfPage(entry.getKey())) {
-          loadFrom(SqlKeys.PAGES_END);
+          load(wanted.from(SqlKeys.PAGES_END));
           return;
         } else if (entries.size() == limit) {
           finish(entry.getKey());
@@ -121,12 +154,11 @@ public final class StateReader {
         }
         entries.add(StateEntry.of(entry.getKey(), entry.getValue()));
       }
-      if (StateKeys.isLasting(page.getTo())) {
-        done.complete(new StatePage(entries, null));
-      } else if (entries.size() == limit || page.getIsCutShort()) {
+      StateSelection rest = wanted.from(page.getTo());
+      if (!rest.ranges().isEmpty() && (entries.size() == limit || page.getIsCutShort())) {
         finish(page.getTo());
       } else {
-        loadFrom(page.getTo());
+        load(rest);
       }
     }
 

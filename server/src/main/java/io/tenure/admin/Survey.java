@@ -63,6 +63,10 @@ final class Survey {
     List<Status.Node> nodes = map.getNodesList().stream().map(this::describeNode).toList();
     List<Status.Group> groups = map.getGroupsList().stream().map(this::describeGroup).toList();
     var problems = new Problems(nodes, groups, isLive, Generations.awaitsRestore(map));
+    if (map.getRestore().getHoldsWork()) {
+      problems.addWarning(
+          "Alarms, messages and effects are held until ./tenure restore --release.");
+    }
     var deadLetters = DeadLetterTotals.of(sightings.values(), leaders);
     deadLetters.warning().ifPresent(problems::addWarning);
     new LackOfRoom(new Layout(map), this::vitalsOf).warnings().forEach(problems::addWarning);

@@ -2,15 +2,20 @@ package io.tenure.admin;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingDouble;
+import static java.util.stream.Collectors.toMap;
 
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.CallRate;
+import io.tenure.wire.ObjectUse;
+import io.tenure.wire.ObjectUses;
 import io.tenure.wire.TrafficVitals;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The calls of the last second or two, summed over some nodes.
@@ -19,6 +24,8 @@ import java.util.stream.LongStream;
  * @param refusedPerSecond calls that were answered 429
  * @param failedPerSecond calls that were answered 500, 503 or 504
  * @param hottestObjects each named "type/name"
+ * @param costliestObjects those whose code ran longest
+ * @param largestObjects those that take the most of a store's disk
  * @param busiestMethods each named "type.method"
  */
 public record Traffic(
@@ -26,6 +33,8 @@ public record Traffic(
     double refusedPerSecond,
     double failedPerSecond,
     List<Rate> hottestObjects,
+    List<Cost> costliestObjects,
+    List<Size> largestObjects,
     List<Rate> busiestMethods) {
 
   private static final int LISTED = 10;
@@ -35,12 +44,22 @@ public record Traffic(
 
   public record Rate(String name, double callsPerSecond) {}
 
+  public record Cost(String name, double millisPerSecond) {}
+
+  public record Size(String name, long bytes) {}
+
   static Traffic of(Collection<TrafficVitals> nodes) {
     return new Traffic(
         waitsOf(nodes),
         rounded(nodes.stream().mapToDouble(TrafficVitals::getRefusedPerSecond).sum()),
         rounded(nodes.stream().mapToDouble(TrafficVitals::getFailedPerSecond).sum()),
         highest(nodes, TrafficVitals::getHotObjectsList),
+        ranked(nodes, TrafficVitals::getCostlyObjectsList)
+            .map(it -> new Cost(it.getObject(), rounded((double) it.getAmount() / 1000)))
+            .toList(),
+        ranked(nodes, TrafficVitals::getLargeObjectsList)
+            .map(it -> new Size(it.getObject(), it.getAmount()))
+            .toList(),
         highest(nodes, TrafficVitals::getBusyMethodsList));
   }
 
@@ -83,6 +102,18 @@ public record Traffic(
             Comparator.comparingDouble(Rate::callsPerSecond).reversed().thenComparing(Rate::name))
         .limit(LISTED)
         .toList();
+  }
+
+  /** Two nodes may report an object that has just moved, and the higher figure then counts. */
+  private static Stream<ObjectUse> ranked(
+      Collection<TrafficVitals> nodes, Function<TrafficVitals, List<ObjectUse>> usesOf) {
+    Map<String, Long> amounts =
+        nodes.stream()
+            .flatMap(node -> usesOf.apply(node).stream())
+            .collect(toMap(ObjectUse::getObject, ObjectUse::getAmount, Math::max));
+    return ObjectUses.highest(
+        amounts.entrySet().stream().map(it -> ObjectUses.of(it.getKey(), it.getValue())))
+        .stream();
   }
 
   private static double rounded(double value) {

@@ -2,6 +2,7 @@ package io.tenure.backup;
 
 import io.tenure.admin.AdminCredentials;
 import io.tenure.admin.Founder;
+import io.tenure.admin.RestoreClient;
 import io.tenure.security.Reloading;
 import java.io.IOException;
 import java.net.URI;
@@ -65,6 +66,10 @@ final class ClusterOptions {
       joined = client.currentLayout().map().getNodesCount();
       Thread.sleep(TIME_TO_JOIN);
     } while (client.currentLayout().map().getNodesCount() > joined);
+  }
+
+  RestoreClient connectTo(String object) {
+    return new RestoreClient(object, urls, credentials, patience);
   }
 
   ClusterClient connect() throws BackupException {

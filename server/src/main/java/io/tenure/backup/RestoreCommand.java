@@ -6,9 +6,13 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The command line of {@code ./tenure restore}. */
 @Command(
@@ -17,7 +21,8 @@ import picocli.CommandLine.Option;
     description = {
       "Checks a backup, fills a new cluster from it, and opens that cluster to clients.",
       "Start the cluster with --await-restore. It may have any size. If this command is cut short,"
-          + " run it again."
+          + " run it again.",
+      "With --object, it sets one object of a live cluster back instead."
     },
     footer = "Exits with 1 if the backup is damaged, or the restore is not complete.")
 public final class RestoreCommand implements Callable<Integer> {
@@ -39,6 +44,32 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Objects whose home was OLD get NEW. Several regions may go to one.")
   private Map<String, String> renaming = new LinkedHashMap<>();
 
+  // Keeps a copy from repeating what the live cluster has done, such as a payment. Off because a
+  // cluster that replaces a lost one has to do that work. Give it to look into a backup. See
+  // journal/repairing-one-object.md.
+  @Option(
+      names = "--hold",
+      description = "The new cluster rings no alarm, delivers no message and starts no effect.")
+  private boolean holds;
+
+  @Option(names = "--release", description = "Ends the hold of a cluster that has this backup.")
+  private boolean releases;
+
+  @Option(
+      names = "--object",
+      paramLabel = "TYPE/NAME",
+      description =
+          "Replaces only this object's state, in a live cluster. --url must be an edge's.")
+  private String object;
+
+  @Option(
+      names = "--due-alarms",
+      paramLabel = "ring|drop",
+      description = "With --object: what becomes of its alarms whose time has passed since.")
+  private ObjectRestorer.DueAlarms dueAlarms;
+
+  @Spec private CommandSpec command;
+
   /** Sockets are told to reload for ever, which is as long as anybody can ask for. */
   @Option(names = "--reload-sockets-for", hidden = true)
   Duration reloadSocketsFor;
@@ -51,14 +82,20 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    checkOptions();
     try (BackupStorage storage = storageOptions.open()) {
       var backup = new BackupReader(storage);
       if (onlyVerifies) {
         backup.verify();
         System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
+      } else if (object != null) {
+        new ObjectRestorer(backup, clusterOptions.connectTo(object), dueAlarms, System.out::println)
+            .restore();
+      } else if (releases) {
+        new Restorer(backup, clusterOptions.connect(), System.out::println).release();
       } else {
         new Restorer(backup, clusterOptions.connectToRestore(), System.out::println)
-            .restore(renaming);
+            .restore(renaming, holds);
       }
       return 0;
     } catch (BackupException e) {
@@ -67,5 +104,21 @@ public final class RestoreCommand implements Callable<Integer> {
       System.err.printf("tenure restore: cannot read %s: %s%n", storageOptions.place, e);
     }
     return 1;
+  }
+
+  private void checkOptions() {
+    boolean fillsCluster = holds || (!renaming.isEmpty() && !onlyVerifies);
+    require(
+        Stream.of(onlyVerifies, object != null, releases, fillsCluster).filter(it -> it).count()
+            <= 1,
+        "--verify-only, --object and --release go neither together nor with --hold or --region.");
+    require(object == null || object.matches("(?s)[^/]+/.+"), "Name the object as TYPE/NAME.");
+    require(dueAlarms == null || object != null, "--due-alarms goes only with --object.");
+  }
+
+  private void require(boolean holdsTrue, String otherwise) {
+    if (!holdsTrue) {
+      throw new ParameterException(command.commandLine(), otherwise);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.backup;
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -26,7 +27,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
   /** The coordinator makes its last shards up to 90 s after the first stores arrive. */
   private static final Duration LONGEST_WAIT_FOR_SHARDS = Duration.ofMinutes(2);
 
-  void restore(Map<String, String> renaming)
+  void restore(Map<String, String> renaming, boolean holds)
       throws BackupException, IOException, InterruptedException {
     Manifest manifest = backup.manifest;
     cluster.awaitStart(progress);
@@ -36,6 +37,9 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
       throw new BackupException(
           "the backup has format %d, which this cluster has not reached. Upgrade all its nodes"
               .formatted(manifest.format()));
+    }
+    if (holds && !layout.hasFormat(Formats.THIRD)) {
+      throw new BackupException("--hold needs format 3. Upgrade all of this cluster's nodes");
     }
     Restore begun = layout.map().getRestore();
     boolean hasBegun = !begun.getBackup().isEmpty();
@@ -52,12 +56,16 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     MovedObjects moved = backup.verify();
     progress.accept("The backup is sound: " + manifest.summary() + ".");
     if (!hasBegun) {
-      begun = request(wanted, state -> !state.getBackup().isEmpty());
+      begun =
+          request(
+              wanted.toBuilder().setHoldsWork(holds).build(),
+              state -> !state.getBackup().isEmpty());
     }
     RestorePlan.requireSame(begun, manifest, renaming);
     if (!begun.getIsComplete()) {
       fill(begun, moved);
-      request(begun.toBuilder().setIsComplete(true).build(), Restore::getIsComplete);
+      Restore.Builder last = begun.toBuilder().setHoldsWork(holds || begun.getHoldsWork());
+      begun = request(last.setIsComplete(true).build(), Restore::getIsComplete);
     }
     if (!await(Restorer::isStaffed, cluster.patience())) {
       progress.accept("Some shards have no host yet. See ./tenure status.");
@@ -65,6 +73,21 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     progress.accept(
         "Restored. The cluster serves, as generation %d."
             .formatted(cluster.currentLayout().map().getGeneration()));
+    if (begun.getHoldsWork()) {
+      progress.accept(
+          "Its alarms, messages and effects are held until ./tenure restore --release.");
+    }
+  }
+
+  void release() throws BackupException, InterruptedException {
+    Restore present = cluster.currentLayout().map().getRestore();
+    if (!present.getIsComplete() || !present.getBackup().equals(backup.manifest.id())) {
+      throw new BackupException("this cluster has not been restored from this backup");
+    }
+    request(
+        present.toBuilder().clearHoldsWork().setIsRelease(true).build(),
+        state -> !state.getHoldsWork());
+    progress.accept("The cluster's alarms, messages and effects run.");
   }
 
   private static long presentGeneration() {

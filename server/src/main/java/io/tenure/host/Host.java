@@ -38,6 +38,7 @@ import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Methods;
+import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
@@ -274,6 +275,11 @@ public final class Host implements Receiver {
     return hotObjects.hottest();
   }
 
+  /** Any thread may ask. */
+  public List<ObjectUse> costliestObjects() {
+    return shared.costlyObjects().costliest();
+  }
+
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
   public void dropInstances() {
     residences.values().forEach(shard -> shard.forEachActivation(Activation::discardInstance));
@@ -388,6 +394,7 @@ public final class Host implements Receiver {
       case Methods.END_QUARANTINE -> new Work.EndQuarantine();
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
       case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
+      case Methods.RESTORE -> new Work.Restore();
       default -> Work.Invoke.METHOD;
     };
   }
@@ -511,6 +518,7 @@ public final class Host implements Receiver {
     shared.fence().tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
+    shared.costlyObjects().tick(context.nanoTime());
     invitations.tick();
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());

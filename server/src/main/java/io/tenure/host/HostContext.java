@@ -11,6 +11,7 @@ import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.host.usage.CostlyObjects;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Shares;
 import java.util.BitSet;
@@ -36,6 +37,7 @@ public record HostContext(
     Messaging messaging,
     DeploymentFence fence,
     ClaimPolicy claimPolicy,
+    CostlyObjects costlyObjects,
     BitSet loopShares,
     Set<String> namesOnTrial,
     Counter strikes,
@@ -70,6 +72,7 @@ public record HostContext(
         messaging,
         fence,
         new ClaimPolicy(),
+        new CostlyObjects(context.nanoTime()),
         Shares.all(),
         new HashSet<>(),
         context.meters().counter("tenure.host.strikes"),
@@ -82,6 +85,11 @@ public record HostContext(
         context.meters().counter("tenure.host.key.lookups"),
         context.meters().counter("tenure.host.handovers"),
         context.meters().counter("tenure.host.tenancies.lost"));
+  }
+
+  /** Whether the cluster is a restored copy whose alarms, messages and effects must wait. */
+  public boolean holdsSavedWork() {
+    return context.layout().map().getRestore().getHoldsWork();
   }
 
   /** It is so far behind with its calls that more objects would be worse off here. */

@@ -26,6 +26,7 @@ import io.tenure.runtime.scheduling.HostLoops;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.Address;
 import io.tenure.wire.CallRate;
+import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -171,6 +173,10 @@ final class HostRole {
 
   List<CallRate> hottestObjects() {
     return running.stream().flatMap(it -> it.host().hottestObjects().stream()).toList();
+  }
+
+  Stream<ObjectUse> costliestObjects() {
+    return running.stream().flatMap(it -> it.host().costliestObjects().stream());
   }
 
   Map<Integer, Integer> traffic() {

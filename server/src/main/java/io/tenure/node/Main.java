@@ -4,6 +4,7 @@ import io.tenure.admin.ClusterIdCommand;
 import io.tenure.admin.DeadLettersCommand;
 import io.tenure.admin.DrainCommand;
 import io.tenure.admin.InitCommand;
+import io.tenure.admin.LogsCommand;
 import io.tenure.admin.MoveSharesCommand;
 import io.tenure.admin.RemoveCommand;
 import io.tenure.admin.SqlCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       VouchCommand.class,
       DeadLettersCommand.class,
       SqlCommand.class,
+      LogsCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       CertCommand.class,

@@ -122,7 +122,10 @@ final class Node implements NodeControls {
                 options.cores,
                 meters,
                 new TrafficMeter(
-                    meters, () -> host.map(HostRole::hottestObjects).orElse(List.of())),
+                    meters,
+                    () -> host.map(HostRole::hottestObjects).orElse(List.of()),
+                    () -> host.stream().flatMap(HostRole::costliestObjects),
+                    () -> replicas.stream().flatMap(roles -> roles.shares.largestObjects())),
                 () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
                 () -> code.map(LoadedCode::description).orElse("")));
   }

@@ -3,6 +3,7 @@ package io.tenure.node;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.telemetry.JsonLogs;
+import io.tenure.telemetry.ObjectLog;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,8 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() {
     if (options.telemetry.logFormat == TelemetryOptions.LogFormat.JSON) {
       JsonLogs.install();
+    } else {
+      ObjectLog.install();
     }
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::uncaught);
     try {

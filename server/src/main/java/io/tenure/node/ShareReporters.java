@@ -3,11 +3,13 @@ package io.tenure.node;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.shard.Shard;
 import io.tenure.store.shard.ShareReporter;
+import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Report;
 import io.tenure.wire.SurveyRequest;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Passes reports and requests about shares between a store's shards and its membership. */
 public final class ShareReporters {
@@ -35,6 +37,10 @@ public final class ShareReporters {
   public void measure(SurveyRequest request) {
     Optional.ofNullable(byShard.get(request.getShard()))
         .ifPresent(shard -> shard.measure(request.getSurvey()));
+  }
+
+  Stream<ObjectUse> largestObjects() {
+    return byShard.values().stream().flatMap(shard -> shard.largestObjects().stream());
   }
 
   void forget(int shard) {

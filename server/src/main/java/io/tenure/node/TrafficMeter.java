@@ -9,12 +9,15 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Lane;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.wire.CallRate;
+import io.tenure.wire.ObjectUse;
+import io.tenure.wire.ObjectUses;
 import io.tenure.wire.TrafficVitals;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Turns a node's ever-growing metrics into the rates and waits of the last second, for the console.
@@ -25,9 +28,17 @@ final class TrafficMeter {
 
   private final MeterRegistry meters;
   private final Supplier<List<CallRate>> hotObjects;
+  private final Supplier<Stream<ObjectUse>> costlyObjects;
+  private final Supplier<Stream<ObjectUse>> largeObjects;
   private final Map<Object, Double> previous = new HashMap<>();
 
-  TrafficMeter(MeterRegistry meters, Supplier<List<CallRate>> hotObjects) {
+  TrafficMeter(
+      MeterRegistry meters,
+      Supplier<List<CallRate>> hotObjects,
+      Supplier<Stream<ObjectUse>> costlyObjects,
+      Supplier<Stream<ObjectUse>> largeObjects) {
+    this.costlyObjects = costlyObjects;
+    this.largeObjects = largeObjects;
     this.meters = meters;
     this.hotObjects = hotObjects;
   }
@@ -44,6 +55,8 @@ final class TrafficMeter {
             .setRefusedPerSecond((float) (refused / seconds))
             .setFailedPerSecond((float) (failed / seconds))
             .addAllHotObjects(highest(hotObjects.get()))
+            .addAllCostlyObjects(ObjectUses.highest(costlyObjects.get()))
+            .addAllLargeObjects(ObjectUses.highest(largeObjects.get()))
             .addAllBusyMethods(highest(methodRates(seconds)));
     Timer waits = meters.find("tenure.edge.wait").timer();
     if (waits != null) {

@@ -57,6 +57,13 @@ final class JsonLogger extends LegacyAbstractLogger {
       thrown.printStackTrace(new PrintWriter(stackTrace));
       fields.put("exception", stackTrace.toString());
     }
+    ObjectLog.Author author = ObjectLog.author();
+    if (author != null) {
+      fields.put("type", author.type());
+      fields.put("name", author.name());
+      fields.put("method", author.method());
+      author.keep(fields.get("message") + (thrown == null ? "" : "\n" + fields.get("exception")));
+    }
     byte[] json = JSON.writeValueAsBytes(fields);
     // One write, so that the lines of two threads cannot mix.
     byte[] line = Arrays.copyOf(json, json.length + 1);

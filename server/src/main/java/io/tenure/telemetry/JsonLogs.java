@@ -1,7 +1,5 @@
 package io.tenure.telemetry;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.PrintStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,8 +36,8 @@ public final class JsonLogs implements SLF4JServiceProvider {
     if (!(stdout instanceof JsonLogger)) {
       throw new IllegalStateException("something asked for a logger before the format was chosen");
     }
-    System.setOut(new PrintStream(new LineSplitter(stdout::info), false, UTF_8));
-    System.setErr(new PrintStream(new LineSplitter(stderr::warn), false, UTF_8));
+    System.setOut(ObjectLog.streamTo(new LineSplitter(stdout::info), stdout::info));
+    System.setErr(ObjectLog.streamTo(new LineSplitter(stderr::warn), stderr::warn));
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
   }

@@ -29,6 +29,13 @@ final class LineSplitter extends OutputStream {
     }
   }
 
+  /** Passes on a line that has been begun. */
+  synchronized void endLine() {
+    if (line.size() > 0) {
+      write('\n');
+    }
+  }
+
   @Override
   public synchronized void write(byte[] bytes, int offset, int length) {
     for (int i = offset; i < offset + length; i++) {

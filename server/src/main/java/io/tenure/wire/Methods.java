@@ -16,6 +16,9 @@ public final class Methods {
   /** Runs a read-only statement in the object's database, and none of its code. */
   public static final String QUERY_DATABASE = "queryDatabase()";
 
+  /** Serves a {@link RestoreRequest}, and runs none of the object's code. */
+  public static final String RESTORE = "restore()";
+
   /** Asks the object to admit a socket. */
   public static final String CONNECT = "onConnect(Connection)";
 
@@ -46,6 +49,7 @@ public final class Methods {
     return method.equals(DELETE)
         || method.equals(END_QUARANTINE)
         || method.equals(DEAD_LETTERS)
-        || method.equals(QUERY_DATABASE);
+        || method.equals(QUERY_DATABASE)
+        || method.equals(RESTORE);
   }
 }

@@ -1,6 +1,7 @@
 package io.tenure.wire;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 
 /** What hosts and shards both know of the keys within an object's state. */
 public final class StateKeys {
@@ -55,10 +56,18 @@ public final class StateKeys {
   /** The first byte of the keys that a built-in type writes when one of its objects is deleted. */
   public static final byte LEFT_BY_DELETION = (byte) 0xfb;
 
+  /** Its value is a {@link RestoreHead}. The key of each {@link RestorePiece} starts with it. */
+  public static final ByteString RESTORE_HEAD = ByteString.copyFrom(new byte[] {(byte) 0xfc});
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 
   private StateKeys() {}
+
+  public static ByteString ofDecision(MessageId attempt) {
+    ByteBuffer key = ByteBuffer.allocate(1 + 2 * Long.BYTES).put(DECISION);
+    return ByteString.copyFrom(key.putLong(attempt.getEpoch()).putLong(attempt.getNumber()).flip());
+  }
 
   public static boolean isLasting(ByteString key) {
     return !key.isEmpty() && Byte.compareUnsigned(key.byteAt(0), LASTING.byteAt(0)) >= 0;

@@ -142,6 +142,6 @@ class StartingClusterTest {
     Files.write(folder.resolve(Manifest.FILE), manifest.encode());
     ClusterClient cluster = clientWith(patience);
     new Restorer(new BackupReader(new FolderStorage(folder)), cluster, progress::add)
-        .restore(Map.of());
+        .restore(Map.of(), /* holds= */ false);
   }
 }

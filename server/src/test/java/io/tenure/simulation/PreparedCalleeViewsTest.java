@@ -5,9 +5,9 @@ import static io.tenure.simulation.Actor.call;
 import static io.tenure.simulation.Actor.deed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.tenure.admin.Envoy;
 import io.tenure.admin.StateReader.StatePage;
+import io.tenure.admin.StateSelection;
 import io.tenure.edge.ObjectLister;
 import io.tenure.wire.Address;
 import io.tenure.wire.Methods;
@@ -77,6 +77,6 @@ class PreparedCalleeViewsTest {
     Address address = Address.member(edge.id());
     var envoy = new Envoy(cluster.context(edge, address), Optional::empty);
     edge.mailboxes.put(address.mailbox(), envoy);
-    return envoy.state(object, ByteString.EMPTY, 100);
+    return envoy.state(object, StateSelection.ALL, 100);
   }
 }

@@ -1,7 +1,7 @@
 package io.tenure.simulation;
 
-import com.google.protobuf.ByteString;
 import io.tenure.admin.Envoy;
+import io.tenure.admin.StateSelection;
 import io.tenure.edge.Result;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
@@ -74,7 +74,7 @@ public final class UnsavedWrite {
     Address address = Address.member(edge.id());
     var envoy = new Envoy(bench.cluster.context(edge, address), Optional::empty);
     edge.mailboxes.put(address.mailbox(), envoy);
-    await(envoy.state(object, ByteString.EMPTY, 100));
+    await(envoy.state(object, StateSelection.ALL, 100));
   }
 
   /** Returns once the write's commit is on its way. Its host will not hear that it was applied. */

@@ -152,6 +152,9 @@ public final class OperatorRequests {
    */
   private ClusterMap withWantedRestore(ClusterMap map) {
     Restore present = map.getRestore();
+    if (wantedRestore.getIsRelease() && present.getHoldsWork()) {
+      return map.toBuilder().setRestore(present.toBuilder().clearHoldsWork()).build();
+    }
     boolean isNextStep =
         present.getBackup().isEmpty()
             ? !wantedRestore.getBackup().isEmpty() && !wantedRestore.getIsComplete()

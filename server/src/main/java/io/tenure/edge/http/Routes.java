@@ -194,6 +194,18 @@ final class Routes {
       StateRoute.serve(Inputs.object(segments[0], segments[1]), Inputs.parameters(query), node)
           .thenAcceptAsync(client::respond, loop);
       return;
+    } else if (segments.length == 3 && segments[2].equals("log")) {
+      allow(request, GET, HEAD);
+      access.requireFullAdmin(request);
+      StateRoute.serveLog(Inputs.object(segments[0], segments[1]), Inputs.parameters(query), node)
+          .thenAcceptAsync(client::respond, loop);
+      return;
+    } else if (segments.length == 3 && segments[2].equals("restore")) {
+      allow(request, POST);
+      access.requireFullAdmin(request);
+      new RestoreRoute(edge(), client)
+          .serve(Inputs.object(segments[0], segments[1]), bodyOf(request));
+      return;
     } else if (segments.length == 3 && segments[2].equals("sql")) {
       allow(request, GET, HEAD);
       access.requireFullAdmin(request);

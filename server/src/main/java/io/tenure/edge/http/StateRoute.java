@@ -1,35 +1,77 @@
 package io.tenure.edge.http;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.admin.ClusterControls;
+import io.tenure.admin.StateSelection;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
-import java.util.HexFormat;
+import io.tenure.wire.LogPosition;
+import java.util.Base64;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** {@code GET /v1/admin/objects/{type}/{name}/state}, which needs no edge on the node. */
+/**
+ * {@code GET /v1/admin/objects/{type}/{name}/state} and {@code /log}, which need no edge on the
+ * node.
+ */
 final class StateRoute {
+  private static final Set<String> PARAMETERS = Set.of("field", "key", "from", "limit");
+
   private StateRoute() {}
 
   static CompletableFuture<EncodedResponse> serve(
       String object, Map<String, String> query, NodeControls node) throws Refusal {
-    if (!node.mayReadStoredState()) {
-      throw new Refusal(
-          Code.FORBIDDEN,
-          "where nodes have certificates, only a host may read stored state; ask a node with that"
-              + " role");
-    }
+    ClusterControls cluster = clusterOf(node);
     String from = query.getOrDefault("from", "");
     if (from.length() % 2 != 0 || from.startsWith("ff") || !from.matches("[0-9a-f]*")) {
       throw Refusal.badRequest("'from' is the 'next' of the page before");
     }
-    int limit = Inputs.limit(query);
-    ClusterControls cluster =
-        node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
-    return cluster
-        .state(object, ByteString.copyFrom(HexFormat.of().parseHex(from)), limit)
-        .thenApply(Responses::json)
+    StateSelection wanted = selectionIn(query).from(ByteString.fromHex(from));
+    return responseTo(cluster.state(object, wanted, Inputs.limit(query)));
+  }
+
+  private static StateSelection selectionIn(Map<String, String> query) throws Refusal {
+    String field = query.get("field");
+    String key = query.get("key");
+    if (!PARAMETERS.containsAll(query.keySet())) {
+      throw Refusal.badRequest("the state view takes only 'field', 'key', 'from' and 'limit'");
+    } else if (field == null && key != null) {
+      throw Refusal.badRequest("give the 'field' that has this 'key' too");
+    } else if (field == null) {
+      return StateSelection.ALL;
+    }
+    try {
+      return StateSelection.of(field, key);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badRequest(e.getMessage());
+    }
+  }
+
+  static CompletableFuture<EncodedResponse> serveLog(
+      String object, Map<String, String> query, NodeControls node) throws Refusal {
+    ClusterControls cluster = clusterOf(node);
+    try {
+      byte[] after = Base64.getUrlDecoder().decode(query.getOrDefault("after", ""));
+      return responseTo(cluster.log(object, LogPosition.parseFrom(after)));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
+      throw Refusal.badRequest("'after' is the 'next' of the page before");
+    }
+  }
+
+  private static ClusterControls clusterOf(NodeControls node) throws Refusal {
+    if (!node.mayReadStoredState()) {
+      throw new Refusal(
+          Code.FORBIDDEN,
+          "where nodes have certificates, only a host may read stored state and logs; ask a node"
+              + " with that role");
+    }
+    return node.cluster().orElseThrow(() -> new Refusal(Code.UNAVAILABLE, "this node is starting"));
+  }
+
+  private static CompletableFuture<EncodedResponse> responseTo(CompletableFuture<?> page) {
+    return page.thenApply(Responses::json)
         .exceptionally(
             _ -> Responses.of(Result.refusal(Code.UNAVAILABLE, "no replica answered in time")));
   }

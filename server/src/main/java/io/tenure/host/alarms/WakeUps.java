@@ -49,7 +49,7 @@ public final class WakeUps {
     ShardClient shard = shards.apply(wakeUp.getShard());
     if (wakeUp.getMayDecline() && shard.declinesClaims() && !shard.holds(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.setDeclined(true).build());
-    } else if (hasNoRoom || !beingWoken.add(wakeUp.getObject())) {
+    } else if (hasNoRoom || shared.holdsSavedWork() || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());
     } else {
       new Waking(leader, wakeUp, result).offerTurn();

@@ -73,7 +73,7 @@ public final class TransactionRows {
   }
 
   static void put(TurnState state, CommitDecision decision) {
-    state.put(keyOfDecision(decision.getAttempt()), decision.toByteString());
+    state.put(StateKeys.ofDecision(decision.getAttempt()), decision.toByteString());
   }
 
   static void delete(TurnState state, PreparedCommit prepared) {
@@ -83,7 +83,7 @@ public final class TransactionRows {
   }
 
   static void deleteDecision(TurnState state, MessageId attempt) {
-    state.delete(keyOfDecision(attempt));
+    state.delete(StateKeys.ofDecision(attempt));
   }
 
   private static int piecesOf(PreparedCommit prepared) {
@@ -97,11 +97,6 @@ public final class TransactionRows {
   private static ByteString keyOfPiece(int piece) {
     return ByteString.copyFrom(
         ByteBuffer.allocate(1 + Integer.BYTES).put(StateKeys.PREPARED).putInt(piece).flip());
-  }
-
-  private static ByteString keyOfDecision(MessageId attempt) {
-    ByteBuffer key = ByteBuffer.allocate(1 + 2 * Long.BYTES).put(StateKeys.DECISION);
-    return ByteString.copyFrom(key.putLong(attempt.getEpoch()).putLong(attempt.getNumber()).flip());
   }
 
   /** Storage has checksums, so only a forged row is unreadable. It must not stop the host. */

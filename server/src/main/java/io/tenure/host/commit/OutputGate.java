@@ -18,6 +18,24 @@ public final class OutputGate {
 
     /** The tenancy has ended, and whether the batch was applied will never be known here. */
     void abandon();
+
+    /** An output that only runs a task, and drops that if the tenancy ends first. */
+    static Output running(Runnable task) {
+      return new Output() {
+        @Override
+        public int bytes() {
+          return 0;
+        }
+
+        @Override
+        public void send() {
+          task.run();
+        }
+
+        @Override
+        public void abandon() {}
+      };
+    }
   }
 
   private final CommitStream stream;

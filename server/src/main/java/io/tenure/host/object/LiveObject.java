@@ -7,6 +7,7 @@ import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
+import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Load;
@@ -30,6 +31,9 @@ public final class LiveObject {
 
   /** Whether it is known what earlier owners have left of their transactions. */
   boolean isRecovered;
+
+  /** Whether a restore has to be finished before any turn. See {@link RestoreRows}. */
+  boolean isBeingRestored;
 
   private Quarantine quarantine;
   private boolean isKnownToBeListed;
@@ -132,7 +136,11 @@ public final class LiveObject {
       instance = type.newInstance(request.call.getObject());
     }
     ObjectType.Instance target = instance;
-    return () -> target.run(request.call.getMethod(), request.work.arguments(request), turn);
+    return () -> {
+      try (var _ = ObjectLog.enter(request.call.getObject(), request.call.getMethod())) {
+        return target.run(request.call.getMethod(), request.work.arguments(request), turn);
+      }
+    };
   }
 
   /** Its plain fields may hold something that was rolled back. */

@@ -5,6 +5,7 @@ import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
+import io.tenure.host.commit.OutputGate;
 import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Repeats;
@@ -22,6 +23,7 @@ import io.tenure.wire.Load;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
+import io.tenure.wire.RestoreHead;
 import io.tenure.wire.Status;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +40,9 @@ import java.util.function.Supplier;
 public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** After so many runs of one call have lacked state, the next is a {@link WaitingRun}. */
   private static final int MOST_RESTARTS = 3;
+
+  /** More would hold up the commits of the host's other objects. */
+  private static final int RESTORED_PIECES_IN_FLIGHT = 4;
 
   private static final Outcome WRITES_TOO_MUCH =
       new Outcome.Failed(
@@ -146,6 +151,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         return;
       } else if (request.isExpired(tenancy.nanoTime())) {
         dropExpired();
+      } else if (live.isBeingRestored) {
+        restoreOn(request);
       } else if (!start(request)) {
         return;
       }
@@ -158,6 +165,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void recover() {
     Turn look = live.newTurn();
     try {
+      live.isBeingRestored = new RestoreRows(look).isDecided();
       TransactionRows.recover(activation, look);
     } catch (TurnState.NotLoaded _) {
       load(look);
@@ -168,6 +176,28 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       woundWait().endCallsOf(activation.participant().holder());
     }
     waiting.takeOut(it -> it.work instanceof Work.Signalled).forEach(this::answerSignal);
+  }
+
+  /** The last step gives up the lease, so that no instance, cache or subscription outlives it. */
+  private void restoreOn(Request request) {
+    Turn turn = live.newTurn();
+    var rows = new RestoreRows(turn);
+    try {
+      rows.copyOn();
+    } catch (TurnState.NotLoaded _) {
+      load(turn);
+      return;
+    }
+    RestoreHead head = rows.head();
+    var _ = committer().save(request, turn, null);
+    live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
+    if (head.getStage() == RestoreHead.Stage.DONE) {
+      tenancy.release(activation);
+    } else if (head.getCopied() % RESTORED_PIECES_IN_FLIGHT == 0) {
+      phase = Phase.WORKING;
+      activation.onceDurable(
+          OutputGate.Output.running(() -> tenancy.shared.context().loop().execute(this::resume)));
+    }
   }
 
   private void answerSignal(Request request) {
@@ -282,6 +312,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             turnNanos = tenancy.nanoTime() - startedNanos - waitedNanos;
             codeNanos = Math.max(0, codeNanos - waitedNanos);
             request.turnTook(turnNanos);
+            tenancy.shared.costlyObjects().ran(activation.object, codeNanos);
             ran(turn, outcome);
           }
         };

@@ -16,6 +16,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.sql.OperatorQuery;
 import io.tenure.wire.Call;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
@@ -189,6 +190,7 @@ public sealed interface Work {
       var left = request.type().rowsLeftByDeletion(turn);
       turn.deleteObject();
       left.forEach(turn::put);
+      new RestoreRows(turn).discardUpload();
       return new Start.End(noResult());
     }
   }
@@ -210,6 +212,22 @@ public sealed interface Work {
     }
   }
 
+  /** An operator uploads a piece of a state that is to replace the object's. */
+  record Restore() implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      if (!activation.tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
+        return Start.answer(
+            Replies.error(
+                Status.BAD_REQUEST, "an object is restored only once every node has format 3"));
+      }
+      var rows = new RestoreRows(turn);
+      Reply.Builder reply = rows.serve(request.call.getArguments());
+      activation.live().isBeingRestored = rows.isDecided();
+      return Start.answer(reply);
+    }
+  }
+
   /** An operator reads the object's database. That passes a quarantine, and earns no strike. */
   record QueryDatabase() implements Work {
     @Override
@@ -228,7 +246,7 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       try {
-        if (!alarm.choose(turn)) {
+        if (activation.tenancy.shared.holdsSavedWork() || !alarm.choose(turn)) {
           return Start.answer(Replies.ok());
         }
       } catch (AlarmTable.Damaged damage) {

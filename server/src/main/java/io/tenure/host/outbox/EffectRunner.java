@@ -7,6 +7,7 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Effects;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.OutboxItem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -216,7 +217,10 @@ final class EffectRunner {
           outbox.messaging.effectThreads.start(
               () -> {
                 // The process may have been frozen since the check on the loop.
-                Outcome outcome = !isOver && outbox.hasLease() ? type.runEffect(run) : null;
+                Outcome outcome;
+                try (var _ = ObjectLog.enter(run.object(), run.effect().className())) {
+                  outcome = !isOver && outbox.hasLease() ? type.runEffect(run) : null;
+                }
                 int bytes = EffectResults.bytesOf(outcome);
                 if (results.tryReserve(bytes)) {
                   outbox.context.loop().execute(() -> ended(outcome, bytes));

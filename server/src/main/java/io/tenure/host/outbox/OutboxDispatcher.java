@@ -166,7 +166,7 @@ public final class OutboxDispatcher {
   }
 
   boolean mayRunCode() {
-    return activation.mayRunCode();
+    return !activation.tenancy.shared.holdsSavedWork() && activation.mayRunCode();
   }
 
   boolean isClosed() {
@@ -184,7 +184,9 @@ public final class OutboxDispatcher {
 
   /** A backup holds messages back for a moment. It has no reason to hold or interrupt effects. */
   boolean maySend() {
-    return isOwner() && !activation.tenancy.holdsMessages();
+    return isOwner()
+        && !activation.tenancy.holdsMessages()
+        && !activation.tenancy.shared.holdsSavedWork();
   }
 
   /** How full the stored outbox was at the last bookkeeping, which follows every addition. */

@@ -123,8 +123,13 @@ public final class AlarmTable {
   public void writeTo(TurnState state) {
     if (entries.isEmpty()) {
       state.delete(KEY);
-      return;
+    } else {
+      state.put(KEY, encode());
     }
+  }
+
+  /** Empty if there are no alarms, and then not to be stored. */
+  public ByteString encode() {
     ByteString.Output bytes = ByteString.newOutput();
     try (var out = new DataOutputStream(bytes)) {
       for (Entry entry : entries) {
@@ -139,7 +144,7 @@ public final class AlarmTable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    state.put(KEY, bytes.toByteString());
+    return bytes.toByteString();
   }
 
   public Optional<Entry> find(String name) {

@@ -18,6 +18,8 @@ import io.tenure.wire.Hello;
 import io.tenure.wire.Invitation;
 import io.tenure.wire.KeepAlive;
 import io.tenure.wire.Leader;
+import io.tenure.wire.LogLines;
+import io.tenure.wire.LogWanted;
 import io.tenure.wire.LossNotice;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
@@ -138,6 +140,10 @@ public final class MessageRules {
     allow(CodeReply.class, HOST);
     allow(Question.KindCase.READ_MARK, EDGE);
     allow(Question.KindCase.RAISE_MARK, HOST);
+
+    // Objects' logs are users' data, like the state that only hosts may load.
+    allow(LogWanted.class, HOST);
+    allow(LogLines.class, HOST);
 
     // Questions to the directory.
     allow(Question.KindCase.FIND_HOME, EDGE.or(HOST));

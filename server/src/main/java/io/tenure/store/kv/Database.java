@@ -223,10 +223,14 @@ final class Database implements AutoCloseable {
   }
 
   private boolean takesSpace(byte[] from, byte[] to) {
+    return estimateBytes(from, to) > 0;
+  }
+
+  long estimateBytes(byte[] from, byte[] to) {
     try (var start = new Slice(from);
         var end = new Slice(to)) {
       List<Range> range = List.of(new Range(start, end));
-      return db.getApproximateSizes(range, INCLUDE_FILES, INCLUDE_MEMTABLES)[0] > 0;
+      return db.getApproximateSizes(range, INCLUDE_FILES, INCLUDE_MEMTABLES)[0];
     }
   }
 

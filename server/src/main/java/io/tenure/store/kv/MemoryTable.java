@@ -138,6 +138,14 @@ public final class MemoryTable implements Table {
   }
 
   @Override
+  public long estimateBytes(byte[] from, byte[] to) {
+    return rows.subMap(from, to).entrySet().stream()
+        .filter(row -> row.getValue() != null)
+        .mapToLong(row -> row.getKey().length + row.getValue().length)
+        .sum();
+  }
+
+  @Override
   public void readAside(Runnable reads) {
     readers.execute(reads);
   }

@@ -157,6 +157,11 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
+  public long estimateBytes(byte[] from, byte[] to) {
+    return database.estimateBytes(from, to);
+  }
+
+  @Override
   public void readAside(Runnable reads) {
     asides.start(reads);
   }

@@ -83,10 +83,13 @@ public interface Table {
 
   /**
    * Runs reads that may wait for the disk, where they keep no commit waiting: perhaps on another
-   * thread, and later. They may use only {@link #get}, scans and snapshots, and are dropped if the
-   * table is closed or has too many waiting.
+   * thread, and later. They may use only {@link #get}, scans, estimates and snapshots, and are
+   * dropped if the table is closed or has too many waiting.
    */
   void readAside(Runnable reads);
+
+  /** Roughly what the rows in [from, to) take on the disk. The latest writes may be left out. */
+  long estimateBytes(byte[] from, byte[] to);
 
   /** The table as of the last commit. It takes disk space for as long as it is open. */
   Snapshot snapshot();

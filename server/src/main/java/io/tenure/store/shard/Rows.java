@@ -103,6 +103,11 @@ final class Rows {
     return end;
   }
 
+  /** How the series of all objects begin whose names have this hash. */
+  static byte[] seriesWithHash(int hash) {
+    return ByteBuffer.allocate(1 + Integer.BYTES).put((byte) SERIES).putInt(hash).array();
+  }
+
   static byte[] lease(String object) {
     return start(LEASE, object, 0).array();
   }

@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import io.tenure.raft.api.Machine;
 import io.tenure.store.kv.Snapshot;
 import io.tenure.store.kv.Table;
+import io.tenure.wire.ObjectUse;
 import io.tenure.wire.ShareReport;
 import io.tenure.wire.ShareSizes;
 import io.tenure.wire.ShareTables;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -59,6 +61,7 @@ final class ShareSurvey implements ShareReporter {
 
   private final Machine.Parts parts;
   private final ShardShares shares;
+  private final LargeObjects largeObjects;
   private final long[] bytesByShare = new long[Shares.COUNT];
 
   /** Null unless a pass is under way. */
@@ -79,6 +82,12 @@ final class ShareSurvey implements ShareReporter {
   ShareSurvey(Machine.Parts parts, ShardShares shares) {
     this.parts = parts;
     this.shares = shares;
+    this.largeObjects = new LargeObjects(parts.table());
+  }
+
+  @Override
+  public List<ObjectUse> largestObjects() {
+    return report.isPresent() ? largeObjects.largest() : List.of();
   }
 
   @Override
@@ -117,6 +126,7 @@ final class ShareSurvey implements ShareReporter {
 
   /** To be called only while this replica leads. */
   void tick(boolean holdsSnapshot) {
+    largeObjects.tick(parts.loop().nanoTime());
     ShareReport.Builder next = shares.report().setHoldsSnapshot(holdsSnapshot);
     if (next.getRevision() != revision) {
       forget();

@@ -146,6 +146,11 @@ final class TappedTable implements Table {
   }
 
   @Override
+  public long estimateBytes(byte[] from, byte[] to) {
+    return table.estimateBytes(from, to);
+  }
+
+  @Override
   public void readAside(Runnable reads) {
     table.readAside(reads);
   }

@@ -50,18 +50,38 @@ function strikesOf(type, name, harm) {
   );
 }
 
-function showState(type, name, from) {
+function searchForm(type, name, wanted) {
+  const inputs = Object.entries({ field: "Field", key: "Key or index" }).map(([part, label]) =>
+    Object.assign(element("input", ""), {
+      name: part,
+      placeholder: label,
+      ariaLabel: label,
+      value: wanted[part] ?? "",
+    }),
+  );
+  const form = element("form", "fields", ...inputs, element("button", "secondary", "Find"));
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const given = [...new FormData(form)].filter(([, value]) => value !== "");
+    showState(type, name, Object.fromEntries(given));
+  });
+  return form;
+}
+
+function showState(type, name, wanted) {
   return fill("state", async () => {
-    const query = new URLSearchParams({ from, limit: PAGE_SIZE });
+    const query = new URLSearchParams({ ...wanted, limit: PAGE_SIZE });
     const { entries, next } = await read(`${pathOf(type, name)}/state?${query}`);
     const columns = {
       Field: (entry) => element("span", "", entry.field, " ", element("i", "muted", entry.kind)),
       Key: (entry) => element("code", "", entry.key ?? ""),
       Value: (entry) => element("code", "", entry.value),
     };
+    const more = () => showState(type, name, { ...wanted, from: next });
     return [
+      next !== null || "field" in wanted ? searchForm(type, name, wanted) : "",
       entries.length > 0 ? table(columns, entries) : element("p", "muted", "Nothing is stored."),
-      next === null ? "" : button("secondary", "More state", () => showState(type, name, next)),
+      next === null ? "" : button("secondary", "More state", more),
       entries.some((entry) => entry.kind === "sql") ? queryForm(pathOf(type, name)) : "",
     ];
   });
@@ -69,7 +89,7 @@ function showState(type, name, from) {
 
 export function lookUp(type, name) {
   show("state");
-  showState(type, name, "");
+  showState(type, name, {});
   return fill("object", async () => {
     const object = await read(pathOf(type, name));
     const title = element("h3", "", `${type}/${name}`);

@@ -21,12 +21,27 @@ function plot(chart, value) {
   return peak;
 }
 
-function showRanking(id, rates, heading, label) {
-  const columns = {
-    [heading]: (rate) => label(rate.name),
-    "Calls/s": (rate) => rate.callsPerSecond,
-  };
-  show(id, rates.length > 0 ? table(columns, rates) : element("p", "muted", "No calls just now."));
+const RANKINGS = {
+  calls: {
+    list: "hottestObjects",
+    columns: { "Calls/s": (rate) => rate.callsPerSecond },
+    empty: "No calls just now.",
+  },
+  cpu: {
+    list: "costliestObjects",
+    columns: { "ms/s": (cost) => cost.millisPerSecond },
+    empty: "No object's code takes much time just now.",
+  },
+  size: {
+    list: "largestObjects",
+    columns: { MiB: (size) => Math.round(size.bytes / 2 ** 20) },
+    empty: "No object is large.",
+  },
+};
+
+function showRanking(id, rows, { columns, empty }, heading, label) {
+  const all = { [heading]: (row) => label(row.name), ...columns };
+  show(id, rows.length > 0 ? table(all, rows) : element("p", "muted", empty));
 }
 
 function objectLink(object) {
@@ -54,7 +69,8 @@ export function showTraffic({ nodes, traffic }) {
 
   // The order changes every second, so the list stands still for somebody who is about to click.
   if (!byId("hottest").matches(":hover, :has(:focus-visible)")) {
-    showRanking("hottest", traffic.hottestObjects, "Object", objectLink);
+    const ranking = RANKINGS[byId("hottest-by").value];
+    showRanking("hottest", traffic[ranking.list], ranking, "Object", objectLink);
   }
-  showRanking("methods", traffic.busiestMethods, "Method", (name) => name);
+  showRanking("methods", traffic.busiestMethods, RANKINGS.calls, "Method", (name) => name);
 }

@@ -1,0 +1,127 @@
+package io.tenure.backup;
+
+import com.google.protobuf.ByteString;
+import io.tenure.store.shard.MovedObjects;
+import io.tenure.store.shard.PieceState;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.KeyRange;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.PreparedCommit;
+import io.tenure.wire.StateKeys;
+import io.tenure.wire.TransactionId;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Reads the state of one object from a backup. */
+final class BackedUpObject {
+  private static final Comparator<ByteString> ORDER =
+      ByteString.unsignedLexicographicalComparator();
+
+  @FunctionalInterface
+  interface Visitor {
+    void visit(Entry row) throws BackupException, IOException;
+  }
+
+  private final BackupReader backup;
+  private final String object;
+  private final MovedObjects moved;
+
+  /** Checks the whole backup. */
+  BackedUpObject(BackupReader backup, String object)
+      throws BackupException, IOException, InterruptedException {
+    this.backup = backup;
+    this.object = object;
+    this.moved = backup.verify();
+  }
+
+  /** Visits the rows that are not lasting, in no particular order. It needs a file for them. */
+  void forEachRow(Path scratch, Visitor visitor)
+      throws BackupException, IOException, InterruptedException {
+    SortedMap<ByteString, ByteString> prepared = new TreeMap<>(ORDER);
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(scratch))) {
+      forEachStoredRow(
+          object,
+          row -> {
+            if (!StateKeys.isLasting(row.getKey())) {
+              row.writeDelimitedTo(out);
+            } else if (row.getKey().byteAt(0) == StateKeys.PREPARED) {
+              prepared.put(row.getKey(), row.getValue());
+            }
+          });
+    }
+    Commit last = decidedCommitIn(ByteString.copyFrom(prepared.values()));
+    Map<ByteString, Entry> lastWrites = new HashMap<>();
+    last.getWritesList().forEach(write -> lastWrites.put(write.getKey(), write));
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(scratch))) {
+      for (Entry row; (row = Entry.parseDelimitedFrom(in)) != null; ) {
+        if (!lastWrites.containsKey(row.getKey()) && !clears(last, row.getKey())) {
+          visitor.visit(row);
+        }
+      }
+    }
+    for (Entry write : lastWrites.values()) {
+      if (write.hasValue() && !StateKeys.isLasting(write.getKey())) {
+        visitor.visit(write);
+      }
+    }
+  }
+
+  /**
+   * A turn is acknowledged before its callees have applied their steps. So a step that is only
+   * prepared belongs to the state if the backup has its root's decision.
+   */
+  private Commit decidedCommitIn(ByteString stored)
+      throws BackupException, IOException, InterruptedException {
+    PreparedCommit prepared = PreparedCommit.parseFrom(stored);
+    var isDecided = new AtomicBoolean();
+    if (prepared.hasTransaction()) {
+      TransactionId id = prepared.getTransaction();
+      ByteString decision = StateKeys.ofDecision(id.getAttempt());
+      forEachStoredRow(
+          id.getRoot(), row -> isDecided.compareAndSet(false, row.getKey().equals(decision)));
+    }
+    return isDecided.get() ? prepared.getCommit() : Commit.getDefaultInstance();
+  }
+
+  private static boolean clears(Commit commit, ByteString key) {
+    for (KeyRange range : commit.getClearsList()) {
+      if (ORDER.compare(range.getFrom(), key) <= 0 && ORDER.compare(key, range.getTo()) < 0) {
+        return true;
+      }
+    }
+    return commit.getDeletesObject();
+  }
+
+  /** The visitor runs on one thread at a time. */
+  private void forEachStoredRow(String owner, Visitor visitor)
+      throws BackupException, IOException, InterruptedException {
+    backup.forEachPage(
+        backup.manifest.shards(),
+        (source, page) -> {
+          for (ObjectPiece piece : page.getPiecesList()) {
+            if (piece.getObject().equals(owner)) {
+              visitAll(moved.settled(source.group(), piece), visitor);
+            }
+          }
+        });
+  }
+
+  private synchronized void visitAll(ObjectPiece piece, Visitor visitor)
+      throws BackupException, IOException {
+    for (Entry row : PieceState.of(piece)) {
+      visitor.visit(row);
+    }
+  }
+}

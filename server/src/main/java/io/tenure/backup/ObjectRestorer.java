@@ -1,0 +1,121 @@
+package io.tenure.backup;
+
+import io.tenure.admin.RestoreClient;
+import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.wire.Entry;
+import io.tenure.wire.RestoreHead;
+import io.tenure.wire.RestoreHead.Stage;
+import io.tenure.wire.RestorePieces;
+import io.tenure.wire.RestoreRequest;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Gives one object of a live cluster the state that it has in a backup.
+ *
+ * @param dueAlarms null if the operator has not said
+ */
+record ObjectRestorer(
+    BackupReader backup, RestoreClient target, DueAlarms dueAlarms, Consumer<String> progress) {
+  private static final int UPLOADS_AT_ONCE = 4;
+
+  /** What becomes of the backup's alarms whose time has passed. They may have rung meanwhile. */
+  enum DueAlarms {
+    RING,
+    DROP
+  }
+
+  void restore() throws BackupException, IOException, InterruptedException {
+    var object = new BackedUpObject(backup, target.object());
+    progress.accept("The backup is sound: " + backup.manifest.summary() + ".");
+    try (var files = new PieceFiles()) {
+      object.forEachRow(files.scratch(), row -> add(row, files));
+      int pieces = files.finish();
+      if (pieces == 0) {
+        throw new BackupException(
+            "%s has no state in this backup, so nothing was changed".formatted(target.object()));
+      } else if (pieces > RestorePieces.MOST) {
+        throw new BackupException("the object is too large to be restored by itself");
+      }
+      upload(files, pieces);
+    }
+    progress.accept("Restored %s as of %s.".formatted(target.object(), backup.manifest.takenAt()));
+  }
+
+  private void add(Entry row, PieceFiles files) throws BackupException, IOException {
+    if (!row.getKey().equals(AlarmTable.KEY)) {
+      files.add(row);
+      return;
+    }
+    AlarmTable alarms = AlarmTable.decode(row.getValue());
+    List<AlarmTable.Entry> due = alarms.dueAt(System.currentTimeMillis());
+    if (!due.isEmpty() && dueAlarms == null) {
+      throw new BackupException(
+          "in the backup the object has alarms that may have rung since: %s. Give --due-alarms=ring or --due-alarms=drop"
+              .formatted(describe(due)));
+    }
+    for (AlarmTable.Entry alarm : dueAlarms == DueAlarms.DROP ? due : List.<AlarmTable.Entry>of()) {
+      alarms = alarms.without(alarm.name());
+    }
+    if (!alarms.encode().isEmpty()) {
+      files.add(row.toBuilder().setValue(alarms.encode()).build());
+    }
+  }
+
+  private static String describe(List<AlarmTable.Entry> alarms) {
+    return alarms.stream()
+        .limit(10)
+        .map(it -> "'%s' at %s".formatted(it.name(), Instant.ofEpochMilli(it.setForMillis())))
+        .collect(Collectors.joining(", "))
+        .replaceAll("\\p{Cc}", "?");
+  }
+
+  private void upload(PieceFiles files, int pieces)
+      throws BackupException, IOException, InterruptedException {
+    RestoreRequest restore =
+        RestoreRequest.newBuilder()
+            .setNumber(ask(RestoreRequest.getDefaultInstance()).getNumber() + 1)
+            .setId(ThreadLocalRandom.current().nextLong())
+            .setPieces(pieces)
+            .build();
+    var _ =
+        Parallel.map(
+            IntStream.range(0, pieces - 1).boxed().toList(),
+            UPLOADS_AT_ONCE,
+            index -> send(restore, files, index));
+    progress.accept("Replacing the state. If this command ends now, the cluster may still finish.");
+    RestoreHead head = send(restore, files, pieces - 1);
+    while (head.getStage() != Stage.DONE) {
+      head = requireOf(restore, ask(RestoreRequest.getDefaultInstance()));
+    }
+  }
+
+  private RestoreHead send(RestoreRequest restore, PieceFiles files, int index)
+      throws BackupException, IOException, InterruptedException {
+    return requireOf(
+        restore, ask(restore.toBuilder().setIndex(index).setPiece(files.read(index)).build()));
+  }
+
+  private static RestoreHead requireOf(RestoreRequest restore, RestoreHead head)
+      throws BackupException {
+    if (head.getNumber() != restore.getNumber()
+        || head.getId() != restore.getId()
+        || head.getStage() == Stage.NONE) {
+      throw new BackupException("somebody else has deleted the object, or begun another restore");
+    }
+    return head;
+  }
+
+  private RestoreHead ask(RestoreRequest request) throws BackupException, InterruptedException {
+    try {
+      return target.ask(request);
+    } catch (RestoreClient.Failed e) {
+      throw new BackupException(e.getMessage());
+    }
+  }
+}

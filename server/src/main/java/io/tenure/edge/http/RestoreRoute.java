@@ -1,0 +1,33 @@
+package io.tenure.edge.http;
+
+import com.google.protobuf.ByteString;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Lane;
+import io.tenure.edge.Result;
+import io.tenure.wire.Methods;
+import io.tenure.yjs.Yjs;
+import java.util.Map;
+
+/** {@code POST /v1/admin/objects/{type}/{name}/restore}, which only the command uses. */
+record RestoreRoute(Lane edge, HttpConnection client) {
+  void serve(String object, ByteString request) throws Refusal {
+    if (object.startsWith(Yjs.TYPE + "/")) {
+      throw Refusal.badRequest(
+          "a Yjs room cannot be set back, since its editors would upload their later changes"
+              + " again. Open the backup with --hold, and copy the content into a new room");
+    }
+    var call = new Invocation(object, Methods.RESTORE, request, false, "", "", false);
+    edge.call(client.share, call, this::answer);
+  }
+
+  private void answer(Result result) {
+    switch (result.code()) {
+      case OK -> client.respond(Responses.json(Map.of("head", result.value().toByteArray())));
+      case UNKNOWN_TYPE, UNKNOWN_METHOD ->
+          client.answer(
+              Result.refusal(Code.UNAVAILABLE, "the object's host has not been upgraded yet"));
+      default -> client.answer(result);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.tenure.host.object;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.tenure.host.Replies;
+import io.tenure.runtime.TurnState;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Reply;
+import io.tenure.wire.RestoreHead;
+import io.tenure.wire.RestoreHead.Stage;
+import io.tenure.wire.RestorePiece;
+import io.tenure.wire.RestorePieces;
+import io.tenure.wire.RestoreRequest;
+import io.tenure.wire.StateKeys;
+import io.tenure.wire.Status;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * Replaces an object's state with one that an operator uploads, however large that is.
+ *
+ * <p>The pieces are first stored aside, while the object runs. The commit that stores the last one
+ * decides the restore. From then on, whichever host has the object copies the pieces into place
+ * before it runs any other turn, so no call sees a part of the new state.
+ *
+ * <p>These are ordinary commits. They leave the lasting keys and the results of idempotency keys
+ * alone, so no call or message can apply again. This is a stored format:
+ *
+ * <pre>
+ * fc        RestoreHead
+ * fc index  RestorePiece. The index has 4 bytes
+ * </pre>
+ *
+ * <p>Every method may throw {@link TurnState.NotLoaded}.
+ */
+record RestoreRows(Turn turn) {
+  private static final ByteString NO_EVENT = ByteString.copyFromUtf8("null");
+
+  RestoreHead head() {
+    return parse(RestoreHead.parser(), turn.get(StateKeys.RESTORE_HEAD))
+        .orElse(RestoreHead.getDefaultInstance());
+  }
+
+  boolean isDecided() {
+    Stage stage = head().getStage();
+    return stage == Stage.DECIDED || stage == Stage.COPYING;
+  }
+
+  /** Answers with the head, from which the command sees whether its piece was taken. */
+  Reply.Builder serve(ByteString arguments) {
+    RestoreRequest request = parse(RestoreRequest.parser(), arguments).orElse(null);
+    if (request == null || (request.getNumber() != 0 && !RestorePieces.isSound(request))) {
+      return Replies.error(Status.BAD_REQUEST, "this is not a request of ./tenure restore");
+    }
+    if (request.getNumber() == head().getNumber() + 1) {
+      discardUpload();
+      put(
+          RestoreHead.newBuilder()
+              .setNumber(request.getNumber())
+              .setId(request.getId())
+              .setPieces(request.getPieces())
+              .setStage(Stage.UPLOADING));
+    }
+    RestoreHead head = head();
+    if (head.getStage() == Stage.UPLOADING
+        && head.getNumber() == request.getNumber()
+        && head.getId() == request.getId()
+        && head.getPieces() == request.getPieces()) {
+      store(request, head.toBuilder());
+    }
+    return Replies.ok().setValue(head().toBuilder().clearArrived().build().toByteString());
+  }
+
+  private void store(RestoreRequest request, RestoreHead.Builder head) {
+    turn.put(keyOfPiece(request.getIndex()), request.getPiece().toByteString());
+    BitSet arrived = BitSet.valueOf(head.getArrived().toByteArray());
+    arrived.set(request.getIndex());
+    put(
+        arrived.cardinality() == head.getPieces()
+            ? head.clearArrived().setStage(Stage.DECIDED)
+            : head.setArrived(ByteString.copyFrom(arrived.toByteArray())));
+  }
+
+  /** Removes what a command has uploaded, if it has not finished. */
+  void discardUpload() {
+    RestoreHead head = head();
+    if (head.getStage() == Stage.UPLOADING) {
+      BitSet.valueOf(head.getArrived().toByteArray()).stream()
+          .forEach(index -> turn.delete(keyOfPiece(index)));
+      put(head.toBuilder().clearArrived().setStage(Stage.NONE));
+    }
+  }
+
+  /** Takes the next step of a restore that is decided. */
+  void copyOn() {
+    RestoreHead.Builder head = head().toBuilder();
+    if (head.getStage() == Stage.DECIDED) {
+      // The next step deletes this event before any edge has heard of it. So every socket lacks an
+      // event that is no longer kept, however late it comes back, and is told to reload.
+      var _ = turn.emit(NO_EVENT);
+      put(head.setStage(Stage.COPYING));
+      return;
+    }
+    int index = head.getCopied();
+    RestorePiece piece =
+        parse(RestorePiece.parser(), turn.get(keyOfPiece(index)))
+            .orElse(RestorePiece.getDefaultInstance());
+    if (index == 0) {
+      turn.deleteObject();
+    }
+    for (Entry row : piece.getRowsList()) {
+      ByteString begun = piece.getContinuesValue() ? turn.get(row.getKey()) : null;
+      turn.put(row.getKey(), begun == null ? row.getValue() : begun.concat(row.getValue()));
+    }
+    turn.delete(keyOfPiece(index));
+    head.setCopied(index + 1);
+    put(head.getCopied() < head.getPieces() ? head : head.setStage(Stage.DONE));
+  }
+
+  private void put(RestoreHead.Builder head) {
+    turn.put(StateKeys.RESTORE_HEAD, head.build().toByteString());
+  }
+
+  private static ByteString keyOfPiece(int index) {
+    return StateKeys.RESTORE_HEAD.concat(
+        ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(index).flip()));
+  }
+
+  /** Storage has checksums, so only a forged row is unreadable. It must not stop the host. */
+  private static <T> Optional<T> parse(Parser<T> parser, ByteString bytes) {
+    try {
+      return bytes == null ? Optional.empty() : Optional.of(parser.parseFrom(bytes));
+    } catch (InvalidProtocolBufferException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.tenure.wire;
+
+import com.google.protobuf.ByteString;
+
+/** What the command that restores an object and that object's host both know of the pieces. */
+public final class RestorePieces {
+  /** With its keys, a piece fits into the body of a request. */
+  public static final int BYTES = 512 << 10;
+
+  public static final int ROWS = 4096;
+
+  /** That is 64 GiB, or half a billion rows. */
+  public static final int MOST = 1 << 17;
+
+  private RestorePieces() {}
+
+  /** Whether a shard is sure to take the rows. That has to be known before the old state goes. */
+  public static boolean isSound(RestoreRequest request) {
+    return request.getIndex() >= 0
+        && request.getIndex() < request.getPieces()
+        && request.getPieces() <= MOST
+        && request.getPiece().getRowsCount() <= ROWS
+        && request.getPiece().getRowsList().stream()
+            .allMatch(row -> isSound(row, request.getPiece()));
+  }
+
+  private static boolean isSound(Entry row, RestorePiece piece) {
+    ByteString key = row.getKey();
+    return row.hasValue()
+        && !key.isEmpty()
+        && Lengths.fits(key)
+        && !StateKeys.isLasting(key)
+        && (!piece.getContinuesValue() || piece.getRowsCount() == 1)
+        && (!key.equals(StateKeys.ALARMS) || row.getValue().size() >= Long.BYTES);
+  }
+}

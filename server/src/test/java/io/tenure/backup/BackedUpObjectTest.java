@@ -1,0 +1,115 @@
+package io.tenure.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.backup.storage.FolderStorage;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Entry;
+import io.tenure.wire.ExportPage;
+import io.tenure.wire.Formats;
+import io.tenure.wire.Hashes;
+import io.tenure.wire.KeyRange;
+import io.tenure.wire.Lease;
+import io.tenure.wire.MessageId;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.PreparedCommit;
+import io.tenure.wire.StateKeys;
+import io.tenure.wire.TransactionId;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An object's state in backups that were taken in the middle of a transaction or a move. */
+class BackedUpObjectTest {
+  private static final MessageId ATTEMPT = MessageId.newBuilder().setEpoch(1).setNumber(5).build();
+  private static final Lease LEASE = Lease.newBuilder().setEpoch(1).setHasEagerRows(true).build();
+
+  @TempDir private Path folder;
+
+  @Test
+  void objectIsPreparedAndItsRootHasDecided_theStepIsPartOfItsState() throws Exception {
+    ObjectPiece root =
+        piece("t/root", LEASE, Map.of(StateKeys.ofDecision(ATTEMPT), ByteString.EMPTY));
+
+    assertThat(stateIn(preparedCallee(), root)).isEqualTo(Map.of("a", "new", "z", "old"));
+  }
+
+  @Test
+  void objectIsPreparedAndItsRootHasNotDecided_theStepIsLeftOut() throws Exception {
+    assertThat(stateIn(preparedCallee(), piece("t/root", LEASE, Map.of())))
+        .isEqualTo(Map.of("a", "old", "b", "old", "m", "old", "z", "old"));
+  }
+
+  @Test
+  void aMoveHasCopiedAPartOfIt_onlyTheOpenCopyCounts() throws Exception {
+    Lease moving = LEASE.toBuilder().setMoves(1).build();
+    ObjectPiece source = piece("t/callee", moving, Map.of(bytes("a"), bytes("new")));
+    ObjectPiece target =
+        piece(
+            "t/callee",
+            moving.toBuilder().setIncomingPieces(1).build(),
+            Map.of(bytes("b"), bytes("old")));
+
+    assertThat(stateIn(source, target)).isEqualTo(Map.of("a", "new"));
+  }
+
+  private static ObjectPiece preparedCallee() {
+    PreparedCommit prepared =
+        PreparedCommit.newBuilder()
+            .setTransaction(TransactionId.newBuilder().setRoot("t/root").setAttempt(ATTEMPT))
+            .setCommit(
+                Commit.newBuilder()
+                    .addWrites(Entry.newBuilder().setKey(bytes("a")).setValue(bytes("new")))
+                    .addWrites(Entry.newBuilder().setKey(bytes("b")))
+                    .addClears(KeyRange.newBuilder().setFrom(bytes("m")).setTo(bytes("z"))))
+            .build();
+    Map<ByteString, ByteString> rows = new HashMap<>();
+    List.of("a", "b", "m", "z").forEach(key -> rows.put(bytes(key), bytes("old")));
+    rows.put(
+        ByteString.copyFrom(new byte[] {StateKeys.PREPARED, 0, 0, 0, 0}), prepared.toByteString());
+    return piece("t/callee", LEASE, rows);
+  }
+
+  private static ObjectPiece piece(String object, Lease lease, Map<ByteString, ByteString> rows) {
+    ByteBuffer start = ByteBuffer.allocate(7).put((byte) 'o').putInt((int) Hashes.of(object));
+    ByteString series =
+        ByteString.copyFrom(start.putShort((short) object.length()).flip())
+            .concat(bytes(object + "s"));
+    ObjectPiece.Builder piece =
+        ObjectPiece.newBuilder().setObject(object).setLease(lease.toByteString());
+    rows.forEach((key, value) -> piece.addRowsBuilder().setKey(series.concat(key)).setValue(value));
+    return piece.build();
+  }
+
+  /** Each piece is in a shard of its own. */
+  private Map<String, String> stateIn(ObjectPiece... pieces) throws Exception {
+    var storage = new FolderStorage(folder);
+    List<Manifest.Source> shards = new ArrayList<>();
+    for (ObjectPiece piece : pieces) {
+      int shard = shards.size() + 1;
+      byte[] file = Chunks.compress(ExportPage.newBuilder().addPieces(piece).build().toByteArray());
+      storage.write(Manifest.fileOf("id", shard, 0), file);
+      shards.add(new Manifest.Source(shard, true, "a", 1, 1, List.of(Chunks.describe(0, file))));
+    }
+    storage.write(
+        Manifest.FILE,
+        new Manifest(Formats.NEWEST, "id", Instant.EPOCH.toString(), "", 0, shards).encode());
+    Map<String, String> state = new HashMap<>();
+    new BackedUpObject(new BackupReader(storage), "t/callee")
+        .forEachRow(
+            folder.resolve("scratch"),
+            row -> state.put(row.getKey().toStringUtf8(), row.getValue().toStringUtf8()));
+    return state;
+  }
+
+  private static ByteString bytes(String text) {
+    return ByteString.copyFromUtf8(text);
+  }
+}

@@ -1,0 +1,179 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.DurableMap;
+import io.tenure.api.DurableObject;
+import io.tenure.api.ReadOnly;
+import io.tenure.edge.Client;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Result;
+import io.tenure.raft.api.Records;
+import io.tenure.wire.Batch;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Methods;
+import io.tenure.wire.RestoreHead;
+import io.tenure.wire.RestorePiece;
+import io.tenure.wire.RestoreRequest;
+import io.tenure.wire.StateKeys;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replacing an object's state with an earlier one, piece by piece, while its hosts fail. */
+class ObjectRestoreTest {
+  private static final String OBJECT = "sheet/a";
+  private static final int ROWS = 30;
+
+  /** All of its entries are always equal. */
+  public static final class Sheet extends DurableObject {
+    private final DurableMap<Integer> cells = map("cells", Integer.class);
+
+    public void fill(int value, int rows) {
+      for (int i = 0; i < rows; i++) {
+        cells.put("row " + i, value);
+      }
+    }
+
+    @ReadOnly
+    public String summary() {
+      Map<String, Integer> all = cells.first(1000);
+      return all.size() + " of " + all.values().stream().distinct().toList();
+    }
+  }
+
+  /** The rows that hosts have sent to the shard. */
+  private final Map<ByteString, Entry> stored = new HashMap<>();
+
+  private Workbench bench;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void hostsCrashDuringTheUploadAndTheCopy_readsSeeTheOldStateAndThenTheWholeNewOne(long seed) {
+    List<RestoreRequest> pieces = backUpAndChange(seed);
+    Collections.shuffle(pieces, bench.world.random);
+
+    for (RestoreRequest piece : pieces) {
+      assertThat(summary()).isEqualTo("40 of [2]");
+      insist(piece);
+      if (bench.world.chance(0.1)) {
+        bench.restartHosts();
+      }
+    }
+    List<Result> reads = new ArrayList<>();
+    for (int crash = 0; crash < 3; crash++) {
+      bench.send(OBJECT, "summary", Map.of(), "", reads::add);
+      bench.world.runFor(bench.world.random.nextInt(300));
+      bench.restartHosts();
+    }
+
+    assertThat(summary()).isEqualTo("30 of [1]");
+    assertThat(reads)
+        .filteredOn(read -> read.code() == Code.OK)
+        .allMatch(read -> read.value().toStringUtf8().equals("\"30 of [1]\""));
+    assertThat(stored.keySet())
+        .filteredOn(StateKeys::isLasting)
+        .containsExactly(StateKeys.RESTORE_HEAD);
+  }
+
+  @Test
+  void everyRequestComesAgainAfterALaterWrite_thatWriteStays() {
+    List<RestoreRequest> pieces = backUpAndChange(1);
+    pieces.forEach(this::insist);
+    bench.insist(OBJECT, "fill", Map.of("value", 3, "rows", ROWS));
+
+    pieces.forEach(this::insist);
+
+    assertThat(summary()).isEqualTo("30 of [3]");
+  }
+
+  @Test
+  void objectIsDeletedDuringAnUpload_thePiecesGoAndTheRestIsIgnored() {
+    List<RestoreRequest> pieces = backUpAndChange(1);
+    pieces.subList(1, pieces.size()).forEach(this::insist);
+
+    bench.insist(OBJECT, Methods.DELETE, Map.of());
+
+    assertThat(insist(pieces.getFirst()).getStage()).isEqualTo(RestoreHead.Stage.NONE);
+    assertThat(summary()).isEqualTo("0 of []");
+    assertThat(stored.keySet())
+        .filteredOn(StateKeys::isLasting)
+        .containsExactly(StateKeys.RESTORE_HEAD);
+  }
+
+  @Test
+  void twoCommandsChooseTheSameNumber_theSecondAddsNoPiece() {
+    List<RestoreRequest> pieces = backUpAndChange(1);
+    pieces.subList(1, pieces.size()).forEach(this::insist);
+
+    RestoreHead head = insist(pieces.getFirst().toBuilder().setId(99).build());
+
+    assertThat(head.getId()).isEqualTo(7);
+    assertThat(summary()).isEqualTo("40 of [2]");
+  }
+
+  @Test
+  void pieceHasARecordOfMessages_itIsRefused() {
+    RestoreRequest.Builder forged = backUpAndChange(1).getFirst().toBuilder().setPieces(1);
+    forged.getPieceBuilder().getRowsBuilder(0).setKey(StateKeys.OUTBOX_HEAD);
+
+    assertThat(send(forged.build()).code()).isEqualTo(Code.BAD_REQUEST);
+    assertThat(summary()).isEqualTo("40 of [2]");
+  }
+
+  private List<RestoreRequest> backUpAndChange(long seed) {
+    bench = new Workbench(seed, Sheet.class);
+    bench.cluster.network.forger =
+        (_, _, message) -> {
+          if (message instanceof Batch batch) {
+            batch.getOperationsList().stream()
+                .flatMap(operation -> operation.getCommit().getWritesList().stream())
+                .forEach(
+                    row -> stored.compute(row.getKey(), (_, _) -> row.hasValue() ? row : null));
+          }
+          return message;
+        };
+    bench.insist(OBJECT, "fill", Map.of("value", 1, "rows", ROWS));
+    RestoreRequest.Builder request =
+        RestoreRequest.newBuilder().setNumber(1).setId(7).setPieces(stored.size());
+    List<RestoreRequest> pieces = new ArrayList<>();
+    for (Entry row : stored.values()) {
+      pieces.add(
+          request.setIndex(pieces.size()).setPiece(RestorePiece.newBuilder().addRows(row)).build());
+    }
+    bench.insist(OBJECT, "fill", Map.of("value", 2, "rows", ROWS + 10));
+    return pieces;
+  }
+
+  private String summary() {
+    return bench.insist(OBJECT, "summary", Map.of()).value().toStringUtf8().replace("\"", "");
+  }
+
+  private RestoreHead insist(RestoreRequest request) {
+    Result result = send(request);
+    for (int attempt = 0; attempt < 20 && result.code().isRetryable(); attempt++) {
+      bench.world.runFor(500);
+      result = send(request);
+    }
+    assertThat(result.code()).isEqualTo(Code.OK);
+    return Records.parse(RestoreHead.parser(), result.value());
+  }
+
+  private Result send(RestoreRequest request) {
+    List<Result> results = new ArrayList<>();
+    var call =
+        new Invocation(OBJECT, Methods.RESTORE, request.toByteString(), false, "", "", false);
+    bench.cluster.laneOf(bench.cluster.edges.getFirst()).call(new Client(), call, results::add);
+    while (results.isEmpty()) {
+      bench.world.runFor(10);
+    }
+    return results.getFirst();
+  }
+}
