@@ -38,13 +38,7 @@ class RepairTest {
   private static final String OBJECT = "customer/team/ann + 1";
 
   private final Path work = Clusters.emptyFolder("repair-commands");
-  private final Path app =
-      TestJars.write(
-          work.resolve("customer.jar"),
-          Map.of(),
-          Customer.class,
-          Customer.Total.class,
-          Customer.Charge.class);
+  private final Path app = TestJars.write(work.resolve("customer.jar"), Map.of(), Customer.class);
   private final Name ann = new Name("customer", "team/ann + 1");
   private final String backup = work.resolve("backup").toString();
   @AutoClose private Cluster cluster = Clusters.start("repair", "--secure", "--app=" + app);
