@@ -8,7 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /**
- * The part of an array in which a {@link ByteString} keeps its bytes, so that a decoder can read them without a copy. Nobody may write to the array.
+ * The part of an array in which a {@link ByteString} keeps its bytes, so that a decoder can read
+ * them without a copy. Nobody may write to the array.
  */
 public final class ByteSpan extends ByteOutput {
   private final int length;

@@ -1,9 +1,9 @@
 package io.tenure.host;
 
-import io.tenure.node.HugeHeap;
-import java.io.IOException;
 import com.google.protobuf.ByteString;
+import io.tenure.node.HugeHeap;
 import io.tenure.wire.Call;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class HostCosts {
   }
 
   static void main(String[] arguments) throws IOException {
- HugeHeap.request();
+    HugeHeap.request();
     var costs = new HostCosts(arguments[0].equals("mix"), Integer.parseInt(arguments[1]));
     long emptyBytes = liveBytes();
     costs.fill();
@@ -90,7 +90,7 @@ final class HostCosts {
     System.out.printf(
         "%.1f us and %d B a call, loop %d%% busy; wait for the loop: p99 %.1f ms, worst %.1f%n",
         cpuNanos / 1e3 / bunch / waits.length,
- (host.allocatedBytes() - allocatedBefore) / bunch / waits.length,
+        (host.allocatedBytes() - allocatedBefore) / bunch / waits.length,
         100 * LoneHost.cpuNanosSince(cpuBefore, "host") / (System.nanoTime() - startNanos),
         waits[waits.length * 99 / 100] / 1e6,
         waits[waits.length - 1] / 1e6);
@@ -128,7 +128,10 @@ final class HostCosts {
   private Call.Builder call(int object, String method, String arguments) {
     return Call.newBuilder()
         .setObject(typeOf(object) + "/mfx3k2a9-a" + object)
-        .setShard(LoneHost.SHARD).setTimeLeftMillis(60_000).setSentNanos(System.nanoTime()).setGivenUpWallMillis(System.currentTimeMillis() + 60_500)
+        .setShard(LoneHost.SHARD)
+        .setTimeLeftMillis(60_000)
+        .setSentNanos(System.nanoTime())
+        .setGivenUpWallMillis(System.currentTimeMillis() + 60_500)
         .setMethod(method)
         .setArguments(ByteString.copyFromUtf8(arguments));
   }

@@ -1,27 +1,27 @@
 package io.tenure.host;
 
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.tenure.wire.Formats;
-import io.tenure.cluster.Layout;
-import java.util.stream.Gatherers;
-import com.google.protobuf.Message;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.protobuf.Message;
+import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tenure.cluster.Layout;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Call;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Status;
 import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Gatherers;
 
 /** A host on a thread of its own, for {@link HostCosts}. */
 final class LoneHost {
@@ -42,7 +42,9 @@ final class LoneHost {
                         loop,
                         loop,
                         IdleRelease.after(Duration.ofMinutes(2)),
-                        2L << 30, new CompositeMeterRegistry().add(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)),
+                        2L << 30,
+                        new CompositeMeterRegistry()
+                            .add(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)),
                         reply -> {
                           if (reply.getStatus() != Status.OK) {
                             refused.incrementAndGet();
@@ -57,14 +59,15 @@ final class LoneHost {
 
   void take(List<Call> calls, Runnable reached) {
     unanswered.addAndGet(calls.size());
-    List<List<Message>> bunches = calls.stream().map(Message.class::cast).gather(Gatherers.windowFixed(32)).toList();
+    List<List<Message>> bunches =
+        calls.stream().map(Message.class::cast).gather(Gatherers.windowFixed(32)).toList();
     // A mailbox works out each message's size on the sender's thread.
     var _ = calls.stream().mapToInt(Call::getSerializedSize).sum();
     loop.execute(
         () -> {
           reached.run();
           bunches.forEach(host::takeBunch);
- host.batches.clear();
+          host.batches.clear();
         });
   }
 

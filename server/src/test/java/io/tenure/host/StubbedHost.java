@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -132,7 +131,13 @@ public final class StubbedHost {
     this(loop, turns, idleRelease, budgetBytes, new SimpleMeterRegistry(), replies);
   }
 
-  StubbedHost(Loop loop, Turns turns, IdleRelease idleRelease, long budgetBytes, MeterRegistry meters, Consumer<Reply> replies) {
+  StubbedHost(
+      Loop loop,
+      Turns turns,
+      IdleRelease idleRelease,
+      long budgetBytes,
+      MeterRegistry meters,
+      Consumer<Reply> replies) {
     this.meters = meters;
     this.loop = loop;
     this.replies = replies;

@@ -1,7 +1,7 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.runtime.binding.PlainJsonReader;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.binding.PlainJsonReader;
 import io.tenure.runtime.outgoing.MarkedSets;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
@@ -61,7 +61,9 @@ public final class Fingerprints {
       return Hashes.mix(method + EMPTY_OBJECT);
     }
     try {
-      return hasMarks ? ofAnyJson(method, json, hasMarks) : Hashes.mix(method + PlainJsonReader.hashOf(json.json()));
+      return hasMarks
+          ? ofAnyJson(method, json, hasMarks)
+          : Hashes.mix(method + PlainJsonReader.hashOf(json.json()));
     } catch (PlainJsonReader.NotPlain _) {
       return ofAnyJson(method, json, hasMarks);
     }

@@ -8,8 +8,10 @@ import java.time.Duration;
  * The idempotency records of a tenancy's last moments: those that storage may not have yet, and for
  * a little longer, so that keys which arrive slightly out of order need no lookup.
  *
- * <p>Every write adds a record, and few are ever looked up. So the records are numbered, and kept in a ring of arrays. Each names the previous one in its hash bucket, and such a chain simply ends at
- * a number that has been forgotten. So forgetting a record reads neither it nor the hash table, which have both left the processor's cache by then.
+ * <p>Every write adds a record, and few are ever looked up. So the records are numbered, and kept
+ * in a ring of arrays. Each names the previous one in its hash bucket, and such a chain simply ends
+ * at a number that has been forgotten. So forgetting a record reads neither it nor the hash table,
+ * which have both left the processor's cache by then.
  */
 public final class RecentKeys {
   private static final long KEEP_NANOS = Duration.ofSeconds(2).toNanos();
@@ -19,6 +21,7 @@ public final class RecentKeys {
 
   /** The places of a record's figures. */
   private static final int KEY_MILLIS = 0;
+
   private static final int BATCH = 1;
   private static final int SINCE_NANOS = 2;
   private static final int BYTES = 3;
@@ -47,9 +50,13 @@ public final class RecentKeys {
   /** Returns the key's latest record, or null if it has none here. */
   KeyRecord find(KeyCheck owner, String key) {
     long hash = hashOf(owner, key);
-    for (long number = newestByBucket[placeOf(hash)]; number >= oldestNumber; number = figure(number, PREVIOUS)) {
+    for (long number = newestByBucket[placeOf(hash)];
+        number >= oldestNumber;
+        number = figure(number, PREVIOUS)) {
       int place = placeOf(number);
-      if (figure(number, HASH) == hash && owners[place].equals(owner) && records[place].getKey().equals(key)) {
+      if (figure(number, HASH) == hash
+          && owners[place].equals(owner)
+          && records[place].getKey().equals(key)) {
         return records[place];
       }
     }
@@ -126,6 +133,8 @@ public final class RecentKeys {
   }
 
   private static long bytesOf(KeyRecord record) {
-    return (long) record.getValue().size() + record.getCallLog().getSerializedSize() + OVERHEAD_BYTES;
+    return (long) record.getValue().size()
+        + record.getCallLog().getSerializedSize()
+        + OVERHEAD_BYTES;
   }
 }

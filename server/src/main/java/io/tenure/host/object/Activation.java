@@ -105,7 +105,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   /** Reads a little of all that a turn needs, for the {@link Prefetcher}. The sum means nothing. */
   int touch() {
-    return object.length()  + (live == null ? 0 : live.touch());
+    return object.length() + (live == null ? 0 : live.touch());
   }
 
   public boolean isGranted() {
@@ -263,7 +263,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   Optional<Outcome> quarantineRefusal() {
-    return live.quarantine().strikes().getTermMillis() == 0 ? Optional.empty() : live.quarantine().refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
+    return live.quarantine().strikes().getTermMillis() == 0
+        ? Optional.empty()
+        : live.quarantine().refusal(tenancy.keyClock().getNowMillis(), tenancy.nanoTime());
   }
 
   LiveObject live() {

@@ -100,7 +100,7 @@ public final class Activations {
 
   /** Salted, or a caller could choose names that all fall into one slot. */
   int hashOf(String object) {
- return (int) Hashes.salted(salt, object) & Integer.MAX_VALUE;
+    return (int) Hashes.salted(salt, object) & Integer.MAX_VALUE;
   }
 
   private static int partOf(int hash) {

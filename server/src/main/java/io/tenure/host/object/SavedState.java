@@ -207,7 +207,9 @@ final class SavedState {
     if (copy == null || isReading()) {
       return;
     }
-    if (!unsaved.isEmpty() && live.lastBatch() <= tenancy.lastAppliedBatch() && live.bytes() <= RECOPIED_BYTES) {
+    if (!unsaved.isEmpty()
+        && live.lastBatch() <= tenancy.lastAppliedBatch()
+        && live.bytes() <= RECOPIED_BYTES) {
       copy = live.copyForReading();
       unsaved.clear();
     }

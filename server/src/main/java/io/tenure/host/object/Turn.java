@@ -86,8 +86,6 @@ public final class Turn implements TurnState {
   private Outcome failure;
   private boolean calledOff;
 
-  
-
   Turn(StateCache cache, long lastEventBefore) {
     this.cache = cache;
     this.lastEventBefore = lastEventBefore;
@@ -151,7 +149,7 @@ public final class Turn implements TurnState {
     byte[] lower = from.toByteArray();
     byte[] upper = to.toByteArray();
     List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(LEAST_TO_LOAD);
-    
+
     boolean hasLoaded = false;
     while (readKnown(lower, upper, Integer.MAX_VALUE, /* downwards= */ false, found) != null) {
       Vicinity around = vicinity.get();
@@ -204,7 +202,9 @@ public final class Turn implements TurnState {
       boolean downwards,
       List<Map.Entry<ByteString, ByteString>> found) {
     if (writes.isEmpty()) {
-      return downwards ? cache.readDown(lower, upper, limit, found) : cache.readUp(lower, upper, limit, found);
+      return downwards
+          ? cache.readDown(lower, upper, limit, found)
+          : cache.readUp(lower, upper, limit, found);
     }
     NavigableMap<byte[], Entry> written = writes.subMap(lower, true, upper, false);
     int before = found.size();

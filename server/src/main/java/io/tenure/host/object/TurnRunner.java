@@ -313,7 +313,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             ran(turn, turn.callOff());
           } else {
             endedNanos = tenancy.nanoTime();
- turnNanos = endedNanos - startedNanos - waitedNanos;
+            turnNanos = endedNanos - startedNanos - waitedNanos;
             codeNanos = Math.max(0, codeNanos - waitedNanos);
             request.turnTook(turnNanos);
             tenancy.shared.costlyObjects().ran(activation.object, codeNanos);

@@ -30,8 +30,10 @@ public final class CachedRange {
   private static final int VALUE_LENGTH_START = Character.BYTES;
   private static final int KEY_START = VALUE_LENGTH_START + Integer.BYTES;
   private static final int CACHE_LINE_BYTES = 64;
-  private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
-  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final byte[] NO_ROWS = {};
   private static final long[] NO_SLOTS = {};
   private static final byte[] LAZY_KEYS = StateKeys.LAZY.toByteArray();
@@ -47,7 +49,8 @@ public final class CachedRange {
   private byte[] rows = NO_ROWS;
 
   /**
-   * One for each entry, in the order of the keys. The upper half is the key's hash, so that finding a key reads no other row. The lower half is where its row starts.
+   * One for each entry, in the order of the keys. The upper half is the key's hash, so that finding
+   * a key reads no other row. The lower half is where its row starts.
    */
   private long[] slots = NO_SLOTS;
 
@@ -103,7 +106,8 @@ public final class CachedRange {
 
   Map.Entry<ByteString, ByteString> entry(int index) {
     int start = startOf(index);
-    return Map.entry(UnsafeByteOperations.unsafeWrap(rows, start + KEY_START, keyLength(start)), valueAt(start));
+    return Map.entry(
+        UnsafeByteOperations.unsafeWrap(rows, start + KEY_START, keyLength(start)), valueAt(start));
   }
 
   /** Returns false if the range has to be {@linkplain #splitFor split} first. */
@@ -111,7 +115,8 @@ public final class CachedRange {
     int index = indexOf(key);
     int rowBytes = KEY_START + key.length + value.size();
     int otherBytes = liveBytes - (index < 0 ? 0 : lengthOf(index));
-    if (otherBytes > 0 && (otherBytes + rowBytes > MOST_BYTES || (index < 0 && slots.length == MOST_ENTRIES))) {
+    if (otherBytes > 0
+        && (otherBytes + rowBytes > MOST_BYTES || (index < 0 && slots.length == MOST_ENTRIES))) {
       return false;
     }
     if (index < 0) {
@@ -148,7 +153,8 @@ public final class CachedRange {
   }
 
   /**
-   * Gives up its upper half; or its logs' entries, which fall out of use while the rest stays. If it has only one entry, it parts that from the key.
+   * Gives up its upper half; or its logs' entries, which fall out of use while the rest stays. If
+   * it has only one entry, it parts that from the key.
    */
   CachedRange splitFor(byte[] key) {
     byte[] border;
@@ -224,7 +230,8 @@ public final class CachedRange {
     long[] all = slots;
     for (int i = 0; i < all.length; i++) {
       int start = (int) all[i];
-      if (all[i] >> Integer.SIZE == hash && Arrays.equals(rows, start + KEY_START, keyEnd(start), key, 0, key.length)) {
+      if (all[i] >> Integer.SIZE == hash
+          && Arrays.equals(rows, start + KEY_START, keyEnd(start), key, 0, key.length)) {
         return i;
       }
     }

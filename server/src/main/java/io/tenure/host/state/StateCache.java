@@ -28,7 +28,7 @@ public final class StateCache {
   private static final int LATER_STRETCH_BYTES = 120;
 
   private static final int RECENT_TURNS = 16;
- private static final int MANY_ENTRIES = 4;
+  private static final int MANY_ENTRIES = 4;
 
   /**
    * The rows that only an object's own code reads lie between these: entries and database pages.
@@ -112,7 +112,7 @@ public final class StateCache {
         return key;
       }
       touchIfMany(stretch, limit - found.size());
- int end = stretch.countBelow(to);
+      int end = stretch.countBelow(to);
       for (int i = stretch.countBelow(key); i < end && found.size() < limit; i++) {
         found.add(stretch.entry(i));
       }
@@ -130,7 +130,7 @@ public final class StateCache {
         return key;
       }
       touchIfMany(stretch, limit - found.size());
- int start = stretch.countBelow(from);
+      int start = stretch.countBelow(from);
       for (int i = stretch.countBelow(key) - 1; i >= start && found.size() < limit; i--) {
         found.add(stretch.entry(i));
       }
@@ -293,8 +293,6 @@ public final class StateCache {
     }
     return copy;
   }
-
-  
 
   private CachedRange gapFrom(byte[] start, byte[] end) {
     byte[] nextKnown = later == null ? null : later.higherKey(start);

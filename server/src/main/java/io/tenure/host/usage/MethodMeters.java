@@ -34,7 +34,7 @@ public final class MethodMeters {
 
   private static final int MOST_GATHERED_WAITS = 256;
 
-/** Finds the meters of a method that is known to exist, and registers them at its first call. */
+  /** Finds the meters of a method that is known to exist, and registers them at its first call. */
   public static final class Index {
     private final MeterRegistry registry;
     private final Map<String, Map<String, MethodMeters>> byType = new HashMap<>();
@@ -67,8 +67,11 @@ public final class MethodMeters {
 
   private final String kind;
 
-  /** All loops share the registry's meters, so times are gathered here and passed on many at once. */
+  /**
+   * All loops share the registry's meters, so times are gathered here and passed on many at once.
+   */
   private final long[] gatheredWaitNanos = new long[MOST_GATHERED_WAITS];
+
   private int gatheredWaits;
   private long gatheredTurnNanos;
 

@@ -1,12 +1,12 @@
 package io.tenure.runtime.binding;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
 import static java.util.stream.Collectors.joining;
 
 import io.tenure.api.spi.GetterMarks;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Arguments.Reading;
+import java.util.Arrays;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -22,14 +22,19 @@ final class Binder {
 
   Binder(List<UserParameter> parameters) {
     this.parameters = List.copyOf(parameters);
-    this.plainNames = parameters.stream().allMatch(UserParameter::isPlain) ? parameters.stream().map(it -> it.name().getBytes(UTF_8)).toArray(byte[][]::new) : null;
+    this.plainNames =
+        parameters.stream().allMatch(UserParameter::isPlain)
+            ? parameters.stream().map(it -> it.name().getBytes(UTF_8)).toArray(byte[][]::new)
+            : null;
   }
 
   /** Throws {@link ArgumentMismatch}, or whatever the user's code throws as its values are made. */
   Object[] bind(Arguments arguments) {
     var values = new Object[parameters.size()];
     var given = new boolean[parameters.size()];
-    if (!ArgumentText.withoutByteOrderMark(arguments.json()).isEmpty() && !readIfPlain(arguments, values, given)) { read(arguments, values, given);
+    if (!ArgumentText.withoutByteOrderMark(arguments.json()).isEmpty()
+        && !readIfPlain(arguments, values, given)) {
+      read(arguments, values, given);
     }
     for (int i = 0; i < values.length; i++) {
       if (!given[i]) {

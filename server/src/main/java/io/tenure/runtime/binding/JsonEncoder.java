@@ -140,7 +140,7 @@ public final class JsonEncoder {
 
     private static final byte[] NO_BYTES = {};
 
- private ByteString earlierPieces = ByteString.EMPTY;
+    private ByteString earlierPieces = ByteString.EMPTY;
     private byte[] bytes = NO_BYTES;
     private int size;
 

@@ -11,7 +11,8 @@ final class JsonStrings {
 
   static final String ESCAPE_LETTERS = "\"\\bfnrt";
 
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -23,7 +24,10 @@ final class JsonStrings {
     for (; at <= end - Long.BYTES; at += Long.BYTES) {
       long word = (long) WORDS.get(text, at);
       // Each subtraction sets the high bit of the lowest byte that is too small for it.
-      long borrows = (word - EACH_BYTE * ' ') | ((word ^ (EACH_BYTE * '"')) - EACH_BYTE) | ((word ^ (EACH_BYTE * '\\')) - EACH_BYTE);
+      long borrows =
+          (word - EACH_BYTE * ' ')
+              | ((word ^ (EACH_BYTE * '"')) - EACH_BYTE)
+              | ((word ^ (EACH_BYTE * '\\')) - EACH_BYTE);
       long found = borrows & ~word & HIGH_BITS;
       if (found != 0) {
         return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;

@@ -17,7 +17,8 @@ import java.util.Set;
  *
  * <p>Jackson still decides what JSON means. This class accepts only well-formed input that is far
  * from every limit, and then gives exactly Jackson's result. For anything else it throws {@link
- * NotPlain}, and the caller starts again with Jackson. So it never words an error, and it runs none of the user's code.
+ * NotPlain}, and the caller starts again with Jackson. So it never words an error, and it runs none
+ * of the user's code.
  */
 public final class PlainJsonReader {
   /** The input has to be read by Jackson. It may well be valid. */
@@ -28,7 +29,8 @@ public final class PlainJsonReader {
   }
 
   /** The classes that {@link #read} can make. */
-  static final Set<Class<?>> CLASSES = Set.of(String.class, Long.class, Integer.class, Boolean.class, Json.class);
+  static final Set<Class<?>> CLASSES =
+      Set.of(String.class, Long.class, Integer.class, Boolean.class, Json.class);
 
   private static final int MOST_DEPTH = 32;
   private static final int MOST_NAME_BYTES = 256;
@@ -49,6 +51,7 @@ public final class PlainJsonReader {
 
   /** The last name or string that was passed, without its quotes. */
   private int textStart;
+
   private int textEnd;
   private boolean textHasEscapes;
 
@@ -67,7 +70,8 @@ public final class PlainJsonReader {
   }
 
   /**
-   * A hash of a JSON text to which spacing and the order of members make no difference. It is part of the stored fingerprint of a call, and so can never change.
+   * A hash of a JSON text to which spacing and the order of members make no difference. It is part
+   * of the stored fingerprint of a call, and so can never change.
    */
   public static long hashOf(ByteString json) {
     var in = new PlainJsonReader(json);

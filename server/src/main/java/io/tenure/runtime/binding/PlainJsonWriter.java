@@ -27,7 +27,8 @@ import java.util.TreeMap;
  *
  * <p>Jackson still decides what a value's JSON is. This class writes the very same bytes, or else
  * gives up, and the caller then starts again with Jackson. It runs none of the user's code, so
- * nobody can tell that it has tried. Each of its methods that returns a boolean returns false to give up.
+ * nobody can tell that it has tried. Each of its methods that returns a boolean returns false to
+ * give up.
  */
 final class PlainJsonWriter {
   /** Takes the JSON a piece at a time, and must copy it. */
@@ -49,10 +50,21 @@ final class PlainJsonWriter {
 
   /** None of these can be a view of a collection that the user has written. */
   private static final Set<Class<?>> CONTAINERS =
-      Set.copyOf(List.of(ArrayList.class, List.of().getClass(), List.of(0).getClass(), HashSet.class, LinkedHashSet.class,
-          HashMap.class, LinkedHashMap.class, TreeMap.class, Map.of().getClass(), Map.of(0, 0).getClass()));
+      Set.copyOf(
+          List.of(
+              ArrayList.class,
+              List.of().getClass(),
+              List.of(0).getClass(),
+              HashSet.class,
+              LinkedHashSet.class,
+              HashMap.class,
+              LinkedHashMap.class,
+              TreeMap.class,
+              Map.of().getClass(),
+              Map.of(0, 0).getClass()));
 
-  private static final ThreadLocal<PlainJsonWriter> OF_THREAD = ThreadLocal.withInitial(PlainJsonWriter::new);
+  private static final ThreadLocal<PlainJsonWriter> OF_THREAD =
+      ThreadLocal.withInitial(PlainJsonWriter::new);
 
   private final byte[] bytes = new byte[BUFFER_BYTES];
   private final char[] chars = new char[SEGMENT_CHARS];
@@ -77,7 +89,11 @@ final class PlainJsonWriter {
   private boolean write(Object value, int depth, Sink sink) {
     if (value instanceof String text) {
       return writeString(text, sink);
-    } else if (value == null || value instanceof Long || value instanceof Json || value instanceof Integer || value instanceof Boolean) {
+    } else if (value == null
+        || value instanceof Long
+        || value instanceof Json
+        || value instanceof Integer
+        || value instanceof Boolean) {
       return writeText(String.valueOf(value), /* escapes= */ false, sink);
     } else if (value instanceof Double number) {
       return Double.isFinite(number) && writeText(number.toString(), /* escapes= */ false, sink);
@@ -90,7 +106,9 @@ final class PlainJsonWriter {
     } else if (!CONTAINERS.contains(value.getClass())) {
       return false;
     }
-    return value instanceof Map<?, ?> map ? writeMap(map, depth + 1, sink) : writeElements((Collection<?>) value, depth + 1, sink);
+    return value instanceof Map<?, ?> map
+        ? writeMap(map, depth + 1, sink)
+        : writeElements((Collection<?>) value, depth + 1, sink);
   }
 
   private boolean writeRecord(Object record, int depth, Sink sink) {
@@ -166,7 +184,8 @@ final class PlainJsonWriter {
       text.getChars(start, start + count, chars, 0);
       charView.clear().limit(count);
       // The encoder leaves the first half of a pair at the segment's end for the next segment.
-      if (utf8.encode(charView, byteView.position(size), false).isError() || charView.position() == 0) {
+      if (utf8.encode(charView, byteView.position(size), false).isError()
+          || charView.position() == 0) {
         return false;
       }
       int end = byteView.position();

@@ -38,9 +38,11 @@ final class PlainRecord {
   private final Field[] fields;
 
   private PlainRecord(Class<?> type) {
-    fields = Arrays.stream(type.getRecordComponents()).map(PlainRecord::fieldOf).toArray(Field[]::new);
+    fields =
+        Arrays.stream(type.getRecordComponents()).map(PlainRecord::fieldOf).toArray(Field[]::new);
     prefixes = new byte[fields.length][];
-    Arrays.setAll(prefixes, i -> ((i == 0 ? "\"" : ",\"") + fields[i].getName() + "\":").getBytes(UTF_8));
+    Arrays.setAll(
+        prefixes, i -> ((i == 0 ? "\"" : ",\"") + fields[i].getName() + "\":").getBytes(UTF_8));
   }
 
   /** Returns null for any other class. */

@@ -1,12 +1,12 @@
 package io.tenure.runtime.fields;
 
-import io.tenure.wire.ByteSpan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
+import io.tenure.wire.ByteSpan;
 import java.io.ByteArrayOutputStream;
 
 /**

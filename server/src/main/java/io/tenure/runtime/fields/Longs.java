@@ -8,7 +8,8 @@ import java.nio.ByteOrder;
 
 /** The numbers in the heads of maps and logs, which are stored as eight bytes, highest first. */
 final class Longs {
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private Longs() {}
 

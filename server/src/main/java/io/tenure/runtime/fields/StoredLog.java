@@ -3,7 +3,6 @@ package io.tenure.runtime.fields;
 import com.google.protobuf.ByteString;
 import io.tenure.api.DurableLog;
 import io.tenure.runtime.UserObject;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,7 +12,7 @@ final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements Durabl
   /** A new version of the class may keep far fewer entries; their removal is spread out. */
   private static final int MAX_DROPS_PER_APPEND = 16;
 
- private static final int LARGEST_FIRST_CAPACITY = 1 << 10;
+  private static final int LARGEST_FIRST_CAPACITY = 1 << 10;
 
   /** The entries [start, end) are stored. */
   private record Extent(long start, long end) {
@@ -22,7 +21,7 @@ final class StoredLog<E> extends StoredField<E, DurableLog<E>> implements Durabl
         return new Extent(0, 0);
       }
       byte[] bytes = stored.toByteArray();
- return new Extent(Longs.at(bytes, 0), Longs.at(bytes, 1));
+      return new Extent(Longs.at(bytes, 0), Longs.at(bytes, 1));
     }
 
     ByteString encode() {

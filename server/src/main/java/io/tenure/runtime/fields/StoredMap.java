@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.DurableMap;
 import io.tenure.api.Range;
 import io.tenure.runtime.UserObject;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -193,8 +192,6 @@ final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements Durabl
   private void setCount(long count) {
     state().put(headKey, Longs.encode(count));
   }
-
-  
 
   static String describeHead(ByteString head) {
     return hasCount(head) ? "size " + longIn(head) : "size not counted";

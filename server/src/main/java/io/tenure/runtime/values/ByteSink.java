@@ -1,7 +1,7 @@
 package io.tenure.runtime.values;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 
 /**
@@ -17,7 +17,7 @@ final class ByteSink {
 
   private static final int SPARE_BYTES = 32;
 
- private final int limitBytes;
+  private final int limitBytes;
   private byte[] bytes = new byte[SPARE_BYTES];
   private int size;
 
@@ -79,7 +79,9 @@ final class ByteSink {
 
   /** Nothing may be written afterwards. It copies the bytes only if much room would be wasted. */
   ByteString toByteString() {
-    return bytes.length - size > SPARE_BYTES ? ByteString.copyFrom(bytes, 0, size) : UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+    return bytes.length - size > SPARE_BYTES
+        ? ByteString.copyFrom(bytes, 0, size)
+        : UnsafeByteOperations.unsafeWrap(bytes, 0, size);
   }
 
   private void reserve(int count) {

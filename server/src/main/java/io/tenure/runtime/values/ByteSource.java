@@ -7,9 +7,10 @@ import java.util.Arrays;
 /** Reads what a {@link ByteSink} wrote. Storage has checksums, so the bytes are trusted. */
 final class ByteSource {
   private final byte[] bytes;
-  
+
   /** The value lies between these, and its offsets count from the first. */
   private final int base;
+
   private final int limit;
   private int position;
 
@@ -54,7 +55,7 @@ final class ByteSource {
 
   boolean hasAt(int offset, byte[] expected) {
     int end = Math.min(limit, base + offset + expected.length);
- return Arrays.equals(bytes, base + offset, end, expected, 0, expected.length);
+    return Arrays.equals(bytes, base + offset, end, expected, 0, expected.length);
   }
 
   int readByte() {

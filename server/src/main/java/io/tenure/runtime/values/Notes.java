@@ -54,7 +54,7 @@ final class Notes {
 
   void addSingleton(int offset, String name) {
     singletons = singletons.isEmpty() ? new TreeMap<>() : singletons;
- singletons.put(offset, name);
+    singletons.put(offset, name);
   }
 
   void addUnset(int offset) {

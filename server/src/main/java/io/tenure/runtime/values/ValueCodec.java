@@ -1,10 +1,9 @@
 package io.tenure.runtime.values;
 
-import io.tenure.wire.ByteSpan;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
 import io.tenure.runtime.Limits;
+import io.tenure.wire.ByteSpan;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.OptionalLong;
@@ -127,8 +126,8 @@ public final class ValueCodec {
 
   private Object read(ByteString bytes, Consumer<String> onDropped) {
     var span = new ByteSpan(bytes);
- var in = new ByteSource(span.array(), span.start(), span.end());
- in.seek(2);
+    var in = new ByteSource(span.array(), span.start(), span.end());
+    in.seek(2);
     var reader = new ValueReader(in);
     Object value = reader.read(type);
     if (in.hasOverrun()) {

@@ -24,7 +24,8 @@ class RecentKeysTest {
       int applied = added - unsaved;
       recent.forgetOld(applied, LONG_AFTER_NANOS);
       for (int i = 1; i <= added; i++) {
-        assertThat(recent.find(owner, "key " + i)).isEqualTo(i > applied ? record("key " + i, i) : null);
+        assertThat(recent.find(owner, "key " + i))
+            .isEqualTo(i > applied ? record("key " + i, i) : null);
       }
     }
     assertThat(recent.bytes()).isZero();

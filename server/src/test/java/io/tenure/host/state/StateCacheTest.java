@@ -21,7 +21,10 @@ class StateCacheTest {
   @Test
   void copiesThatShareRows_eachBehaveAsTheirOwnSortedMap() {
     List<Modelled> all = new ArrayList<>();
-    all.add(new Modelled(StateCache.knownToBeEmpty(), new TreeMap<>(ByteString.unsignedLexicographicalComparator())));
+    all.add(
+        new Modelled(
+            StateCache.knownToBeEmpty(),
+            new TreeMap<>(ByteString.unsignedLexicographicalComparator())));
     List<Map.Entry<ByteString, ByteString>> readAndExpected = new ArrayList<>();
     for (int step = 0; step < 40_000; step++) {
       Modelled one = all.get(random.nextInt(Math.max(0, all.size() - 3), all.size()));
@@ -51,8 +54,10 @@ class StateCacheTest {
     for (Modelled one : all) {
       List<Map.Entry<ByteString, ByteString>> up = new ArrayList<>();
       List<Map.Entry<ByteString, ByteString>> down = new ArrayList<>();
-      assertThat(one.cache.readUp(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, up)).isNull();
-      assertThat(one.cache.readDown(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, down)).isNull();
+      assertThat(one.cache.readUp(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, up))
+          .isNull();
+      assertThat(one.cache.readDown(new byte[0], StateKeys.END.toByteArray(), Long.MAX_VALUE, down))
+          .isNull();
       assertThat(up).isEqualTo(List.copyOf(one.model.entrySet())).isEqualTo(down.reversed());
     }
   }
@@ -63,7 +68,9 @@ class StateCacheTest {
     int emptyBytes = cache.bytes();
     ByteString value = ByteString.copyFrom(new byte[500]);
     for (int i = 0; i < 1000; i++) {
-      cache.write(Entry.newBuilder().setKey(ByteString.copyFromUtf8("k" + i % 20)).setValue(value).build(), i);
+      cache.write(
+          Entry.newBuilder().setKey(ByteString.copyFromUtf8("k" + i % 20)).setValue(value).build(),
+          i);
     }
     assertThat(cache.bytes()).isBetween(20 * 500, 20 * 700);
     for (int i = 0; i < 20; i++) {
@@ -74,7 +81,8 @@ class StateCacheTest {
 
   /** Many of these have the same hash. */
   private ByteString key() {
-    return ByteString.copyFrom(new byte[] {(byte) random.nextInt(1, 100), (byte) (31 * random.nextInt(4))});
+    return ByteString.copyFrom(
+        new byte[] {(byte) random.nextInt(1, 100), (byte) (31 * random.nextInt(4))});
   }
 
   private ByteString bytes(int bound) {

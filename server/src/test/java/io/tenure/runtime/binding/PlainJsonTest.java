@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JavaType;
 
 /**
- * Holds the plain reader and writer to Jackson's results. A byte order mark changes nothing but
- * the way that arguments are read, since only Jackson's path takes one.
+ * Holds the plain reader and writer to Jackson's results. A byte order mark changes nothing but the
+ * way that arguments are read, since only Jackson's path takes one.
  */
 class PlainJsonTest {
   private static final int CASES = 30_000;
@@ -69,13 +69,20 @@ class PlainJsonTest {
   void anyArguments_areBoundAndFingerprintedAsByJackson() {
     var binder =
         new Binder(
-            List.of(optional("s", String.class), optional("l", Long.class), optional("i", Integer.class), optional("b", Boolean.class), optional("j", Json.class)));
+            List.of(
+                optional("s", String.class),
+                optional("l", Long.class),
+                optional("i", Integer.class),
+                optional("b", Boolean.class),
+                optional("j", Json.class)));
     int plain = 0;
     for (int i = 0; i < CASES; i++) {
       boolean isQuery = random.nextInt(4) == 0;
       ByteString json = perhapsDamaged(arguments(isQuery));
       ByteString marked = BYTE_ORDER_MARK.concat(json);
-      assertThat(bound(binder, json, isQuery)).as(json::toStringUtf8).isEqualTo(bound(binder, marked, isQuery));
+      assertThat(bound(binder, json, isQuery))
+          .as(json::toStringUtf8)
+          .isEqualTo(bound(binder, marked, isQuery));
       assertThat(fingerprint(json)).as(json::toStringUtf8).isEqualTo(fingerprint(marked));
       plain += isPlain(json) ? 1 : 0;
     }
@@ -90,7 +97,8 @@ class PlainJsonTest {
       var out = new ByteArrayOutputStream();
       if (PlainJsonWriter.tryToWrite(value, out::write)) {
         plain++;
-        assertThat(out.toString(ISO_8859_1)).isEqualTo(new String(JsonMapping.VALUES.writeValueAsBytes(value), ISO_8859_1));
+        assertThat(out.toString(ISO_8859_1))
+            .isEqualTo(new String(JsonMapping.VALUES.writeValueAsBytes(value), ISO_8859_1));
       }
     }
     assertThat(plain).isGreaterThan(CASES / 5);
@@ -98,20 +106,34 @@ class PlainJsonTest {
 
   @Test
   void ordinaryRecords_arePlain() {
-    assertThat(List.of(Pair.class, Typed.class, Nothing.class)).allMatch(type -> PlainRecord.of(type) != null);
+    assertThat(List.of(Pair.class, Typed.class, Nothing.class))
+        .allMatch(type -> PlainRecord.of(type) != null);
   }
 
   @Test
   void valuesWhoseClassesHaveASay_areLeftToJackson() {
     List<Object> cycle = new ArrayList<>();
     cycle.add(List.of(cycle));
-    for (Object value : List.of(new Hidden("x"), new Sparse(null), new Masked("x"), new Computed(2), new Dot(1), Map.of(1, 2), Collections.unmodifiableList(new ArrayList<>()), Double.NaN, cycle)) {
-      assertThat(PlainJsonWriter.tryToWrite(value, (_, _, _) -> {})).as(value.getClass().getName()).isFalse();
+    for (Object value :
+        List.of(
+            new Hidden("x"),
+            new Sparse(null),
+            new Masked("x"),
+            new Computed(2),
+            new Dot(1),
+            Map.of(1, 2),
+            Collections.unmodifiableList(new ArrayList<>()),
+            Double.NaN,
+            cycle)) {
+      assertThat(PlainJsonWriter.tryToWrite(value, (_, _, _) -> {}))
+          .as(value.getClass().getName())
+          .isFalse();
     }
   }
 
   private static UserParameter optional(String name, Class<?> type) {
-    JavaType declared = JsonMapping.VALUES.getTypeFactory().constructParametricType(Optional.class, type);
+    JavaType declared =
+        JsonMapping.VALUES.getTypeFactory().constructParametricType(Optional.class, type);
     return new UserParameter(name, declared);
   }
 
@@ -144,7 +166,9 @@ class PlainJsonTest {
     int end = bytes.length - 2;
     switch (random.nextInt(10)) {
       case 0 -> bytes[random.nextInt(2, end)] = (byte) random.nextInt(256);
-      case 1 -> bytes[random.nextInt(2, end)] = (byte) pick("\"", "\\", ",", ":", "}", "]", "0", "-", ".", "e", " ").charAt(0);
+      case 1 ->
+          bytes[random.nextInt(2, end)] =
+              (byte) pick("\"", "\\", ",", ":", "}", "]", "0", "-", ".", "e", " ").charAt(0);
       case 2 -> end = random.nextInt(2, end);
       default -> {}
     }
@@ -152,7 +176,8 @@ class PlainJsonTest {
   }
 
   private String arguments(boolean isQuery) {
-    return several(() -> argument(isQuery ? "\"" : "")).collect(joining(",", "{", space() + "}")) + space();
+    return several(() -> argument(isQuery ? "\"" : "")).collect(joining(",", "{", space() + "}"))
+        + space();
   }
 
   private String argument(String quote) {
@@ -174,20 +199,38 @@ class PlainJsonTest {
           case 1 -> number();
           case 2 -> pick("true", "false", "null");
           case 3 -> several(() -> json(depth + 1)).collect(joining(",", "[", space() + "]"));
-          default -> several(() -> string() + ":" + json(depth + 1)).collect(joining(",", "{", space() + "}"));
+          default ->
+              several(() -> string() + ":" + json(depth + 1))
+                  .collect(joining(",", "{", space() + "}"));
         };
   }
 
   private String string() {
-    return several(() -> random.nextInt(4) > 0 ? pick("a", "b", "some more words", "/", "\u007f", "é", "\u2028", "😀")
-                    : pick("\\n", "\\t", "\\b", "\\f", "\\r", "\\\"", "\\\\", "\\/", "\\u0041", "\\u001f", "\\ud83d", "\\uDE00"))
+    return several(
+            () ->
+                random.nextInt(4) > 0
+                    ? pick("a", "b", "some more words", "/", "\u007f", "é", "\u2028", "😀")
+                    : pick(
+                        "\\n", "\\t", "\\b", "\\f", "\\r", "\\\"", "\\\\", "\\/", "\\u0041",
+                        "\\u001f", "\\ud83d", "\\uDE00"))
         .collect(joining("", "\"", "\""));
   }
 
   private String number() {
     return random.nextBoolean()
         ? Long.toString(random.nextLong() >> random.nextInt(64))
-        : pick("0", "-0", "01", "1.0", "-0.50", "1e2", "1E+2", "2e-07", "2147483648", "-2147483648", "9223372036854775808");
+        : pick(
+            "0",
+            "-0",
+            "01",
+            "1.0",
+            "-0.50",
+            "1e2",
+            "1E+2",
+            "2e-07",
+            "2147483648",
+            "-2147483648",
+            "9223372036854775808");
   }
 
   private String space() {
@@ -201,8 +244,14 @@ class PlainJsonTest {
       case 3 -> random.nextLong() >> random.nextInt(64);
       case 4 -> random.nextBoolean() ? new Nothing() : random.nextInt() / 100.0;
       case 5 -> Json.of(List.of(text()));
-      case 6 -> new Typed(random.nextLong(), random.nextInt(), random.nextBoolean(), Double.longBitsToDouble(random.nextLong()),
-              several(this::text).findFirst(), several(this::text).toList());
+      case 6 ->
+          new Typed(
+              random.nextLong(),
+              random.nextInt(),
+              random.nextBoolean(),
+              Double.longBitsToDouble(random.nextLong()),
+              several(this::text).findFirst(),
+              several(this::text).toList());
       case 7 -> new Pair(value(depth + 1), value(depth + 1));
       case 8 -> several(() -> value(depth + 1)).toList();
       case 9 -> Optional.ofNullable(value(depth + 1));
@@ -215,8 +264,20 @@ class PlainJsonTest {
   }
 
   private String text() {
-    String text = several(() -> random.nextInt(100) == 0 ? pick("\ud83d", "\ude00")
-                        : pick("plain words", "é", "Ł", "\u2028", "😀", "\"", "\\", Character.toString(random.nextInt(128))))
+    String text =
+        several(
+                () ->
+                    random.nextInt(100) == 0
+                        ? pick("\ud83d", "\ude00")
+                        : pick(
+                            "plain words",
+                            "é",
+                            "Ł",
+                            "\u2028",
+                            "😀",
+                            "\"",
+                            "\\",
+                            Character.toString(random.nextInt(128))))
             .collect(joining());
     return text.repeat(random.nextInt(20) == 0 ? random.nextInt(3000) : 1);
   }
