@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import io.tenure.wire.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.DurableMap;
@@ -118,6 +119,23 @@ class ColdTurnTest {
 
     assertThat(all(numbers)).isEqualTo(numbers.subList(5, 1000));
     assertThat(loads() - before).isBetween(1.0, 3.0);
+  }
+
+  @Test
+  void getAll_ofManyAbsentKeysInOneGap_learnsOfThemTogether() {
+    fill(5000, 0);
+    List<Integer> furtherPages = new ArrayList<>();
+    bench.cluster.network.tap =
+        message -> {
+          if (message instanceof Answer answer && answer.hasPage()) {
+            furtherPages.add(answer.getPage().getFurtherCount());
+          }
+        };
+    List<Integer> numbers = new ArrayList<>(List.of(3000, 7));
+    IntStream.range(0, 20_000).forEach(i -> numbers.add(10_000 + i));
+
+    assertThat(all(numbers)).containsExactly(3000, 7);
+    assertThat(furtherPages).hasSizeBetween(1, 3).allMatch(count -> count < 10);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.StateKeys;
+import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
@@ -19,6 +21,8 @@ record PageReader(Contents contents, StateRows state) {
   private static final int MOST_COUNTED_BYTES = 16 << 20;
   private static final ByteString ZERO = ByteString.copyFrom(new byte[1]);
 
+  private static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+
   Page read(String object, Lease lease, Load load) {
     if (load.getOnlyCounts()) {
       return count(object, lease, load);
@@ -27,27 +31,49 @@ record PageReader(Contents contents, StateRows state) {
     return load.getFurtherKeysCount() == 0 ? page : withFurtherKeys(page, object, lease, load);
   }
 
+  /**
+   * The page of an absent key reaches up to the next entry. So keys that lie in one gap take one scan between them, and one range in the host's cache.
+   */
   private Page withFurtherKeys(Page first, String object, Lease lease, Load load) {
     Page.Builder page = first.toBuilder();
     long roomBytes =
         load.getMostBytes() > 0 ? Math.min(load.getMostBytes(), PAGE_BYTES) : PAGE_BYTES;
     roomBytes -= first.getSerializedSize();
-    for (ByteString key : load.getFurtherKeysList()) {
-      Page.Builder one = Page.newBuilder().setFrom(key).setTo(key.concat(ZERO));
+    long[] unwantedBytes = {0};
+    Page last = first;
+    for (ByteString key : load.getFurtherKeysList().stream().sorted(ORDER).toList()) {
+      if (covers(first, key) || covers(last, key)) {
+        continue;
+      }
+      ByteString successor = key.concat(ZERO);
+      Page.Builder one = Page.newBuilder().setFrom(key);
+      one.setTo(unwantedBytes[0] < PAGE_BYTES ? StateKeys.END : successor);
       Predicate<Entry> take =
           entry -> {
-            one.addEntries(entry);
+            if (entry.getKey().equals(key)) {
+              one.addEntries(entry).setTo(successor);
+            } else {
+              one.setTo(entry.getKey());
+              unwantedBytes[0] += entry.getValue().size();
+            }
             return false;
           };
       byte[] cut = state.scanSlice(object, lease, key, one.getTo(), false, take);
-      Page further = one.build();
-      roomBytes -= further.getSerializedSize();
-      if (cut != null || roomBytes < 0 || page.getFurtherCount() == MOST_FURTHER_KEYS) {
+      last = (cut == null ? one : one.setTo(ByteString.copyFrom(cut))).build();
+      roomBytes -= last.getSerializedSize();
+      if (roomBytes < 0 || page.getFurtherCount() == MOST_FURTHER_KEYS) {
         break;
       }
-      page.addFurther(further);
+      page.addFurther(last);
+      if (cut != null) {
+        break;
+      }
     }
     return page.build();
+  }
+
+  private static boolean covers(Page page, ByteString key) {
+    return ORDER.compare(page.getFrom(), key) <= 0 && ORDER.compare(key, page.getTo()) < 0;
   }
 
   private Page count(String object, Lease lease, Load load) {
