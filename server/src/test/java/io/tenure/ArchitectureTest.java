@@ -1,5 +1,6 @@
 package io.tenure;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,8 +101,13 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
-            "java\\.lang\\.(System|Thread)|java\\.time\\.(Clock|Instant)|java\\.util\\..*Random"
+            "java\\.lang\\.Thread|java\\.time\\.(Clock|Instant)|java\\.util\\..*Random"
                 + "|java\\.net\\..*|java\\.nio\\.(file|channels)\\..*")
+        .orShould()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it is any member of System but arraycopy",
+                access -> access.getTargetOwner().isEquivalentTo(System.class) && !access.getName().equals("arraycopy")))
         .check(SERVER);
   }
 

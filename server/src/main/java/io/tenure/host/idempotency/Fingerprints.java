@@ -26,6 +26,19 @@ public final class Fingerprints {
   private static final long END_QUARANTINE =
       of(Call.newBuilder().setMethod(Methods.END_QUARANTINE).build());
 
+  private enum StoredHashing implements PlainJsonReader.Hashing {
+    INSTANCE;
+
+    @Override
+    public long of(String text) { return Hashes.of(text); }
+
+    @Override
+    public long ofAscii(byte[] text, int start, int end) { return Hashes.ofAscii(text, start, end); }
+
+    @Override
+    public long mix(long value) { return Hashes.mix(value); }
+  }
+
   private Fingerprints() {}
 
   /** Whether it is that of an operator's request, which has no arguments. */
@@ -63,7 +76,7 @@ public final class Fingerprints {
     try {
       return hasMarks
           ? ofAnyJson(method, json, hasMarks)
-          : Hashes.mix(method + PlainJsonReader.hashOf(json.json()));
+          : Hashes.mix(method + PlainJsonReader.hashOf(json.json(), StoredHashing.INSTANCE));
     } catch (PlainJsonReader.NotPlain _) {
       return ofAnyJson(method, json, hasMarks);
     }

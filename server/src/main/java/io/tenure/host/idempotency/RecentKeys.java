@@ -129,7 +129,7 @@ public final class RecentKeys {
   }
 
   private long hashOf(KeyCheck owner, String key) {
-    return Hashes.salted(Hashes.mix(salt + System.identityHashCode(owner)), key);
+    return Hashes.salted(Hashes.mix(salt + owner.hashCode()), key);
   }
 
   private static long bytesOf(KeyRecord record) {

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.runtime.values.JsonTexts;
-import io.tenure.wire.ByteSpan;
-import io.tenure.wire.Hashes;
+import io.tenure.runtime.values.ByteSpan;
+
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Set;
@@ -26,6 +26,16 @@ public final class PlainJsonReader {
     NotPlain() {
       super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     }
+  }
+
+  /** The functions of which {@link #hashOf} is made. */
+  public interface Hashing {
+    long of(String text);
+
+    /** The same hash, of the ASCII text in a part of an array. */
+    long ofAscii(byte[] text, int start, int end);
+
+    long mix(long value);
   }
 
   /** The classes that {@link #read} can make. */
@@ -58,7 +68,8 @@ public final class PlainJsonReader {
   /** Whether it has passed white space or an escape that Jackson would not have written. */
   private boolean hasOtherSpelling;
 
-  private boolean hashesStrings;
+  /** Null unless the input is being hashed. */
+  private Hashing hashing;
 
   PlainJsonReader(ByteString json) {
     var span = new ByteSpan(json);
@@ -73,9 +84,9 @@ public final class PlainJsonReader {
    * A hash of a JSON text to which spacing and the order of members make no difference. It is part
    * of the stored fingerprint of a call, and so can never change.
    */
-  public static long hashOf(ByteString json) {
+  public static long hashOf(ByteString json, Hashing hashing) {
     var in = new PlainJsonReader(json);
-    in.hashesStrings = true;
+    in.hashing = hashing;
     long hash = in.passValue(0);
     in.requireEnd();
     return hash;
@@ -159,7 +170,7 @@ public final class PlainJsonReader {
     return (int) value;
   }
 
-  /** Returns the value's hash, which is of use only if {@link #hashesStrings} is set. */
+  /** Returns the value's hash, if the input is being hashed. */
   private long passValue(int depth) {
     require(depth < MOST_DEPTH);
     int first = peekToken();
@@ -173,14 +184,14 @@ public final class PlainJsonReader {
       }
       case '"' -> {
         passString();
-        return hashesStrings ? hashOfText() + 1 : 0;
+        return hashing == null ? 0 : hashOfText() + 1;
       }
       case 't' -> passWord("true");
       case 'f' -> passWord("false");
       case 'n' -> passWord("null");
       default -> passNumber();
     }
-    return Hashes.ofAscii(bytes, start, position);
+    return hashing == null ? 0 : hashing.ofAscii(bytes, start, position);
   }
 
   private long passObject(int depth) {
@@ -188,14 +199,14 @@ public final class PlainJsonReader {
     long[] names = new long[4];
     int count = 0;
     for (boolean hasMember = firstMember(); hasMember; hasMember = nextMember()) {
-      long name = hashOfText();
+      long name = hashing == null ? quickHashOfText() : hashOfText();
       for (int i = 0; i < count; i++) {
         require(names[i] != name);
       }
       require(count < MOST_MEMBERS);
       names = count < names.length ? names : Arrays.copyOf(names, 4 * count);
       names[count++] = name;
-      sum += Hashes.mix(name * 31 + passValue(depth + 1));
+      sum += mix(name * 31 + passValue(depth + 1));
     }
     return sum;
   }
@@ -205,7 +216,7 @@ public final class PlainJsonReader {
     position++;
     if (!take(']')) {
       do {
-        chain = Hashes.mix(chain * 31 + passValue(depth + 1));
+        chain = mix(chain * 31 + passValue(depth + 1));
       } while (take(','));
       require(take(']'));
     }
@@ -249,8 +260,20 @@ public final class PlainJsonReader {
 
   private long hashOfText() {
     return !textHasEscapes && (isAscii || JsonStrings.isAscii(bytes, textStart, textEnd))
-        ? Hashes.ofAscii(bytes, textStart, textEnd)
-        : Hashes.of(text());
+        ? hashing.ofAscii(bytes, textStart, textEnd)
+        : hashing.of(text());
+  }
+
+  private long quickHashOfText() {
+    long hash = 0;
+    for (int i = textStart; i < textEnd; i++) {
+      hash = 257 * hash + bytes[i];
+    }
+    return hash;
+  }
+
+  private long mix(long value) {
+    return hashing == null ? 0 : hashing.mix(value);
   }
 
   private String text() {

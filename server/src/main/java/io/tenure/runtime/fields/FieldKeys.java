@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
-import io.tenure.wire.ByteSpan;
+import io.tenure.runtime.values.ByteSpan;
 import java.io.ByteArrayOutputStream;
 
 /**

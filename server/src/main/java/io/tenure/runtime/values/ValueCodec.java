@@ -3,7 +3,7 @@ package io.tenure.runtime.values;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.runtime.Limits;
-import io.tenure.wire.ByteSpan;
+
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.OptionalLong;

@@ -153,7 +153,7 @@ class PlainJsonTest {
 
   private static boolean isPlain(ByteString json) {
     try {
-      var _ = PlainJsonReader.hashOf(json);
+      var _ = new PlainJsonReader(json).read(Json.class, /* isFromQuery= */ false);
       return true;
     } catch (PlainJsonReader.NotPlain _) {
       return false;

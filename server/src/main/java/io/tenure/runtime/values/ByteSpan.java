@@ -1,4 +1,4 @@
-package io.tenure.wire;
+package io.tenure.runtime.values;
 
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
