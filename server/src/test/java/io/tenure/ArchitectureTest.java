@@ -19,6 +19,7 @@ class ArchitectureTest {
       Map.ofEntries(
           Map.entry("api.spi", ""),
           Map.entry("wire", ""),
+          Map.entry("payload", ""),
           Map.entry("loop", ""),
           Map.entry("stalls", "loop"),
           Map.entry("store.kv", ""),
@@ -29,7 +30,7 @@ class ArchitectureTest {
           Map.entry("telemetry", "wire"),
           Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
-          Map.entry("runtime", "api api.spi loop flow runtime.sandbox"),
+          Map.entry("runtime", "api api.spi loop flow payload runtime.sandbox"),
           Map.entry("runtime.sandbox", "api runtime"),
           Map.entry("raft", "wire loop flow store.kv raft.api"),
           Map.entry("store.export", "wire loop store.kv raft.api"),
@@ -37,7 +38,7 @@ class ArchitectureTest {
           Map.entry("store.directory", "wire loop store.kv raft.api store.export store.trial"),
           Map.entry("store.shard", "wire loop store.kv raft.api store.export store.trial"),
           Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
-          Map.entry("host", "wire loop cluster flow runtime api api.spi telemetry"),
+          Map.entry("host", "wire loop cluster flow payload runtime api api.spi telemetry"),
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
           Map.entry("code", "wire loop cluster host runtime security"),
@@ -46,7 +47,8 @@ class ArchitectureTest {
           Map.entry("backup", "wire cluster admin security store.shard"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
           Map.entry(
-              "edge.http", "yjs code edge flow net loop admin security wire telemetry api.spi"));
+              "edge.http",
+              "yjs code edge flow net loop admin security wire payload telemetry api.spi"));
 
   private static final String[] PROTOCOL_LOGIC = {
     "io.tenure.raft.api",

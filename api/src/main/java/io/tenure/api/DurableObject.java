@@ -19,10 +19,10 @@ import java.util.Optional;
  * }
  * }
  *
- * <p>Each public method can be called from outside, with its parameters as named JSON arguments.
- * One call is one <b>turn</b>. An object's turns run one at a time, so it needs no locks. A turn is
- * a transaction: if the method returns, all its writes and events are saved before anybody hears of
- * them, and if it throws, none are.
+ * <p>Each public method that is not {@link Internal} can be called from outside, with its
+ * parameters as named JSON arguments. One call is one <b>turn</b>. An object's turns run one at a
+ * time, so it needs no locks. A turn is a transaction: if the method returns, all its writes and
+ * events are saved before anybody hears of them, and if it throws, none are.
  *
  * <p>Three things to keep in mind:
  *
@@ -54,6 +54,15 @@ public abstract class DurableObject {
   /** The time by the owner's clock. Tests can control this one, unlike {@link Instant#now}. */
   protected final Instant now() {
     return context.now();
+  }
+
+  /**
+   * A new random UUID, which no client can predict. Unlike {@link java.util.UUID#randomUUID}, it
+   * gives the same ids in the same order whenever this turn runs again, so they may be passed to
+   * other objects.
+   */
+  protected final String randomId() {
+    return context.randomId();
   }
 
   /**
@@ -127,6 +136,16 @@ public abstract class DurableObject {
   protected void onConnect(Connection connection) {}
 
   /**
+   * Override this to answer HTTP requests to {@code /v1/http/{type}/{name}/...}. It is an ordinary
+   * turn: if it returns, with whatever status, its writes are saved before the response leaves. For
+   * a {@code GET} it may not write. A request needs a scope for the object, unless the override is
+   * {@link Public}.
+   */
+  protected WebResponse onRequest(WebRequest request) {
+    return WebResponse.empty(404);
+  }
+
+  /**
    * The id of the socket on which the present call came, if it came on one. A {@link ReadOnly}
    * method may not ask, because one run of it may answer many sockets.
    */
@@ -185,6 +204,18 @@ public abstract class DurableObject {
    */
   protected final String startEffect(Effect effect) {
     return context.startEffect(effect);
+  }
+
+  /**
+   * Stops the effect with this key. Its thread is interrupted, none of its events follows this
+   * turn, and no later owner starts it. {@link #onEffect} then hears of a failure with the code
+   * {@code cancelled}. What it has done outside stays done. Like a write, this counts only if the
+   * turn returns.
+   *
+   * @return false if there is no such effect, or it has been cancelled or reported already
+   */
+  protected final boolean cancelEffect(String key) {
+    return context.cancelEffect(Objects.requireNonNull(key, "key"));
   }
 
   /**

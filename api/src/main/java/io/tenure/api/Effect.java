@@ -11,7 +11,8 @@ package io.tenure.api;
  */
 public interface Effect {
   /**
-   * Does the work. The thread is interrupted if the object goes to another host.
+   * Does the work. The thread is interrupted if the effect is {@linkplain
+   * DurableObject#cancelEffect cancelled}, or if the object goes to another host.
    *
    * @return any value that can be written as JSON, or null
    * @throws Rejected to fail at once, without another attempt
@@ -36,6 +37,8 @@ public interface Effect {
      * Tells the object's subscribers of progress, by an ordinary event. Events keep their order,
      * and come before those of {@link DurableObject#onEffect}. This waits if many are still
      * unsaved.
+     *
+     * @throws InterruptedException if this run has been stopped
      */
     void emit(Object data) throws InterruptedException;
   }

@@ -5,6 +5,7 @@ import io.tenure.api.Connection;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.host.Replies;
 import io.tenure.host.object.Turn;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
@@ -40,6 +41,9 @@ final class LocalClient {
   /** 0 unless the test is making calls on a socket. */
   private long callingSocket;
 
+  /** Empty unless the test is making calls as another object. */
+  private String callingObject = "";
+
   /** What a frozen owner has in memory. It is null except while that is about to run its turn. */
   private Turn waking;
 
@@ -56,12 +60,23 @@ final class LocalClient {
             "there is no method '%s'; there are %s"
                 .formatted(method, new TreeSet<>(type.methods())));
       }
-      ByteString json = jsonOf(arguments);
+      if (type.exposure().internalMethods().contains(method) && callingObject.isEmpty()) {
+        throw new IllegalArgumentException(
+            "'%s' is @Internal, so a client cannot call it; see TestObject.callFrom"
+                .formatted(method));
+      }
+      return run(method, jsonOf(arguments));
+    }
+  }
+
+  Reply run(String method, ByteString json) {
+    synchronized (test) {
       if (waking != null) {
         type.newInstance(object)
             .run(
                 method,
-                new Arguments(json, /* fromQuery= */ false, test::caller, callingSocket),
+                new Arguments(
+                    json, /* fromQuery= */ false, test::caller, callingSocket, callingObject),
                 waking);
         waking = null;
       }
@@ -74,7 +89,12 @@ final class LocalClient {
   private Reply send(String method, ByteString json, long socket) {
     Call.Builder call =
         Call.newBuilder().setObject(object).setMethod(method).setArguments(json).setSocket(socket);
+    if (!callingObject.isEmpty()) {
+      call.getOriginBuilder().setObject(callingObject).setIsIndependent(true);
+      return test.cluster().call(call);
+    }
     test.caller()
+        .filter(_ -> !WebCalls.isMethod(method) || WebCalls.requestIn(json).getIsAuthorized())
         .ifPresent(
             it ->
                 call.getCallerBuilder()
@@ -131,6 +151,17 @@ final class LocalClient {
         return call.get();
       } finally {
         callingSocket = 0;
+      }
+    }
+  }
+
+  <R> R callFrom(String other, Supplier<R> call) {
+    synchronized (test) {
+      callingObject = other;
+      try {
+        return call.get();
+      } finally {
+        callingObject = "";
       }
     }
   }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
 import io.tenure.api.Rejected;
+import io.tenure.api.WebRequest;
+import io.tenure.api.WebResponse;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
 import io.tenure.host.Replies;
@@ -71,6 +73,42 @@ public final class TestObject<T extends DurableObject> {
 
   public <A, B, C> void call(MethodReferences.Void3<T, A, B, C> method, A a, B b, C c) {
     invoke(method, a, b, c);
+  }
+
+  /**
+   * Makes a call as another object would, and so reaches {@code @Internal} methods too, as in
+   * {@code order.callFrom("till", "north", () -> order.call(Order::paid))}.
+   */
+  public <R> R callFrom(String callerType, String callerName, Supplier<R> call) {
+    return client.callFrom(callerType + "/" + callerName, call);
+  }
+
+  /** The same, for a call that returns nothing. */
+  public void callFrom(String callerType, String callerName, Runnable call) {
+    client.callFrom(
+        callerType + "/" + callerName,
+        () -> {
+          call.run();
+          return null;
+        });
+  }
+
+  /** Sends a request to the object's {@code onRequest}, from a client that has a scope for it. */
+  public WebResponse request(WebRequest request) {
+    return responseTo(WebExchange.send(client, request, /* isAuthorized= */ true));
+  }
+
+  /** The same, from a stranger. A path that is not {@code @Public} answers with 401. */
+  public WebResponse requestWithoutToken(WebRequest request) {
+    return responseTo(WebExchange.send(client, request, /* isAuthorized= */ false));
+  }
+
+  private static WebResponse responseTo(Reply reply) {
+    return switch (reply.getStatus()) {
+      case FORBIDDEN -> WebResponse.text(401, reply.getValue().toStringUtf8());
+      case NOT_FOUND, UNKNOWN_METHOD -> WebResponse.text(404, reply.getValue().toStringUtf8());
+      default -> WebExchange.responseIn(valueOf(reply));
+    };
   }
 
   /** All the events that the object has emitted, oldest first. */

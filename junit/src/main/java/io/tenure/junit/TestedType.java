@@ -6,6 +6,7 @@ import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.host.object.Turn;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Exposure;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
@@ -48,6 +49,11 @@ final class TestedType implements ObjectType {
   @Override
   public Set<String> readOnlyMethods() {
     return type.readOnlyMethods();
+  }
+
+  @Override
+  public Exposure exposure() {
+    return type.exposure();
   }
 
   @Override

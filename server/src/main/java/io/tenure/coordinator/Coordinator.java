@@ -15,6 +15,7 @@ import io.tenure.raft.api.Records;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.MapChange;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
@@ -47,7 +48,10 @@ public final class Coordinator implements Machine {
   private long plannedNanos;
   private long changedNanos;
 
-  /** The first map is proposed only if neither the group nor this node turns out to have one. */
+  /**
+   * The first map is proposed only if neither the group nor this node turns out to have one. Its
+   * secret is also for a map that lacks one.
+   */
   public Coordinator(Parts parts, Policy policy, ClusterMap firstMap) {
     this.parts = parts;
     this.planner = new Planner(policy);
@@ -158,7 +162,12 @@ public final class Coordinator implements Machine {
       return;
     }
     ClusterMap next =
-        version() == 0 ? firstMap : planner.plan(operatorRequests.amend(layout, census), census);
+        version() == 0
+            ? firstMap.toBuilder().clearIdSecret().build()
+            : planner.plan(operatorRequests.amend(layout, census), census);
+    if (next.getIdSecret().isEmpty() && next.getFormat() >= Formats.THIRD) {
+      next = next.toBuilder().setIdSecret(firstMap.getIdSecret()).build();
+    }
     if (next.equals(layout.map())) {
       proposedVersion = 0;
     } else {

@@ -49,6 +49,7 @@ public enum Code {
       case EXPIRED, POSTPONED, CYCLE, OUTCOME_FORGOTTEN, ABORTED -> UNAVAILABLE;
       case CALLEE_TIMED_OUT -> TIMEOUT;
       case FORBIDDEN -> FORBIDDEN;
+      case NOT_FOUND -> NOT_FOUND;
       default -> null;
     };
   }

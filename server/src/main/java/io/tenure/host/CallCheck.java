@@ -1,6 +1,7 @@
 package io.tenure.host;
 
 import io.tenure.cluster.Layout;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
@@ -10,7 +11,6 @@ import io.tenure.wire.Methods;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.util.TreeSet;
 
 /**
  * Checks what an edge or another host names, before this host claims or stores anything under it. A
@@ -44,9 +44,12 @@ final class CallCheck {
   /** Why this type may not run the call for its caller, or null if it may. */
   static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
     String method = call.getMethod();
+    if (WebCalls.isMethod(method) && !call.hasOrigin()) {
+      return WebAccess.mistakeIn(call, typeName, type);
+    }
     // An operator's methods run none of the type's code, so they also serve one that is gone.
     if (type instanceof UnknownType && (call.hasOrigin() || !Methods.isOperators(method))) {
-      return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
+      return unknownType(typeName);
     }
     if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
       return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");
@@ -59,11 +62,12 @@ final class CallCheck {
       // The edge has decided who may do these. A token that only reads may still open a socket.
       return null;
     }
-    if (!method.isEmpty() && !type.methods().contains(method)) {
+    if (!method.isEmpty() && !isVisible(method, call, type)) {
+      var visible =
+          type.methods().stream().filter(it -> isVisible(it, call, type)).sorted().toList();
       return Replies.error(
           Status.UNKNOWN_METHOD,
-          "%s has no method '%s'; it has %s"
-              .formatted(typeName, method, new TreeSet<>(type.methods())));
+          "%s has no method '%s'; it has %s".formatted(typeName, method, visible));
     }
     if ((call.getFromQuery() || call.getOrigin().getReadOnly())
         && !type.readOnlyMethods().contains(method)) {
@@ -76,6 +80,15 @@ final class CallCheck {
           "%s.%s writes, and the token may only read this object".formatted(typeName, method));
     }
     return null;
+  }
+
+  static Reply.Builder unknownType(String typeName) {
+    return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
+  }
+
+  private static boolean isVisible(String method, Call call, ObjectType type) {
+    return type.methods().contains(method)
+        && (call.hasOrigin() || !type.exposure().internalMethods().contains(method));
   }
 
   /** The host goes by the time of the call's own key when it looks up or records another form. */

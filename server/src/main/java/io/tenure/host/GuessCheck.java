@@ -71,6 +71,8 @@ final class GuessCheck {
     } else if (request.mistake() != null && request.isForMethod()) {
       // Only a name that was never used can have no result under the call's key.
       ask(homes::confirm, request, () -> request.reply(request.mistake()));
+    } else if (WebAccess.needsExistingObject(request)) {
+      ask(homes::confirm, request, () -> request.reply(WebAccess.noSuchObject()));
     } else {
       trials.run(request);
     }

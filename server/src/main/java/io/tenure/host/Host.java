@@ -23,6 +23,7 @@ import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.usage.HotObjects;
 import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.EffectThreads;
@@ -426,6 +427,9 @@ public final class Host implements Receiver {
         || work instanceof Work.Planned
         || work instanceof Work.Signalled) {
       return true;
+    } else if (mistake.getStatus() == Status.FORBIDDEN && WebCalls.isMethod(call.getMethod())) {
+      // Otherwise anybody could have any object loaded, without a token.
+      return false;
     }
     boolean mayBeRepeat =
         !call.getKey().isEmpty() && !call.getEdgeKey() && !call.getOrigin().getReadOnly();

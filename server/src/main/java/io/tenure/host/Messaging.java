@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.flow.Limiter;
+import io.tenure.host.alarms.AlarmTimers;
 import io.tenure.host.code.CodeSource;
 import io.tenure.host.outbox.PayloadBudget;
 import io.tenure.host.outbox.ShardClocks;
@@ -21,6 +22,7 @@ public final class Messaging {
   public final CallRouter router;
   public final EffectThreads effectThreads;
   public final ShardClocks shardClocks;
+  public final AlarmTimers alarmTimers;
 
   /** For the results of effects that wait for their hook. */
   public final Limiter effectResults;
@@ -77,6 +79,7 @@ public final class Messaging {
     this.effectThreads = effectThreads;
     this.context = context;
     this.shardClocks = new ShardClocks(context.loop());
+    this.alarmTimers = new AlarmTimers(context);
     this.misfits = new Failures("a message", context::nanoTime);
     MeterRegistry meters = context.meters();
     delivered = meters.counter("tenure.host.messages.delivered");

@@ -11,6 +11,7 @@ import io.tenure.host.object.Work;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.telemetry.Tracing;
@@ -25,6 +26,7 @@ import io.tenure.wire.Status;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * A call that the host has taken on, and owes exactly one reply. Its {@link Work} says what it is
@@ -58,6 +60,7 @@ public final class Request {
   private StoredKeys storedKeys;
   private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
   private CallingTurn calls;
+  private String spareKey;
   private long queuedNanos;
   private Reply.Builder refusal;
   private int home;
@@ -109,6 +112,7 @@ public final class Request {
     isReadOnly =
         isJoin()
             || work instanceof Work.QueryDatabase
+            || call.getMethod().equals(WebCalls.READ)
             || type.readOnlyMethods().contains(call.getMethod());
     keyMillis = needsKeyCheck() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
   }
@@ -192,6 +196,22 @@ public final class Request {
 
   public void setCalls(CallingTurn calls) {
     this.calls = calls;
+  }
+
+  /** Stands in for the key of a turn that has none. It is drawn when it is first needed. */
+  public String spareKey(Supplier<String> draw) {
+    if (spareKey == null) {
+      spareKey =
+          call.getOrigin().getSpareKey().isEmpty() ? draw.get() : call.getOrigin().getSpareKey();
+    }
+    return spareKey;
+  }
+
+  /** What runs next is another turn than before, and shares no call and no key with that. */
+  public void beginAnotherTurn() {
+    abandonAttempt();
+    calls = null;
+    spareKey = null;
   }
 
   /** Whether its turn has begun its calls, and has neither ended nor been aborted. */

@@ -14,6 +14,7 @@ import io.tenure.raft.ReplicaStatus;
 import io.tenure.raft.Replicas;
 import io.tenure.raft.api.Machine;
 import io.tenure.raft.api.StampedMachine;
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
@@ -140,7 +141,8 @@ final class ReplicaRoles {
   private Machine.Factory machinesFor(Group group, ClusterMap map) {
     return switch (group.getKind()) {
       case MAP -> {
-        ClusterMap first = map.getCluster().isEmpty() ? ClusterMap.getDefaultInstance() : map;
+        ClusterMap known = map.getCluster().isEmpty() ? ClusterMap.getDefaultInstance() : map;
+        ClusterMap first = known.toBuilder().setIdSecret(RandomIds.newSecret()).build();
         yield parts -> new Coordinator(parts, options.coordinator.policy(), first);
       }
       case PARTITION -> parts -> new Partition(parts, id -> layout.get().isOrWasShard(id));

@@ -27,6 +27,10 @@ public interface ObjectType {
 
   Set<String> readOnlyMethods();
 
+  default Exposure exposure() {
+    return Exposure.USUAL;
+  }
+
   /** If not, constructing an object afresh loses nothing that its code could miss. */
   default boolean mayHavePlainFields() {
     return true;

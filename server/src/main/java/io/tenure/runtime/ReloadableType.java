@@ -39,6 +39,11 @@ final class ReloadableType implements ObjectType {
   }
 
   @Override
+  public Exposure exposure() {
+    return present.exposure();
+  }
+
+  @Override
   public boolean mayHavePlainFields() {
     return present.mayHavePlainFields();
   }

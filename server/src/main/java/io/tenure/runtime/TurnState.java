@@ -5,7 +5,9 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.Outgoing;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -61,6 +63,19 @@ public interface TurnState {
 
   /** Adds to the object's outbox, or throws {@link OutboxFull}. */
   void post(Outgoing item);
+
+  /**
+   * Marks an unfinished effect as cancelled, and returns whether there was one. {@code admitWrite}
+   * is first told how many bytes that writes, and may throw.
+   */
+  default boolean cancelEffect(String key, IntConsumer admitWrite) {
+    throw new UnsupportedOperationException("this state has no host");
+  }
+
+  /** The turn's next random UUID. A host gives every run of a turn the same ones. */
+  default String randomId() {
+    return UUID.randomUUID().toString();
+  }
 
   /** The calls that this turn has made in its earlier runs. */
   CallJournal callJournal();

@@ -169,6 +169,11 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   @Override
+  public String randomId() {
+    return state().randomId();
+  }
+
+  @Override
   public String config(String name, String fallback) {
     return type.environment().valueOf(name, fallback);
   }
@@ -257,6 +262,16 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     Outgoing.Effect stored = type.effects().store(state().callJournal().nextEffectKey(), effect);
     state().post(stored);
     return stored.key();
+  }
+
+  @Override
+  public boolean cancelEffect(String key) {
+    GuardedState current = state();
+    boolean isBeingReported =
+        running.report() != null
+            && running.report().item() instanceof Outgoing.Effect effect
+            && effect.key().equals(key);
+    return !isBeingReported && current.cancelEffect(key);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tenure.runtime;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.tenure.runtime.binding.ArgumentMismatch;
+import io.tenure.runtime.binding.Exposures;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.loading.Signatures;
@@ -30,6 +31,7 @@ final class UserType implements ObjectType {
   private final boolean mayHavePlainFields;
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
+  private final Exposure exposure;
   private final Fields fields;
   private final TypeSql sql;
   private final Invocations invocations;
@@ -47,6 +49,7 @@ final class UserType implements ObjectType {
     for (Method method : Signatures.callableMethods(type)) {
       methods.put(method.getName(), new UserMethod(name, type, method));
     }
+    exposure = Exposures.of(type);
     mayHavePlainFields = PlainFields.mayBeIn(type);
     methodNames = Set.copyOf(methods.keySet());
     readOnlyNames =
@@ -54,7 +57,7 @@ final class UserType implements ObjectType {
     Signatures.HOOKS.forEach(
         (hookName, hook) -> {
           if (Signatures.overrides(type, hook)) {
-            methods.put(hookName, new UserMethod(name, type, hook));
+            methods.put(hookName, new UserMethod(name, type, hook, hookName));
           }
         });
   }
@@ -67,6 +70,11 @@ final class UserType implements ObjectType {
   @Override
   public Set<String> readOnlyMethods() {
     return readOnlyNames;
+  }
+
+  @Override
+  public Exposure exposure() {
+    return exposure;
   }
 
   @Override

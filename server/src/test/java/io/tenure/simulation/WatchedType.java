@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Exposure;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.EffectRun;
@@ -19,6 +20,11 @@ record WatchedType(ObjectType type, Consumer<String> onTurn, Consumer<String> on
   @Override
   public Set<String> readOnlyMethods() {
     return type.readOnlyMethods();
+  }
+
+  @Override
+  public Exposure exposure() {
+    return type.exposure();
   }
 
   @Override

@@ -38,6 +38,8 @@ public interface ObjectContext {
 
   Instant now();
 
+  String randomId();
+
   /** A null fallback means that the value is required. */
   String config(String name, String fallback);
 
@@ -86,4 +88,6 @@ public interface ObjectContext {
   <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent);
 
   String startEffect(Effect effect);
+
+  boolean cancelEffect(String key);
 }

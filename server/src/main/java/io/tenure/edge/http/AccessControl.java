@@ -86,6 +86,26 @@ public final class AccessControl {
     return caller;
   }
 
+  /** The caller of an object's HTTP handler. Nothing is taken from its rate. */
+  CallerInfo identify(HttpRequest request, String object, Channel channel, boolean writes)
+      throws Refusal {
+    String text = bearerIn(request);
+    CallerInfo caller =
+        tokens == null ? unverified(writes ? text : null) : callerOf(verify(text, channel), object);
+    if (writes && caller.getReadOnly()) {
+      throw new Refusal(Code.FORBIDDEN, "the token may only read this object, so use GET");
+    }
+    return caller;
+  }
+
+  /** Whether the request, whose token has been checked, has one that this node would accept. */
+  boolean hasOwnCredential(HttpRequest request) {
+    String text = bearerIn(request);
+    return text != null
+        && ((tokens != null && tokens.remembers(text))
+            || (adminTokens != null && adminTokens.get().accessOf(text) != Access.NONE));
+  }
+
   /** For a request that touches no object, so that any valid token will do. */
   void admitAnyClient(HttpRequest request, Channel channel) throws Refusal {
     CallerInfo.Builder caller = CallerInfo.newBuilder();

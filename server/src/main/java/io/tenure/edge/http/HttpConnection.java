@@ -167,7 +167,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
    * connection by seconds, and does not keep it in memory.
    */
   Consumer<Result> expectAnswer() {
-    var answer = new AtomicReference<Consumer<Result>>(this::answer);
+    return expectAnswer(this::answer);
+  }
+
+  /** The same, for a route that makes the response itself. */
+  Consumer<Result> expectAnswer(Consumer<Result> responder) {
+    var answer = new AtomicReference<>(responder);
     expected = answer;
     return result -> answer.getAndSet(null).accept(result);
   }
@@ -186,14 +191,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     ByteString value = result.value();
     if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
       respond(Responses.of(result));
-      return;
+    } else {
+      sendLarge(result, Responses.headOf(result), value);
     }
+  }
+
+  private void sendLarge(Result result, EncodedResponse head, ByteString value) {
     ByteBuf body = context.channel().isActive() ? holding.borrow(value) : null;
     if (body == null) {
       respond(Responses.of(result.undeliverable()));
     } else {
-      context.write(encode(Responses.headOf(result)), context.voidPromise());
+      context.write(encode(head), context.voidPromise());
       send(body, _ -> holding.giveBack(value));
+    }
+  }
+
+  /** Answers a call that has succeeded with another head and body than its JSON would have. */
+  void answer(Result result, String lines, ByteString value) {
+    if (value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
+      respond(EncodedResponse.of(lines, value));
+    } else {
+      sendLarge(result, EncodedResponse.headOnly(lines, value.size()), value);
     }
   }
 

@@ -75,9 +75,7 @@ public final class OriginPolicy {
     HttpHeaders headers = request.headers();
     String host = headers.get(HOST, "");
     boolean isFromPage = isFromPage(headers);
-    if (!names.accepts(host, isFromPage || (!needsToken && mayBeFromBrowser(headers)))) {
-      throw new Refusal(Code.FORBIDDEN, "this node does not answer to that Host; see --allow-host");
-    }
+    checkHost(host, isFromPage || (!needsToken && mayBeFromBrowser(headers)));
     if (!isFromPage || isFromOwnPage(headers, host) || opensPage(request)) {
       return;
     }
@@ -87,6 +85,18 @@ public final class OriginPolicy {
     }
     if (request.uri().startsWith(ADMIN) && !isSafe(request)) {
       throw new Refusal(Code.FORBIDDEN, "pages of other origins may not change the cluster");
+    }
+  }
+
+  /** The part of {@link #check} that holds even for a path which any page may use. */
+  void checkHost(HttpHeaders headers, boolean needsToken) throws Refusal {
+    checkHost(
+        headers.get(HOST, ""), isFromPage(headers) || (!needsToken && mayBeFromBrowser(headers)));
+  }
+
+  private void checkHost(String host, boolean mayBeRebound) throws Refusal {
+    if (!names.accepts(host, mayBeRebound)) {
+      throw new Refusal(Code.FORBIDDEN, "this node does not answer to that Host; see --allow-host");
     }
   }
 

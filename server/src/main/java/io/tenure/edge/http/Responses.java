@@ -83,6 +83,11 @@ final class Responses {
     return EncodedResponse.headOnly(linesOf(result), result.value().size());
   }
 
+  /** The header lines that name the activation which answered, if one did. */
+  static String ownerLines(Result result) {
+    return linesOf(result).substring(FIRST_LINES.get(result.code()).length());
+  }
+
   private static String linesOf(Result result) {
     String lines = FIRST_LINES.get(result.code());
     return result.owner().isEmpty()

@@ -40,9 +40,9 @@ final class Routes {
   private static final String GENERATION = "/v1/generation";
   private static final String YJS = "/yjs/";
   private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
-  private static final AsciiString KEY = AsciiString.cached("idempotency-key");
-  private static final AsciiString HOME = AsciiString.cached("tenure-home");
-  private static final AsciiString READ = AsciiString.cached("tenure-read");
+  static final AsciiString KEY = AsciiString.cached("idempotency-key");
+  static final AsciiString HOME = AsciiString.cached("tenure-home");
+  static final AsciiString READ = AsciiString.cached("tenure-read");
   private static final AsciiString STRINGS = AsciiString.cached("tenure-strings");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
@@ -87,6 +87,10 @@ final class Routes {
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
+    if (request.uri().startsWith(WebRoute.PREFIX)) {
+      new WebRoute(edge(), access, origins, client).serve(request);
+      return;
+    }
     origins.check(request, access.asksForTokens());
     if (OriginPolicy.isPreflight(request)) {
       client.respond(Responses.PREFLIGHT);
@@ -261,11 +265,7 @@ final class Routes {
           "the path is /v1/objects/{type}/{name}/{method}; write a slash in a name as %2F");
     }
     HttpHeaders headers = request.headers();
-    String object = Inputs.object(segments[0], segments[1]);
-    if (object.startsWith(".")) {
-      // Such built-in types are for operators, and a client's scope for any type must not do.
-      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
-    }
+    String object = clientsObject(segments[0], segments[1]);
     String home = Inputs.home(headers.get(HOME, ""));
     Lane edge = edge();
     if (segments.length == 2) {
@@ -301,7 +301,16 @@ final class Routes {
     edge.call(client.share, invocation, client.expectAnswer());
   }
 
-  private static Span spanFor(HttpHeaders headers, Tracing tracing) {
+  static String clientsObject(String rawType, String rawName) throws Refusal {
+    String object = Inputs.object(rawType, rawName);
+    if (object.startsWith(".")) {
+      // Such built-in types are for operators, and a client's scope for any type must not do.
+      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
+    }
+    return object;
+  }
+
+  static Span spanFor(HttpHeaders headers, Tracing tracing) {
     return tracing.isOn()
         ? tracing.startAtEdge(headers.get(TRACEPARENT), Inputs.traceState(headers.get(TRACESTATE)))
         : Tracing.UNTRACED;

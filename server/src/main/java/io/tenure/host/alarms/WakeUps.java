@@ -44,11 +44,19 @@ public final class WakeUps {
 
   public void receive(Address leader, WakeUp wakeUp) {
     shared.messaging().shardClocks.heard(wakeUp);
+    AlarmTimers timers = shared.messaging().alarmTimers;
+    timers.heard(wakeUp);
     var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
     boolean hasNoRoom = shared.isFull() && beingWoken.size() >= ASSURED_WAKE_UPS;
     ShardClient shard = shards.apply(wakeUp.getShard());
     if (wakeUp.getMayDecline() && shard.declinesClaims() && !shard.holds(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.setDeclined(true).build());
+    } else if (shard.holds(wakeUp.getObject())
+        && timers.cover(shard.activations().get(wakeUp.getObject()))) {
+      shared
+          .context()
+          .outbox()
+          .send(leader, result.setNotDueForMillis(AlarmTimers.DEFERRAL_MILLIS).build());
     } else if (hasNoRoom || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());
     } else {

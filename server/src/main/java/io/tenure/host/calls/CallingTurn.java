@@ -103,7 +103,7 @@ public final class CallingTurn {
     this.origin = request.call.getOrigin();
     this.earlier = earlier;
     this.journal = journal;
-    this.spareKey = CallKeys.fresh(context);
+    this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =
         origin.hasAge()
@@ -292,6 +292,9 @@ public final class CallingTurn {
       outgoing.makeIndependentOf(transaction);
     } else if (isPart) {
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
+      if (own.getKey().isEmpty()) {
+        outgoing.passOnSpareKey(orSpare(own), journal);
+      }
     } else {
       outgoing.makePlain(orSpare(own), journal);
     }

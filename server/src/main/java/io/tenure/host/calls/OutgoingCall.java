@@ -91,6 +91,13 @@ final class OutgoingCall {
             turnKeys, caller.object, wanted.method(), journal.earlierCallsLikeWanted()));
   }
 
+  /** Gives the callee the random ids that it will also get if the spare key becomes the turn's. */
+  void passOnSpareKey(TurnKeys spare, CallJournal journal) {
+    origin.setSpareKey(
+        CallKeys.ofCall(spare, caller.object, wanted.method(), journal.earlierCallsLikeWanted())
+            .getKey());
+  }
+
   /** Makes it a call of the first format. */
   void makePlain(TurnKeys turnKeys, CallJournal journal) {
     origin.addAllClockReadings(journal.clockReadings());

@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.outgoing.MarkedSets;
 import io.tenure.runtime.outgoing.ObjectCall;
@@ -33,6 +34,9 @@ public final class Fingerprints {
   }
 
   public static long of(Call call) {
+    if (WebCalls.isMethod(call.getMethod())) {
+      return WebCalls.fingerprintOf(call.getArguments());
+    }
     long method = Hashes.of(call.getMethod());
     if (call.hasOrigin()) {
       // A client can work out the keys of an object's calls, and must not share their answers.

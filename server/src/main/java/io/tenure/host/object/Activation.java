@@ -271,6 +271,10 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   void committing(Request request, Commit commit, long batch) {
+    tenancy.shared.messaging().alarmTimers.committing(this, commit);
+    if (outbox != null) {
+      outbox.committing(commit);
+    }
     if (runner != null && runner.savedState != null) {
       runner.savedState.committing(request, commit, batch);
     }

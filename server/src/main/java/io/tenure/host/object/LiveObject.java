@@ -78,6 +78,16 @@ public final class LiveObject {
     return isKnownToBeListed;
   }
 
+  /**
+   * Whether anything has been written or emitted since the object was last deleted.
+   *
+   * @throws TurnState.NotLoaded if a row has to be fetched first
+   */
+  boolean exists(Turn turn) {
+    return isKnownToBeListed
+        || !turn.range(ByteString.EMPTY, StateKeys.LASTING, 1, /* downwards= */ false).isEmpty();
+  }
+
   public int bytes() {
     return cache.bytes();
   }

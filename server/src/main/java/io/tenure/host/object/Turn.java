@@ -1,6 +1,10 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
+import io.tenure.host.Request;
+import io.tenure.host.calls.TurnIds;
+import io.tenure.host.outbox.Cancellations;
 import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.host.outbox.OutboxRows;
 import io.tenure.host.state.CachedRange;
@@ -31,6 +35,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -70,6 +75,16 @@ public final class Turn implements TurnState {
 
   /** Null until the code has called another object or read the clock. */
   private CallJournal journal;
+
+  /** Both are null unless the turn runs in an activation. */
+  private Request request;
+
+  private Context context;
+
+  private int randomIds;
+
+  /** Null until the code cancels an effect. */
+  private Cancellations cancellations;
 
   private boolean deletesObject;
 
@@ -379,7 +394,7 @@ public final class Turn implements TurnState {
 
   @Override
   public void deleteObject() {
-    writes.clear();
+    writes.headMap(StateKeys.LASTING.toByteArray()).clear();
     clearInOwnCache(DELETABLE_KEYS);
     clears = Set.of();
     deletesObject = true;
@@ -410,6 +425,27 @@ public final class Turn implements TurnState {
     }
     posted = posted.isEmpty() ? new ArrayList<>() : posted;
     posted.add(item);
+  }
+
+  void runFor(Request running, Context host) {
+    request = running;
+    context = host;
+  }
+
+  @Override
+  public String randomId() {
+    return request == null
+        ? TurnState.super.randomId()
+        : TurnIds.idOf(request, randomIds++, context.layout());
+  }
+
+  @Override
+  public boolean cancelEffect(String key, IntConsumer admitWrite) {
+    if (context != null) {
+      Cancellations.requireFormat(context.layout());
+    }
+    cancellations = cancellations != null ? cancellations : new Cancellations(this);
+    return cancellations.cancel(key, posted, admitWrite);
   }
 
   void setOutboxAllowance(OutboxAllowance allowance, boolean isAtStandstill) {
@@ -481,6 +517,7 @@ public final class Turn implements TurnState {
     copy.adopt(changes());
     copy.setOutboxAllowance(outboxAllowance, isOutboxAtStandstill);
     copy.replay(callJournal());
+    copy.runFor(request, context);
     return copy;
   }
 

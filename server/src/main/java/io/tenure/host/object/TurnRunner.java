@@ -244,6 +244,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private void run(Request request, Turn turn) {
     phase = Phase.WORKING;
     long startedNanos = tenancy.nanoTime();
+    turn.runFor(request, tenancy.shared.context());
     OutboxAllowance allowance = request.work.outboxAllowance(request);
     if (allowance.stage() > 0) {
       turn.setOutboxAllowance(allowance, activation.isOutboxAtStandstill());

@@ -5,6 +5,7 @@ import io.tenure.host.HostContext;
 import io.tenure.host.Replies;
 import io.tenure.host.Request;
 import io.tenure.host.TurnPlan;
+import io.tenure.host.WebAccess;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.lease.Tenancy;
@@ -122,6 +123,10 @@ public sealed interface Work {
       Reply.Builder mistake = request.mistake();
       if (mistake == null && isOutdated(request, activation)) {
         return Start.answer(Replies.aborted());
+      } else if (mistake == null
+          && WebAccess.needsExistingObject(request)
+          && !activation.live().exists(turn)) {
+        return Start.answer(WebAccess.noSuchObject());
       } else if (mistake == null) {
         return request.call.getMethod().equals(Methods.CONNECT)
             ? runOrPostpone(activation)
@@ -235,8 +240,7 @@ public sealed interface Work {
         return Start.answer(Replies.error(Status.OBJECT_FAILED, damage.getMessage()));
       }
       if (alarm.isAnotherThanBefore()) {
-        request.abandonAttempt();
-        request.setCalls(null);
+        request.beginAnotherTurn();
       }
       alarm.removeIn(turn);
       return request.type().hasAlarmHook()

@@ -15,7 +15,6 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -64,6 +63,12 @@ final class Completion implements TurnPlan {
     outbox.payloads.withAll(List.of(item), () -> attempt(then, triesAgain));
   }
 
+  /** For a hook that has yet to take effect. It must not be running. */
+  void replaceAnswer(CallAnswer other) {
+    answer = other;
+    report = report == null ? null : new Report(report.item(), answer);
+  }
+
   private void prepareReport() {
     ByteString json = outbox.payloads.of(item);
     Outgoing made =
@@ -92,12 +97,8 @@ final class Completion implements TurnPlan {
 
   @Override
   public Reply.Builder prepare(Turn turn) {
-    Optional<CallAnswer> earlier = EarlierAttempts.inputOfHook(turn, callKey());
-    if (earlier.isPresent()) {
-      // An effect's second run may end otherwise, but the hook has already passed on the first's.
-      answer = earlier.get();
-      report = new Report(report.item(), answer);
-    }
+    // An effect's second run may end otherwise, but the hook has already passed on the first's.
+    EarlierAttempts.inputOfHook(turn, callKey()).ifPresent(this::replaceAnswer);
     // This loads the head, which the removal will need.
     var _ = new OutboxRows(turn).head();
     ObjectType type = outbox.type();
@@ -112,6 +113,7 @@ final class Completion implements TurnPlan {
       return Reply.newBuilder().setStatus(Status.POSTPONED);
     }
     if (!(answer instanceof CallAnswer.Returned)
+        && !answer.equals(Cancellations.ANSWER)
         && !outbox.deadLetters.keep(turn, itemWithPayload(), answer)) {
       return Reply.newBuilder().setStatus(Status.POSTPONED);
     }

@@ -11,9 +11,13 @@ import io.tenure.wire.OutboxItem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 
@@ -40,6 +44,8 @@ final class EffectRunner {
   private static final Comparator<Pending> OLDEST_FIRST =
       Comparator.comparingLong(it -> it.item.getId().getNumber());
 
+  private record Emitted(Pending by, ByteString json) {}
+
   private final OutboxDispatcher outbox;
   private final EffectResults results;
 
@@ -48,7 +54,14 @@ final class EffectRunner {
 
   private final List<Run> running = new ArrayList<>(0);
   private final Semaphore eventBudget = new Semaphore(EVENT_BUDGET_BYTES, /* fair= */ true);
-  private List<ByteString> events = new ArrayList<>(0);
+  private List<Emitted> events = new ArrayList<>(0);
+
+  /** By their numbers, the effects whose hook has yet to take effect. */
+  private final Map<Long, Pending> unfinished = new HashMap<>(0);
+
+  /** Those that were cancelled after they had been read, and before they were added. */
+  private final Set<Long> cancelledEarly = new HashSet<>(0);
+
   private long leaseSeenNanos;
 
   EffectRunner(OutboxDispatcher outbox) {
@@ -59,13 +72,35 @@ final class EffectRunner {
 
   /** The effect's row must be durable. */
   void add(OutboxItem item) {
-    new Pending(item).queue();
-    startWaiting();
+    var pending = new Pending(item);
+    unfinished.put(item.getId().getNumber(), pending);
+    if (cancelledEarly.remove(item.getId().getNumber()) || item.getIsCancelled()) {
+      pending.cancel();
+    } else {
+      pending.queue();
+      startWaiting();
+    }
+  }
+
+  /** A commit that cancels this item is being sent. */
+  void cancel(long number) {
+    if (unfinished.containsKey(number)) {
+      unfinished.get(number).cancel();
+    } else {
+      cancelledEarly.add(number);
+    }
   }
 
   /** The events that effects have emitted since this was last asked. */
   List<ByteString> takeEvents() {
-    List<ByteString> taken = events;
+    List<ByteString> taken = new ArrayList<>(events.size());
+    for (Emitted event : events) {
+      if (event.by.isCancelled) {
+        eventBudget.release(costOf(event.json));
+      } else {
+        taken.add(event.json);
+      }
+    }
     events = new ArrayList<>(0);
     return taken;
   }
@@ -112,7 +147,10 @@ final class EffectRunner {
       if (oldest.isEmpty()) {
         return;
       }
-      new Run(waiting.get(oldest.get().stage).remove()).start();
+      Pending next = waiting.get(oldest.get().stage).remove();
+      if (!next.isCancelled) {
+        new Run(next).start();
+      }
     }
   }
 
@@ -123,6 +161,10 @@ final class EffectRunner {
     private final Backoff backoff =
         new Backoff(outbox.context, Duration.ofSeconds(1), Duration.ofMinutes(1));
     private int attempts;
+    boolean isCancelled;
+
+    /** Null unless the effect has ended, and its hook is due. */
+    private Completion completion;
 
     Pending(OutboxItem item) {
       this.item = item;
@@ -132,6 +174,24 @@ final class EffectRunner {
     void queue() {
       outbox.payloads.idle(item);
       waiting.computeIfAbsent(stage, _ -> new PriorityQueue<>(1, OLDEST_FIRST)).add(this);
+    }
+
+    void cancel() {
+      isCancelled = true;
+      running.stream().filter(run -> run.pending.equals(this)).toList().forEach(Run::stop);
+      if (completion != null) {
+        completion.replaceAnswer(Cancellations.ANSWER);
+      } else {
+        // The object is in the middle of a commit, and can take no turn.
+        outbox.context.loop().execute(this::reportCancelled);
+      }
+    }
+
+    private void reportCancelled() {
+      if (!outbox.isClosed()) {
+        report(Cancellations.ANSWER, 0);
+        startWaiting();
+      }
     }
 
     void ended(Outcome outcome) {
@@ -148,7 +208,7 @@ final class EffectRunner {
       outbox.payloads.idle(item);
       backoff.pauseBefore(
           () -> {
-            if (outbox.isClosed()) {
+            if (outbox.isClosed() || isCancelled) {
               return;
             } else if (results.hostHasRoomFor(resultBytes)) {
               queue();
@@ -162,7 +222,7 @@ final class EffectRunner {
     /** Its events go first. */
     void report(CallAnswer answer, int resultBytes) {
       results.add(stage, resultBytes);
-      var completion = new Completion(outbox, item, answer, _ -> {});
+      completion = new Completion(outbox, item, answer, _ -> {});
       outbox.afterBookkeeping(
           () -> completion.run(() -> reported(resultBytes), () -> keepsResult(resultBytes)));
     }
@@ -170,13 +230,15 @@ final class EffectRunner {
     private void reported(int resultBytes) {
       results.add(stage, -resultBytes);
       outbox.forget(item);
+      unfinished.remove(item.getId().getNumber());
       startWaiting();
     }
 
     private boolean keepsResult(int resultBytes) {
-      if (!results.isWorthDropping(resultBytes)) {
+      if (isCancelled || !results.isWorthDropping(resultBytes)) {
         return true;
       }
+      completion = null;
       results.add(stage, -resultBytes);
       runAgainWithRoomFor(resultBytes);
       return false;
@@ -184,7 +246,7 @@ final class EffectRunner {
   }
 
   /** One attempt, on a thread of its own. */
-  private final class Run {
+  private final class Run implements EffectRun.Progress {
     final Pending pending;
     final long startedNanos = outbox.context.nanoTime();
     private volatile boolean isOver;
@@ -211,7 +273,7 @@ final class EffectRunner {
       outbox.messaging.runningEffects++;
       outbox.messaging.effectRuns.increment();
       ObjectType type = outbox.type();
-      var run = new EffectRun(outbox.object(), effect, outbox.epoch(), this::emit);
+      var run = new EffectRun(outbox.object(), effect, outbox.epoch(), this);
       interrupt =
           outbox.messaging.effectThreads.start(
               () -> {
@@ -233,8 +295,14 @@ final class EffectRunner {
       interrupt.run();
     }
 
+    @Override
+    public boolean isStopped() {
+      return isOver;
+    }
+
     /** Runs on the effect's thread. */
-    private void emit(ByteString json) throws InterruptedException {
+    @Override
+    public void emit(ByteString json) throws InterruptedException {
       if (isOver) {
         throw new InterruptedException("this run of the effect is over");
       }
@@ -246,7 +314,7 @@ final class EffectRunner {
       if (isOver) {
         eventBudget.release(costOf(json));
       } else {
-        events.add(json);
+        events.add(new Emitted(pending, json));
         outbox.requestBookkeeping();
       }
     }

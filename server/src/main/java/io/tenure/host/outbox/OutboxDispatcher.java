@@ -15,6 +15,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.Commit;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.OutboxWakes;
@@ -125,6 +126,15 @@ public final class OutboxDispatcher {
     wakeMillis = new OutboxRows(turn).append(row, epoch(), nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();
+  }
+
+  /**
+   * Stops the effects that this commit cancels. That need not wait until it is durable: if it is
+   * lost, so is this owner, and the next one runs them again. Later items are read with their
+   * marks.
+   */
+  public void committing(Commit commit) {
+    Cancellations.forEachIn(commit, readThrough, effects::cancel);
   }
 
   /** Roughly how much memory it takes. */

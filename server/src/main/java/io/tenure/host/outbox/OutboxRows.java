@@ -56,7 +56,10 @@ public record OutboxRows(TurnState state) {
           row.setWaitsForJarUntilMillis(nowMillis + WAIT_FOR_JAR.toMillis());
         }
       }
-      case Outgoing.Effect it -> row.setEffectClass(it.className()).setEffectKey(it.key());
+      case Outgoing.Effect it ->
+          row.setEffectClass(it.className())
+              .setEffectKey(it.key())
+              .setIsCancelled(it.isCancelled());
     }
     return row.setExpectsHook(
         item instanceof Outgoing.Effect ? type.hasEffectHook() : type.hasUndeliveredHook());
@@ -94,6 +97,11 @@ public record OutboxRows(TurnState state) {
     return items(number - 1, number, 1).getFirst();
   }
 
+  /** The item must be in the outbox, and keep its payload. */
+  void replace(OutboxItem item) {
+    state.put(itemKey(item.getId().getNumber()), item.toByteString());
+  }
+
   void remove(List<OutboxItem> items) {
     OutboxHead.Builder head = head().toBuilder();
     for (OutboxItem item : items) {
@@ -126,6 +134,10 @@ public record OutboxRows(TurnState state) {
 
   static ByteString keyOfReceivedFrom(String sender) {
     return key(RECEIVED, sender);
+  }
+
+  static long numberIn(ByteString itemKey) {
+    return itemKey.substring(1).asReadOnlyByteBuffer().getLong();
   }
 
   private static ByteString itemKey(long number) {

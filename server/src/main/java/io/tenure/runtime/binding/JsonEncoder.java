@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
 import io.tenure.api.spi.GetterMarks;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.payload.BytesJson;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.values.SentValues;
@@ -101,6 +102,9 @@ public final class JsonEncoder {
   private ByteString encode(Object value, ObjectWriter writer) {
     if (value instanceof Long number) {
       return ByteString.copyFromUtf8(number.toString());
+    }
+    if (value instanceof byte[] bytes && BytesJson.sizeOf(bytes.length) <= limitBytes) {
+      return BytesJson.of(bytes);
     }
     var out = new Output();
     try {

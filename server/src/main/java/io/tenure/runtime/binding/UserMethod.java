@@ -2,8 +2,10 @@ package io.tenure.runtime.binding;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.ReadOnly;
+import io.tenure.api.WebResponse;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.KotlinParameters;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Failures;
@@ -35,6 +37,7 @@ public final class UserMethod {
 
   private final JavaType resultType;
   private final boolean readOnly;
+  private final boolean isWebHandler;
   private final Failures failures;
   private final SentValues sent = new SentValues();
 
@@ -42,6 +45,11 @@ public final class UserMethod {
   private volatile JsonEncoder results;
 
   public UserMethod(String typeName, Class<?> type, Method method) {
+    this(typeName, type, method, method.getName());
+  }
+
+  /** For a hook, which the host calls by another name than its own. */
+  public UserMethod(String typeName, Class<?> type, Method method, String calledAs) {
     TypeFactory types = JsonMapping.VALUES.getTypeFactory();
     TypeBindings generics =
         types.constructType(type).findSuperType(method.getDeclaringClass()).getBindings();
@@ -54,12 +62,15 @@ public final class UserMethod {
     this.binder = new Binder(UserParameter.allOf(names, declared, kotlin));
     this.handle = handleOf(method);
     this.resultType = types.resolveMemberType(method.getGenericReturnType(), generics);
-    this.readOnly = method.isAnnotationPresent(ReadOnly.class);
+    this.readOnly = method.isAnnotationPresent(ReadOnly.class) || calledAs.equals(WebCalls.READ);
+    this.isWebHandler = WebCalls.isMethod(calledAs);
     this.failures = new Failures(typeName + "." + method.getName(), System::nanoTime);
   }
 
   public Object[] bind(Arguments arguments) {
-    return binder.bind(arguments);
+    return isWebHandler
+        ? new Object[] {WebBinding.requestIn(arguments.json())}
+        : binder.bind(arguments);
   }
 
   public ByteString invoke(Object target, Object[] values, Arguments arguments) throws Throwable {
@@ -67,6 +78,9 @@ public final class UserMethod {
         kotlin == null
             ? (Object) handle.invokeExact(target, values)
             : invokeWithDefaults(target, values);
+    if (isWebHandler) {
+      return WebBinding.resultOf((WebResponse) result);
+    }
     JsonEncoder encoder = results;
     if (encoder == null) {
       encoder = JsonEncoder.forResults(resultType);

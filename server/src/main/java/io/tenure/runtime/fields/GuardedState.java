@@ -249,6 +249,24 @@ public final class GuardedState implements TurnState {
     }
   }
 
+  /** Returns whether the effect was unfinished, and not yet cancelled. */
+  public boolean cancelEffect(String key) {
+    admitWrite(0);
+    try {
+      return state.cancelEffect(key, this::admitWrite);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  /**
+   * Not every run of a turn constructs the object, so a constructor takes none of the turn's ids.
+   */
+  @Override
+  public String randomId() {
+    return isConstructing() ? TurnState.super.randomId() : state.randomId();
+  }
+
   @Override
   public CallJournal callJournal() {
     return state.callJournal();

@@ -1,6 +1,7 @@
 package io.tenure.runtime.loading;
 
 import io.tenure.api.DurableObject;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.ObjectType;
 import java.io.IOException;
@@ -36,7 +37,11 @@ public final class Signatures {
           ObjectType.UNDELIVERED_HOOK,
           hookNamed("onUndelivered"),
           ObjectType.EFFECT_HOOK,
-          hookNamed("onEffect"));
+          hookNamed("onEffect"),
+          WebCalls.WRITE,
+          hookNamed("onRequest"),
+          WebCalls.READ,
+          hookNamed("onRequest"));
 
   private Signatures() {}
 

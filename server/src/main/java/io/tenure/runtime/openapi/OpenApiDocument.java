@@ -2,6 +2,8 @@ package io.tenure.runtime.openapi;
 
 import io.tenure.api.ReadOnly;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.Exposure;
+import io.tenure.runtime.binding.Exposures;
 import io.tenure.runtime.loading.Signatures;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +43,10 @@ public final class OpenApiDocument {
         .addObject()
         .put("name", name)
         .put("description", "Objects of the class " + type.getSimpleName() + ".");
+    Exposure exposure = Exposures.of(type);
+    WebPaths.add(document, name, exposure);
     Signatures.callableMethods(type).stream()
+        .filter(method -> !exposure.internalMethods().contains(method.getName()))
         .sorted(Comparator.comparing(Method::getName))
         .forEach(method -> addMethod(name, method, signatureOf(type, method)));
   }

@@ -10,5 +10,10 @@ public record EffectRun(String object, Outgoing.Effect effect, long epoch, Progr
   /** Takes an effect's events, on the effect's thread. */
   public interface Progress {
     void emit(ByteString json) throws InterruptedException;
+
+    /** Whether the host has stopped this run, and will ignore its outcome. */
+    default boolean isStopped() {
+      return false;
+    }
   }
 }

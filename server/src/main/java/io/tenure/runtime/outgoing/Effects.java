@@ -57,6 +57,10 @@ public final class Effects {
     } catch (InterruptedException _) {
       return new Outcome.Failed("the effect was interrupted");
     } catch (Throwable e) {
+      if (run.progress().isStopped()) {
+        // Libraries report an interruption with all kinds of exceptions, and none is a bug to log.
+        return new Outcome.Failed("the effect was interrupted");
+      }
       Outcome failure = failures.outcomeOf(e, run.object());
       // An effect that could not be read back has not run, and another jar may be able to read it.
       return effect != null

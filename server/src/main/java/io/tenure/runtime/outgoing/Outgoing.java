@@ -16,5 +16,15 @@ public sealed interface Outgoing {
   record Message(String receiver, String method, ByteString json, boolean fitsOwnJar)
       implements Outgoing {}
 
-  record Effect(String key, String className, ByteString json) implements Outgoing {}
+  /**
+   * An effect.
+   *
+   * @param isCancelled the turn that started it has cancelled it too
+   */
+  record Effect(String key, String className, ByteString json, boolean isCancelled)
+      implements Outgoing {
+    public Effect(String key, String className, ByteString json) {
+      this(key, className, json, /* isCancelled= */ false);
+    }
+  }
 }

@@ -159,6 +159,7 @@ final class AlarmScheduler {
             .setObject(object)
             .setNowMillis(loop.wallMillis())
             .setMayDecline(mayDecline)
+            .setAllowsTimers(true)
             .build();
     parts.outbox().send(Address.host(target.host()), wakeUp);
   }

@@ -1,0 +1,136 @@
+package io.tenure.edge.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.edge.Lane;
+import io.tenure.edge.Result;
+import io.tenure.payload.WebCall;
+import io.tenure.payload.WebCalls;
+import io.tenure.wire.CallerInfo;
+import io.tenure.wire.CallerKeys;
+import io.tenure.wire.KeySpellings;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Serves {@code /v1/http/{type}/{name}/...} by calling the object's own HTTP handler.
+ *
+ * <p>Only the object's host knows which paths are public. So a request that this edge would refuse,
+ * for its token or for the page that it comes from, is passed on as a stranger's. If its path turns
+ * out not to be public, the client gets the edge's refusal.
+ */
+record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConnection client) {
+  static final String PREFIX = "/v1/http/";
+
+  /**
+   * No token can have so long a subject, so strangers can neither read nor spoil a caller's keys.
+   */
+  private static final String STRANGER = "stranger".repeat(33);
+
+  private static final EncodedResponse PREFLIGHT =
+      Responses.PREFLIGHT.with("access-control-allow-methods: *\r\n");
+
+  void serve(FullHttpRequest request) throws Refusal {
+    if (OriginPolicy.isPreflight(request)) {
+      origins.check(request, access.asksForTokens());
+      client.respond(PREFLIGHT);
+      return;
+    }
+    origins.checkHost(request.headers(), access.asksForTokens());
+    String[] target = request.uri().split("\\?", 2);
+    SentPath.check(request, target[0]);
+    call(request, target[0], target.length > 1 ? target[1] : "");
+  }
+
+  private void call(FullHttpRequest request, String path, String query) throws Refusal {
+    String[] segments = path.substring(PREFIX.length()).split("/", 3);
+    if (segments.length < 2) {
+      throw Refusal.badRequest(
+          "the path is /v1/http/{type}/{name}/...; write a slash in a name as %2F");
+    }
+    String object = Routes.clientsObject(segments[0], segments[1]);
+    boolean isRead = request.method().equals(GET) || request.method().equals(HEAD);
+    Channel channel = client.context().channel();
+    CallerInfo caller = CallerInfo.getDefaultInstance();
+    Refusal unlessPublic = null;
+    try {
+      origins.check(request, access.asksForTokens());
+      caller = access.identify(request, object, channel, /* writes= */ !isRead);
+    } catch (Refusal refusal) {
+      unlessPublic = refusal;
+    }
+    access.takeFromRate(caller, channel);
+
+    WebCall.Builder call =
+        WebCall.newBuilder()
+            .setMethod(isRead ? "GET" : request.method().name())
+            .setPath(ownPath(segments.length == 2 ? "" : segments[2]))
+            .setQuery(asUtf8(query))
+            .setBody(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(request.content())))
+            .setIsAuthorized(unlessPublic == null);
+    addHeaders(request, call);
+    HttpHeaders headers = request.headers();
+    String key = isRead ? "" : Inputs.key(headers.get(Routes.KEY));
+    var invocation =
+        new Invocation(
+            object,
+            isRead ? WebCalls.READ : WebCalls.WRITE,
+            call.build().toByteString(),
+            isRead,
+            unlessPublic == null || key.isEmpty()
+                ? key
+                : CallerKeys.scoped(STRANGER, KeySpellings.usual(key)),
+            Inputs.home(headers.get(Routes.HOME, "")),
+            Inputs.isQuorumRead(headers.get(Routes.READ)),
+            caller,
+            Routes.spanFor(headers, edge.tracing()));
+    Refusal refusal = unlessPublic;
+    edge.call(client.share, invocation, client.expectAnswer(result -> answer(result, refusal)));
+  }
+
+  /** A handler that resolved dots could be led from a public path to a private one. */
+  private static String ownPath(String rest) throws Refusal {
+    for (String segment : Inputs.decode(rest).split("/", -1)) {
+      if (segment.equals(".") || segment.equals("..")) {
+        throw Refusal.badRequest("no segment of the path may be '.' or '..'");
+      }
+    }
+    return "/" + asUtf8(rest);
+  }
+
+  private void addHeaders(FullHttpRequest request, WebCall.Builder call) {
+    boolean hasOurToken = access.hasOwnCredential(request);
+    for (Map.Entry<String, String> header : request.headers()) {
+      String name = header.getKey().toLowerCase(Locale.ROOT);
+      if (!WebCalls.isWithheld(name) && !(hasOurToken && name.equals("authorization"))) {
+        call.addHeadersBuilder().setName(name).setValue(asUtf8(header.getValue()));
+      }
+    }
+  }
+
+  /** Netty gives each byte of a head as one character. */
+  private static String asUtf8(String bytes) {
+    return new String(bytes.getBytes(ISO_8859_1), UTF_8);
+  }
+
+  private void answer(Result result, Refusal unlessPublic) {
+    if (result.code() == Code.FORBIDDEN && unlessPublic != null) {
+      Result refused = unlessPublic.result();
+      client.answer(new Result(refused.code(), refused.value(), "", 0, result.mayHaveApplied()));
+    } else if (result.code() != Code.OK) {
+      client.answer(result);
+    } else {
+      WebResponses.send(result, client);
+    }
+  }
+}
