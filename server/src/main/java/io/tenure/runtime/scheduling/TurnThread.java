@@ -38,6 +38,19 @@ public final class TurnThread extends Thread {
   private boolean lostLoop;
   private Stopped stop;
 
+  /** Null unless the turn's code runs in another process. */
+  private volatile Deputy deputy;
+
+  /** A process that runs a turn's code while the turn's thread waits. The watchdog calls it. */
+  public interface Deputy {
+    /** What it has used for this turn, since this was first asked. */
+    long cpuNanos();
+
+    void lowerPriority(int niceness);
+
+    void stop();
+  }
+
   private static final class Stopped extends Error {
     Stopped() {
       super(
@@ -64,6 +77,14 @@ public final class TurnThread extends Thread {
     Runnable taken = work;
     work = null;
     taken.run();
+  }
+
+  /** From now on the turn's limits apply to this process too. Null ends that. */
+  public void setDeputy(Deputy process) {
+    deputy = process;
+    if (process != null && unwinding != null) {
+      process.stop();
+    }
   }
 
   public void throwIfToldToStop(boolean isAtLoop) {
@@ -118,6 +139,9 @@ public final class TurnThread extends Thread {
         getState() == State.RUNNABLE ? Unwinding.State.RUNNING : Unwinding.State.INTERRUPTED;
     unwinding = new Unwinding(isHoarding ? Unwinding.State.HOARDING : doing);
     StopCheck.addStopping(1);
+    if (deputy instanceof Deputy process) {
+      process.stop();
+    }
   }
 
   void stopped() {
@@ -127,6 +151,9 @@ public final class TurnThread extends Thread {
   void lowerPriority(int niceness) {
     spent = true;
     Niceness.set(systemId, niceness);
+    if (deputy instanceof Deputy process) {
+      process.lowerPriority(niceness);
+    }
   }
 
   /** A thread that was stopped takes no more turns, nor does one whose priority cannot go back. */
@@ -149,7 +176,8 @@ public final class TurnThread extends Thread {
   }
 
   long cpuNanos() {
-    return THREADS.getThreadCpuTime(threadId());
+    long deputyNanos = deputy instanceof Deputy process ? process.cpuNanos() : 0;
+    return THREADS.getThreadCpuTime(threadId()) + deputyNanos;
   }
 
   long allocatedBytes() {
