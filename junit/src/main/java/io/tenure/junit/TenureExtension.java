@@ -113,6 +113,16 @@ public final class TenureExtension implements BeforeEachCallback, AfterEachCallb
                     .orElse(null)));
   }
 
+  /** For a type that has no Java class. */
+  void addType(String name, ObjectType type) {
+    tested.put(name, new TestedType(type, this));
+  }
+
+  /** For an effect that has no Java class. The function gets its input as JSON. */
+  void replaceEffectNamed(String name, Function<ByteString, ?> replacement) {
+    replacements.put(name, replacement);
+  }
+
   LocalCluster cluster() {
     cluster = cluster != null ? cluster : new LocalCluster(this::typeNamed, this::now);
     return cluster;

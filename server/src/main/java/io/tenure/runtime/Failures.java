@@ -57,6 +57,7 @@ public final class Failures {
           fail(" failed: " + Limits.shorten(sql.getMessage()), thrown, objectName);
       case OutOfMemoryError _ when HeapMonitor.hasRoomAgain() ->
           new Outcome.Harmed(fail(" ran out of memory", thrown, objectName).detail(), false);
+      case ForeignException foreign -> fail(" threw " + foreign.className(), thrown, objectName);
       default -> fail(" threw " + shortName(cause.getClass()), thrown, objectName);
     };
   }

@@ -4,42 +4,34 @@ import io.tenure.api.Caller;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
-import io.tenure.api.Effect;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.Rejected;
-import io.tenure.api.Sql;
 import io.tenure.api.spi.ObjectContext;
 import io.tenure.edge.Invocation;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.JsonEncoder;
-import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.fields.GuardedState;
-import io.tenure.runtime.loading.JarLoader;
-import io.tenure.runtime.outgoing.Invocations;
-import io.tenure.runtime.outgoing.Outgoing;
-import io.tenure.runtime.outgoing.Report;
 import io.tenure.runtime.sql.ObjectSql;
 import java.io.Serializable;
 import java.lang.reflect.Type;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** One of the user's objects in memory. There are millions, so it has few fields. */
-public final class UserObject implements ObjectType.Instance, ObjectContext {
-  private final UserType type;
+/**
+ * The host's side of one of the user's objects in memory: all that its code can ask for, in any
+ * language. A subclass runs that code. There are millions, so it has few fields.
+ */
+public abstract class UserObject implements ObjectType.Instance, ObjectContext {
+  private final TypeServices type;
   private final String object;
-
-  /** Null until a turn has constructed it. */
-  private Object target;
 
   /** Null between turns. */
   private GuardedState state;
@@ -50,58 +42,41 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   /** Null until the object asks for it. */
   private ObjectSql sql;
 
-  UserObject(UserType type, String object) {
+  protected UserObject(TypeServices type, String object) {
     this.type = type;
     this.object = object;
   }
 
-  @Override
-  public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
-    UserMethod method = type.method(methodName);
-    var guarded = new GuardedState(turnState);
-    Thread thread = Thread.currentThread();
-    ClassLoader hostLoader = thread.getContextClassLoader();
-    Throwable thrown = null;
-    try {
-      thread.setContextClassLoader(type.loader());
-      Object[] values =
-          arguments.report() == null
-              ? method.bind(arguments)
-              : new Object[] {argumentFor(arguments.report())};
-      state = guarded;
-      running = arguments;
-      if (target == null) {
-        construct();
-      }
-      if (!method.readOnly()) {
-        guarded.allowWrites();
-      }
-      var returned = new Outcome.Returned(method.invoke(target, values, arguments));
-      if (guarded.fault() == null) {
-        if (sql != null) {
-          sql.save(guarded);
-        }
-        return returned;
-      }
-    } catch (Throwable e) {
-      thrown = e;
-    } finally {
-      dropUnsavedSql();
-      state = null;
-      running = null;
-      thread.setContextClassLoader(hostLoader);
-      if (type.loader() instanceof JarLoader loader && loader.isRetired()) {
-        // It may have put its classes back into the caches that the reload cleared.
-        Application.forgetOldClasses();
-      }
-    }
-    // Its plain fields may remember writes that are now rolled back.
-    target = null;
-    if (type.loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
-      return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
-    }
+  /** Begins a run of a turn, which may not write yet. {@link #endRun} must follow. */
+  protected final void beginRun(GuardedState guarded, Arguments arguments) {
+    state = guarded;
+    running = arguments;
+  }
 
-    noteEnding(turnState, thrown);
+  protected final void beginConstruction() {
+    if (sql != null) {
+      sql.forgetMigrations();
+    }
+    state.setConstructing(true);
+  }
+
+  /** For a run whose code has returned without a fault. */
+  protected final void saveSql() {
+    if (sql != null) {
+      sql.save(state);
+    }
+  }
+
+  protected final void endRun() {
+    dropUnsavedSql();
+    state = null;
+    running = null;
+  }
+
+  /** The outcome of a run that has a fault, or whose code has thrown. */
+  protected final Outcome failedRun(
+      Failures failures, Arguments arguments, GuardedState guarded, Throwable thrown) {
+    noteEnding(guarded, thrown);
     Throwable failure = guarded.fault() == null ? thrown : guarded.fault();
     // The sender's jar has bound the same arguments, so only this jar can be at fault if they do
     // not
@@ -109,9 +84,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
     boolean waitsForJar =
         arguments.reading() == Arguments.Reading.AS_STORED_OR_LATER
             && (failure instanceof ArgumentMismatch || Failures.isJarMismatch(failure));
-    return waitsForJar
-        ? method.failures().waitForJar(failure, name())
-        : method.failures().outcomeOf(failure, name());
+    return waitsForJar ? failures.waitForJar(failure, name()) : failures.outcomeOf(failure, name());
   }
 
   private static void noteEnding(TurnState turnState, Throwable thrown) {
@@ -119,28 +92,6 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
       turnState.callJournal().runEndedWith(thrown);
     } catch (Throwable _) {
       // The exception's own getCause has thrown, so it names no call as its cause.
-    }
-  }
-
-  private Object argumentFor(Report report) {
-    return switch (report.item()) {
-      case Outgoing.Message message -> Invocations.undelivered(message, report.answer());
-      case Outgoing.Effect effect -> type.effects().resultOf(effect, report.answer());
-    };
-  }
-
-  private void construct() throws Throwable {
-    // Offered once, so that an object which the constructor makes with `new` cannot claim it too.
-    var offer = new ArrayDeque<ObjectContext>(1);
-    offer.add(this);
-    if (sql != null) {
-      sql.forgetMigrations();
-    }
-    state.setConstructing(true);
-    try {
-      target = ScopedValue.where(OFFERED, offer::poll).call(type::construct);
-    } finally {
-      state.setConstructing(false);
     }
   }
 
@@ -189,7 +140,7 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   @Override
-  public Sql sql() {
+  public ObjectSql sql() {
     var _ = state();
     sql = sql != null ? sql : new ObjectSql(this, type.sql(), type.environment().clock());
     return sql;
@@ -250,13 +201,6 @@ public final class UserObject implements ObjectType.Instance, ObjectContext {
   public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent) {
     requireMethod("call another object");
     return (R) type.invocations().call(state(), callee, call, timeout, isIndependent);
-  }
-
-  @Override
-  public String startEffect(Effect effect) {
-    Outgoing.Effect stored = type.effects().store(state().callJournal().nextEffectKey(), effect);
-    state().post(stored);
-    return stored.key();
   }
 
   @Override

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** One of the user's classes, inspected once. */
-final class UserType implements ObjectType {
+final class UserType implements TypeServices {
   private final Class<?> type;
   private final Environment environment;
   private final MethodHandle constructor;
@@ -120,7 +120,7 @@ final class UserType implements ObjectType {
 
   @Override
   public Instance newInstance(String object) {
-    return new UserObject(this, object);
+    return new JavaObject(this, object);
   }
 
   UserMethod method(String name) {
@@ -135,15 +135,18 @@ final class UserType implements ObjectType {
     return (Object) constructor.invokeExact();
   }
 
-  Fields fields() {
+  @Override
+  public Fields fields() {
     return fields;
   }
 
-  TypeSql sql() {
+  @Override
+  public TypeSql sql() {
     return sql;
   }
 
-  Invocations invocations() {
+  @Override
+  public Invocations invocations() {
     return invocations;
   }
 
@@ -151,7 +154,8 @@ final class UserType implements ObjectType {
     return effects;
   }
 
-  Environment environment() {
+  @Override
+  public Environment environment() {
     return environment;
   }
 

@@ -4,7 +4,7 @@ import io.tenure.runtime.Limits;
 
 /** The arguments do not fit the method. The message tells the caller how. */
 public final class ArgumentMismatch extends RuntimeException {
-  ArgumentMismatch(String detail) {
+  public ArgumentMismatch(String detail) {
     super(Limits.shorten(detail), null, false, false);
   }
 }

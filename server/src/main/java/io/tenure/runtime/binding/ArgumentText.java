@@ -46,7 +46,7 @@ public final class ArgumentText {
   }
 
   /** The refusal of a body that is no JSON object. It names what the body is instead, if it can. */
-  static ArgumentMismatch refusalOf(ByteString body, String otherwise) {
+  public static ArgumentMismatch refusalOf(ByteString body, String otherwise) {
     String start = body.substring(0, Math.min(body.size(), EXAMINED_BYTES)).toString(ISO_8859_1);
     return new ArgumentMismatch(
         MISTAKES.stream()
