@@ -1,8 +1,14 @@
 import type { Problem } from "./errors.js";
 import type { Settings } from "./options.js";
 
+/** A result, or whatever an object's HTTP handler has answered. Its body has been read. */
+export interface Answer {
+  response: Response;
+  body: ArrayBuffer;
+}
+
 /** How one HTTP request to one edge ended. */
-export type Attempt = { body: string } | { problem: Problem; retryAfterMs: number };
+export type Attempt = Answer | { problem: Problem; retryAfterMs: number };
 
 /** The errors by which Node says that no connection was made. A browser does not say. */
 const NEVER_CONNECTED = new Set([
@@ -35,12 +41,17 @@ export async function attempt(
       return { problem: failure, retryAfterMs: 0 };
     }
     const response = await fetch(request, { signal: controller.signal });
-    const body = await response.text();
-    if (response.status === 200) {
-      return { body };
+    const body = await response.arrayBuffer();
+    // A browser hides all of a redirect.
+    const isRedirect = response.type === "opaqueredirect" && url.includes("/v1/http/");
+    if (response.status === 200 || response.headers.has("tenure-handled") || isRedirect) {
+      return { response, body };
     }
     const retryAfterMs = 1_000 * (Number(response.headers.get("retry-after")) || 0);
-    return { problem: problemIn(body, response.status, json), retryAfterMs };
+    return {
+      problem: problemIn(new TextDecoder().decode(body), response.status, json),
+      retryAfterMs,
+    };
   } catch (error) {
     const cause = (error as { cause?: { code?: string } }).cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : (cause ?? String(error));

@@ -1,15 +1,15 @@
-import { attempt } from "./attempt.js";
+import { attempt, type Answer } from "./attempt.js";
 import { Backoff, sleep } from "./backoff.js";
+import { asBytes } from "./bytes.js";
 import type { EdgeSelector } from "./edges.js";
 import { OutcomeUnknownError, RefusedError, type Problem } from "./errors.js";
 import { newKey, randomKey } from "./keys.js";
-import type { CallOptions, ReadOptions, Settings } from "./options.js";
+import type { CallOptions, FetchOptions, ReadOptions, Settings } from "./options.js";
 import { headersGuarding } from "./paths.js";
 import { Reloads } from "./reloads.js";
 
 type Ending =
-  | { value: unknown }
-  | { problem: Problem; mayHaveApplied: boolean; wasEachAttemptRefused: boolean };
+  Answer | { problem: Problem; mayHaveApplied: boolean; wasEachAttemptRefused: boolean };
 
 /**
  * A proxy or a browser may send a request twice without a trace, and show only the second answer.
@@ -18,6 +18,12 @@ type Ending =
  * everywhere. Any other depends on the code, the options or the map of the node that gave it.
  */
 const REFUSALS_OF_EVERY_COPY = new Set(["rejected", "object_failed", "key_reused", "too_large"]);
+
+const BYTES = "application/octet-stream";
+const ACCEPT = { Accept: `application/json, ${BYTES}` };
+
+/** In base64, more than this would not fit into a request's body. */
+const MOST_BYTES_IN_JSON = 760 * 1024;
 
 const ABORTED: Problem = {
   code: "aborted",
@@ -37,17 +43,60 @@ export class Caller {
   ) {}
 
   async write(path: string, args: object, options: CallOptions): Promise<unknown> {
-    const key = options.key ?? this.#makeKey();
-    const headers = {
-      "Content-Type": "application/json",
-      "Idempotency-Key": key,
-      ...homeHeader(options),
-      ...headersGuarding(path),
+    const headers: Record<string, string> = { ...ACCEPT, ...headersGuarding(path) };
+    const large = Object.entries(args).find(
+      ([, it]) => (asBytes(it)?.length ?? 0) > MOST_BYTES_IN_JSON,
+    );
+    let body;
+    if (large === undefined) {
+      headers["Content-Type"] = "application/json";
+      body = this.settings.json.stringify(args);
+    } else {
+      headers["Content-Type"] = BYTES;
+      headers["Tenure-Body"] = encodeURIComponent(large[0]);
+      // A copy, so that every attempt sends the same.
+      body = asBytes(large[1])!.slice();
+      path += this.#queryOf({ ...args, [large[0]]: null }, headers);
+    }
+    return this.#resultIn(await this.#sendOnce(path, { method: "POST", headers, body }, options));
+  }
+
+  /** Sends a request to the HTTP handler whose own paths follow `root`. */
+  async fetch(root: string, target: string, options: FetchOptions): Promise<Response> {
+    const url = new URL(`http://edge${root}${target}`);
+    if (!url.pathname.startsWith(`${root}/`)) {
+      throw new RangeError("a path starts with a slash, and may not lead out of its object");
+    }
+    // This turns any body into bytes, and finds its type, so that every attempt sends the same.
+    const request = new Request(url, {
+      method: options.method,
+      headers: options.headers,
+      body: options.body,
+    });
+    const { method } = request;
+    const headers = { ...headersGuarding(url.pathname), ...quorumHeader(options) };
+    options = {
+      ...options,
+      key: options.key ?? request.headers.get("idempotency-key") ?? undefined,
     };
-    const body = this.settings.json.stringify(args);
-    const ending = await this.#send(path, { method: "POST", headers, body }, options);
-    if ("value" in ending) {
-      return ending.value;
+    request.headers.delete("idempotency-key");
+    request.headers.forEach((value, name) => (headers[name] = value));
+    const path = url.pathname + url.search;
+    const { response, body } = ["GET", "HEAD"].includes(method)
+      ? answerIn(await this.#send(path, { method, headers }, options))
+      : await this.#sendOnce(path, { method, headers, body: await request.arrayBuffer() }, options);
+    return response.status === 0
+      ? response
+      : new Response(body.byteLength > 0 ? body : null, response);
+  }
+
+  /** Sends a write under one key, so that it takes effect at most once. */
+  async #sendOnce(path: string, init: RequestInit, options: CallOptions): Promise<Answer> {
+    const key = options.key ?? this.#makeKey();
+    const headers = { ...init.headers, "Idempotency-Key": key, ...homeHeader(options) };
+    const ending = await this.#send(path, { ...init, headers }, options);
+    if ("body" in ending) {
+      return ending;
     }
     let { problem } = ending;
     if (options.key === undefined && blamesTheClock(problem)) {
@@ -61,13 +110,25 @@ export class Caller {
 
   /** For a POST that stores nothing, and so needs no key. */
   async postWithoutEffect(path: string, options: CallOptions): Promise<unknown> {
-    return valueOf(
-      await this.#send(path, { method: "POST", headers: homeHeader(options) }, options),
-    );
+    const init = { method: "POST", headers: homeHeader(options) };
+    return this.#resultIn(answerIn(await this.#send(path, init, options)));
   }
 
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path: string, args: object, options: ReadOptions): Promise<unknown> {
+    const headers = { ...ACCEPT, ...headersGuarding(path), ...quorumHeader(options) };
+    const query = this.#queryOf(args, headers);
+    return this.#resultIn(answerIn(await this.#send(path + query, { headers }, options)));
+  }
+
+  #resultIn({ response, body }: Answer): unknown {
+    return response.headers.get("content-type") === BYTES
+      ? new Uint8Array(body)
+      : this.settings.json.parse(new TextDecoder().decode(body));
+  }
+
+  /** What follows the path for these arguments. This may add a header that belongs to them. */
+  #queryOf(args: object, headers: Record<string, string>): string {
     // This throws if the arguments are in a Map or the like, whose entries would not be seen.
     this.settings.json.stringify(args);
     const given = Object.entries(args)
@@ -77,19 +138,15 @@ export class Caller {
     const query = given
       .map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`)
       .join("&");
-    const headers = headersGuarding(path);
-    if (options.quorum) {
-      headers["Tenure-Read"] = "quorum";
-    }
     const strings = given.filter(({ json }) => isStringThatMayBeJson(json));
     if (strings.length > 0) {
       headers["Tenure-Strings"] = strings.map(({ name }) => encodeURIComponent(name)).join(",");
     }
-    return valueOf(await this.#send(query ? `${path}?${query}` : path, { headers }, options));
+    return query && `?${query}`;
   }
 
   async #send(path: string, init: RequestInit, options: CallOptions): Promise<Ending> {
-    const { attemptTimeoutMs, json } = this.settings;
+    const { attemptTimeoutMs } = this.settings;
     const { signal } = options;
     const timeoutMs = options.timeoutMs ?? this.settings.timeoutMs;
     const deadlineMs = performance.now() + timeoutMs;
@@ -104,7 +161,7 @@ export class Caller {
       const limitMs = Math.min(attemptTimeoutMs, deadlineMs - performance.now());
       const result = await attempt(edge + path, { ...init, signal }, limitMs, this.settings);
       if ("body" in result) {
-        return { value: json.parse(result.body) };
+        return result;
       }
       const { problem, retryAfterMs } = result;
       // An edge's "no" covers its own attempt only. A rejection is the result that is stored
@@ -134,10 +191,14 @@ function homeHeader({ home }: CallOptions): Record<string, string> {
   return home === undefined ? {} : { "Tenure-Home": home };
 }
 
+function quorumHeader({ quorum }: ReadOptions): Record<string, string> {
+  return quorum ? { "Tenure-Read": "quorum" } : {};
+}
+
 /** For a request that has no effect. */
-function valueOf(ending: Ending): unknown {
-  if ("value" in ending) {
-    return ending.value;
+function answerIn(ending: Ending): Answer {
+  if ("body" in ending) {
+    return ending;
   }
   throw new RefusedError(ending.problem);
 }

@@ -1,6 +1,12 @@
 import { Caller } from "./caller.js";
 import { EdgeSelector } from "./edges.js";
-import { withDefaults, type CallOptions, type ClientOptions, type ReadOptions } from "./options.js";
+import {
+  withDefaults,
+  type CallOptions,
+  type ClientOptions,
+  type FetchOptions,
+  type ReadOptions,
+} from "./options.js";
 import { segment } from "./paths.js";
 import { ResumingSubscription, type SubscribeOptions, type Subscription } from "./subscription.js";
 
@@ -88,6 +94,17 @@ export class ObjectRef<Methods = AnyMethods, Event = any> {
   ): Promise<Result<Methods[Name]>> {
     const path = `${this.#path}/${segment(method)}`;
     return (await this.#caller.read(path, args ?? {}, options ?? {})) as Result<Methods[Name]>;
+  }
+
+  /**
+   * Sends a request to the object's own HTTP handler, as in `fetch("/files/a.txt")`. It is retried
+   * like a call, and takes effect at most once. Whatever the handler answers is returned.
+   *
+   * @throws {RefusedError} if the handler gave no answer, and the request had no effect
+   * @throws {OutcomeUnknownError} if it may have had
+   */
+  async fetch(path: string, options: FetchOptions = {}): Promise<Response> {
+    return this.#caller.fetch(this.#path.replace("/v1/objects/", "/v1/http/"), path, options);
   }
 
   /** Delivers the object's events in order, once each, whichever edges or owners fail. */

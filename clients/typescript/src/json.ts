@@ -2,6 +2,8 @@
 // nothing. An object would then save something other than what its caller gave. So every value is
 // checked here before it is sent.
 
+import { asBytes, toBase64 } from "./bytes.js";
+
 export interface Json {
   parse(text: string): any;
   stringify(value: unknown): string | undefined;
@@ -14,11 +16,26 @@ export function strictJson(library?: Json): Json {
   }
   return {
     parse: (text) => library.parse(text),
-    stringify(value) {
+    stringify(given) {
+      const value = withBase64(given);
       checkFor(library, value);
       return library.stringify(value);
     },
   };
+}
+
+/** Another library may take no replacer, so plain objects and arrays are copied for it. */
+function withBase64(value: unknown): unknown {
+  const bytes = asBytes(value);
+  if (bytes !== undefined) {
+    return toBase64(bytes);
+  }
+  if (Array.isArray(value)) {
+    return value.map(withBase64);
+  }
+  return value && Object.getPrototypeOf(value) === Object.prototype
+    ? Object.fromEntries(Object.entries(value).map(([name, it]) => [name, withBase64(it)]))
+    : value;
 }
 
 /** A private field in a class's source, or what tsc, esbuild and Babel make of one before ES2022. */
@@ -31,6 +48,11 @@ type Holder = Record<string, unknown>;
 function keepWhole(this: Holder, name: string, value: unknown): unknown {
   if (typeof value === "number") {
     return Number.isFinite(value) ? value : String(value);
+  }
+  // Node's Buffer has a toJSON, so this looks at the member itself.
+  const bytes = asBytes(this[name]) ?? asBytes(value);
+  if (bytes !== undefined) {
+    return toBase64(bytes);
   }
   const loss = lossIn(this, name, value);
   if (loss !== undefined) {
@@ -90,7 +112,7 @@ function lossInObject(value: object): string | undefined {
     return undefined;
   }
   if (ArrayBuffer.isView(value) || /^((Shared)?ArrayBuffer|Blob|File)$/.test(kind)) {
-    return `binary (${kind}); pass its bytes as a string in base64, which a byte[] takes`;
+    return `binary (${kind}); pass its bytes as a Uint8Array, which a byte[] takes`;
   }
   if (kind !== "Object" || hidesData(value, prototype)) {
     const className = value.constructor?.name || kind;

@@ -52,6 +52,11 @@ export interface ReadOptions extends RequestOptions {
   quorum?: boolean;
 }
 
+/** For a request to an object's own HTTP handler. */
+export type FetchOptions = CallOptions &
+  ReadOptions &
+  Pick<RequestInit, "method" | "headers" | "body">;
+
 export type Settings = Required<Omit<ClientOptions, "edges" | "token">> & {
   token(): Promise<string | undefined>;
   canRenewToken: boolean;

@@ -13,7 +13,7 @@ export function listen(
   heartbeatMs: number,
   patience: Patience,
   signal: AbortSignal,
-  onFrame: (text: string) => boolean,
+  onFrame: (message: string | ArrayBuffer) => boolean,
 ): Promise<number | undefined> {
   return new Promise((resolve) => {
     // The heartbeat counts its own ticks and not the time, so that a page which was suspended
@@ -39,6 +39,7 @@ export function listen(
       hangUp(socket);
       resolve((event as CloseEvent | undefined)?.code);
     };
+    socket.binaryType = "arraybuffer";
     socket.onmessage = (message) => {
       silentTicks = 0;
       hasHeard = true;

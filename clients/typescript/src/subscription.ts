@@ -1,5 +1,6 @@
 import { tokenProblem, unlessAborted } from "./attempt.js";
 import { Backoff, sleep } from "./backoff.js";
+import { parseFrame } from "./bytes.js";
 import type { Caller } from "./caller.js";
 import { Diagnosis } from "./diagnosis.js";
 import { RefusedError, type Problem } from "./errors.js";
@@ -176,16 +177,16 @@ export class ResumingSubscription<Event> implements Subscription {
       // A browser cannot set a header here, and a token in the URL would end up in logs.
       const offers = token === undefined ? [] : [`bearer.${token}`];
       offers.push(...subprotocolsGuarding(this.#path));
-      const protocols = offers.length === 0 ? [] : ["tenure", ...offers];
+      const protocols = ["tenure", ...offers, "tenure.binary"];
       const socket = new Socket(this.#urlAt(edge), protocols);
       const closeCode = await listen(
         socket,
         settings.heartbeatMs,
         this.#patience,
         signal,
-        (text) => {
+        (message) => {
           try {
-            return this.#receive(settings.json.parse(text), socket, edge);
+            return this.#receive(parseFrame(message, settings.json), socket, edge);
           } catch (error) {
             // Nothing shows that the subscriber has reloaded, and it may try its old number again.
             this.#failure = { error };

@@ -166,7 +166,7 @@ test("a token expires, and the subscription resumes at the same edge with a new 
     .subscribe({ onEvent: () => subscription.close() });
   await subscription.closed;
 
-  assert.deepEqual(offers, [["tenure", "bearer.t2"]]);
+  assert.deepEqual(offers, [["tenure", "bearer.t2", "tenure.binary"]]);
 });
 
 test("an object's messages are delivered, and its refusal ends the subscription", async (t) => {

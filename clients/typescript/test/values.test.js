@@ -42,10 +42,7 @@ class Point {
 }
 
 const WOULD_CHANGE = {
-  "an ArrayBuffer": new ArrayBuffer(2),
-  "a SharedArrayBuffer": new SharedArrayBuffer(2),
-  "a Uint8Array": new Uint8Array(2),
-  "a DataView": new DataView(new ArrayBuffer(2)),
+  "a Float32Array": new Float32Array(2),
   "a Blob": new Blob(["text"]),
   "a File": new File(["text"], "a.txt"),
   "a FormData": new FormData(),

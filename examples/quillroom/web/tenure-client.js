@@ -6,6 +6,44 @@ var __require = /* @__PURE__ */ ((x) => typeof require !== "undefined" ? require
   throw Error('Dynamic require of "' + x + '" is not supported');
 });
 
+// src/bytes.ts
+var CHUNK_BYTES = 16384;
+var LINE_FEED = 10;
+function fromBase64(text) {
+  const binary = atob(text);
+  const bytes = new Uint8Array(binary.length);
+  for (let i = 0; i < bytes.length; i++) {
+    bytes[i] = binary.charCodeAt(i);
+  }
+  return bytes;
+}
+function toBase64(bytes) {
+  let binary = "";
+  for (let i = 0; i < bytes.length; i += CHUNK_BYTES) {
+    binary += Reflect.apply(String.fromCharCode, null, bytes.subarray(i, i + CHUNK_BYTES));
+  }
+  return btoa(binary);
+}
+function asBytes(value) {
+  if (typeof value !== "object") {
+    return void 0;
+  }
+  const kind = Object.prototype.toString.call(value);
+  if (ArrayBuffer.isView(value) && /8|DataView/.test(kind)) {
+    return new Uint8Array(value.buffer, value.byteOffset, value.byteLength);
+  }
+  return kind.endsWith("ArrayBuffer]") ? new Uint8Array(value) : void 0;
+}
+function parseFrame(message, json) {
+  if (typeof message === "string") {
+    return json.parse(message);
+  }
+  const bytes = new Uint8Array(message);
+  const end = bytes.indexOf(LINE_FEED);
+  const head = json.parse(new TextDecoder().decode(bytes.subarray(0, end)));
+  return { ...head, data: bytes.slice(end + 1) };
+}
+
 // src/attempt.ts
 var NEVER_CONNECTED = /* @__PURE__ */ new Set([
   "ECONNREFUSED",
@@ -30,12 +68,16 @@ async function attempt(url, init, timeoutMs, { json, token }) {
       return { problem: failure, retryAfterMs: 0 };
     }
     const response = await fetch(request, { signal: controller.signal });
-    const body = await response.text();
-    if (response.status === 200) {
-      return { body };
+    const body = await response.arrayBuffer();
+    const isRedirect = response.type === "opaqueredirect" && url.includes("/v1/http/");
+    if (response.status === 200 || response.headers.has("tenure-handled") || isRedirect) {
+      return { response, body };
     }
     const retryAfterMs = 1e3 * (Number(response.headers.get("retry-after")) || 0);
-    return { problem: problemIn(body, response.status, json), retryAfterMs };
+    return {
+      problem: problemIn(new TextDecoder().decode(body), response.status, json),
+      retryAfterMs
+    };
   } catch (error) {
     const cause = error.cause?.code;
     const reason = controller.signal.aborted ? "no answer in time" : cause ?? String(error);
@@ -205,6 +247,9 @@ var Reloads = class {
 
 // src/caller.ts
 var REFUSALS_OF_EVERY_COPY = /* @__PURE__ */ new Set(["rejected", "object_failed", "key_reused", "too_large"]);
+var BYTES = "application/octet-stream";
+var ACCEPT = { Accept: `application/json, ${BYTES}` };
+var MOST_BYTES_IN_JSON = 760 * 1024;
 var ABORTED = {
   code: "aborted",
   detail: "the caller stopped waiting",
@@ -221,17 +266,52 @@ var Caller = class {
   reloads = new Reloads();
   #makeKey = newKey;
   async write(path, args, options) {
-    const key = options.key ?? this.#makeKey();
-    const headers = {
-      "Content-Type": "application/json",
-      "Idempotency-Key": key,
-      ...homeHeader(options),
-      ...headersGuarding(path)
+    const headers = { ...ACCEPT, ...headersGuarding(path) };
+    const large = Object.entries(args).find(
+      ([, it]) => (asBytes(it)?.length ?? 0) > MOST_BYTES_IN_JSON
+    );
+    let body;
+    if (large === void 0) {
+      headers["Content-Type"] = "application/json";
+      body = this.settings.json.stringify(args);
+    } else {
+      headers["Content-Type"] = BYTES;
+      headers["Tenure-Body"] = encodeURIComponent(large[0]);
+      body = asBytes(large[1]).slice();
+      path += this.#queryOf({ ...args, [large[0]]: null }, headers);
+    }
+    return this.#resultIn(await this.#sendOnce(path, { method: "POST", headers, body }, options));
+  }
+  /** Sends a request to the HTTP handler whose own paths follow `root`. */
+  async fetch(root, target, options) {
+    const url = new URL(`http://edge${root}${target}`);
+    if (!url.pathname.startsWith(`${root}/`)) {
+      throw new RangeError("a path starts with a slash, and may not lead out of its object");
+    }
+    const request = new Request(url, {
+      method: options.method,
+      headers: options.headers,
+      body: options.body
+    });
+    const { method } = request;
+    const headers = { ...headersGuarding(url.pathname), ...quorumHeader(options) };
+    options = {
+      ...options,
+      key: options.key ?? request.headers.get("idempotency-key") ?? void 0
     };
-    const body = this.settings.json.stringify(args);
-    const ending = await this.#send(path, { method: "POST", headers, body }, options);
-    if ("value" in ending) {
-      return ending.value;
+    request.headers.delete("idempotency-key");
+    request.headers.forEach((value, name) => headers[name] = value);
+    const path = url.pathname + url.search;
+    const { response, body } = ["GET", "HEAD"].includes(method) ? answerIn(await this.#send(path, { method, headers }, options)) : await this.#sendOnce(path, { method, headers, body: await request.arrayBuffer() }, options);
+    return response.status === 0 ? response : new Response(body.byteLength > 0 ? body : null, response);
+  }
+  /** Sends a write under one key, so that it takes effect at most once. */
+  async #sendOnce(path, init, options) {
+    const key = options.key ?? this.#makeKey();
+    const headers = { ...init.headers, "Idempotency-Key": key, ...homeHeader(options) };
+    const ending = await this.#send(path, { ...init, headers }, options);
+    if ("body" in ending) {
+      return ending;
     }
     let { problem } = ending;
     if (options.key === void 0 && blamesTheClock(problem)) {
@@ -242,27 +322,31 @@ var Caller = class {
   }
   /** For a POST that stores nothing, and so needs no key. */
   async postWithoutEffect(path, options) {
-    return valueOf(
-      await this.#send(path, { method: "POST", headers: homeHeader(options) }, options)
-    );
+    const init = { method: "POST", headers: homeHeader(options) };
+    return this.#resultIn(answerIn(await this.#send(path, init, options)));
   }
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path, args, options) {
+    const headers = { ...ACCEPT, ...headersGuarding(path), ...quorumHeader(options) };
+    const query = this.#queryOf(args, headers);
+    return this.#resultIn(answerIn(await this.#send(path + query, { headers }, options)));
+  }
+  #resultIn({ response, body }) {
+    return response.headers.get("content-type") === BYTES ? new Uint8Array(body) : this.settings.json.parse(new TextDecoder().decode(body));
+  }
+  /** What follows the path for these arguments. This may add a header that belongs to them. */
+  #queryOf(args, headers) {
     this.settings.json.stringify(args);
     const given = Object.entries(args).map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" })).filter(({ json }) => json !== "null");
     const query = given.map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`).join("&");
-    const headers = headersGuarding(path);
-    if (options.quorum) {
-      headers["Tenure-Read"] = "quorum";
-    }
     const strings = given.filter(({ json }) => isStringThatMayBeJson(json));
     if (strings.length > 0) {
       headers["Tenure-Strings"] = strings.map(({ name }) => encodeURIComponent(name)).join(",");
     }
-    return valueOf(await this.#send(query ? `${path}?${query}` : path, { headers }, options));
+    return query && `?${query}`;
   }
   async #send(path, init, options) {
-    const { attemptTimeoutMs, json } = this.settings;
+    const { attemptTimeoutMs } = this.settings;
     const { signal } = options;
     const timeoutMs = options.timeoutMs ?? this.settings.timeoutMs;
     const deadlineMs = performance.now() + timeoutMs;
@@ -276,7 +360,7 @@ var Caller = class {
       const limitMs = Math.min(attemptTimeoutMs, deadlineMs - performance.now());
       const result = await attempt(edge + path, { ...init, signal }, limitMs, this.settings);
       if ("body" in result) {
-        return { value: json.parse(result.body) };
+        return result;
       }
       const { problem, retryAfterMs } = result;
       mayHaveApplied = mayAnyCopyApply(problem) || mayHaveApplied && problem.code !== "rejected";
@@ -301,9 +385,12 @@ var Caller = class {
 function homeHeader({ home }) {
   return home === void 0 ? {} : { "Tenure-Home": home };
 }
-function valueOf(ending) {
-  if ("value" in ending) {
-    return ending.value;
+function quorumHeader({ quorum }) {
+  return quorum ? { "Tenure-Read": "quorum" } : {};
+}
+function answerIn(ending) {
+  if ("body" in ending) {
+    return ending;
   }
   throw new RefusedError(ending.problem);
 }
@@ -368,16 +455,31 @@ function strictJson(library) {
   }
   return {
     parse: (text) => library.parse(text),
-    stringify(value) {
+    stringify(given) {
+      const value = withBase64(given);
       checkFor(library, value);
       return library.stringify(value);
     }
   };
 }
+function withBase64(value) {
+  const bytes = asBytes(value);
+  if (bytes !== void 0) {
+    return toBase64(bytes);
+  }
+  if (Array.isArray(value)) {
+    return value.map(withBase64);
+  }
+  return value && Object.getPrototypeOf(value) === Object.prototype ? Object.fromEntries(Object.entries(value).map(([name, it]) => [name, withBase64(it)])) : value;
+}
 var PRIVATE_FIELD = /\bthis\.#[\w$]+(?![\w$(])|\b(_[\w$]+\.set|__privateGet|_classPrivateFieldInitSpec)\(this,/;
 function keepWhole(name, value) {
   if (typeof value === "number") {
     return Number.isFinite(value) ? value : String(value);
+  }
+  const bytes = asBytes(this[name]) ?? asBytes(value);
+  if (bytes !== void 0) {
+    return toBase64(bytes);
   }
   const loss = lossIn(this, name, value);
   if (loss !== void 0) {
@@ -431,7 +533,7 @@ function lossInObject(value) {
     return void 0;
   }
   if (ArrayBuffer.isView(value) || /^((Shared)?ArrayBuffer|Blob|File)$/.test(kind)) {
-    return `binary (${kind}); pass its bytes as a string in base64, which a byte[] takes`;
+    return `binary (${kind}); pass its bytes as a Uint8Array, which a byte[] takes`;
   }
   if (kind !== "Object" || hidesData(value, prototype)) {
     const className = value.constructor?.name || kind;
@@ -489,6 +591,7 @@ function listen(socket, heartbeatMs, patience, signal, onFrame) {
       hangUp(socket);
       resolve(event?.code);
     };
+    socket.binaryType = "arraybuffer";
     socket.onmessage = (message) => {
       silentTicks = 0;
       hasHeard = true;
@@ -757,16 +860,16 @@ var ResumingSubscription = class {
       const openedMs = performance.now();
       const offers = token === void 0 ? [] : [`bearer.${token}`];
       offers.push(...subprotocolsGuarding(this.#path));
-      const protocols = offers.length === 0 ? [] : ["tenure", ...offers];
+      const protocols = ["tenure", ...offers, "tenure.binary"];
       const socket = new Socket(this.#urlAt(edge), protocols);
       const closeCode = await listen(
         socket,
         settings.heartbeatMs,
         this.#patience,
         signal,
-        (text) => {
+        (message) => {
           try {
-            return this.#receive(settings.json.parse(text), socket, edge);
+            return this.#receive(parseFrame(message, settings.json), socket, edge);
           } catch (error) {
             this.#failure = { error };
             this.#stop.abort();
@@ -966,6 +1069,16 @@ var ObjectRef = class {
     const path = `${this.#path}/${segment(method)}`;
     return await this.#caller.read(path, args ?? {}, options ?? {});
   }
+  /**
+   * Sends a request to the object's own HTTP handler, as in `fetch("/files/a.txt")`. It is retried
+   * like a call, and takes effect at most once. Whatever the handler answers is returned.
+   *
+   * @throws {RefusedError} if the handler gave no answer, and the request had no effect
+   * @throws {OutcomeUnknownError} if it may have had
+   */
+  async fetch(path, options = {}) {
+    return this.#caller.fetch(this.#path.replace("/v1/objects/", "/v1/http/"), path, options);
+  }
   /** Delivers the object's events in order, once each, whichever edges or owners fail. */
   subscribe(options) {
     return new ResumingSubscription(this.#caller, this.#path, options);
@@ -977,5 +1090,6 @@ export {
   RefusedError,
   Tenure,
   TenureError,
+  fromBase64,
   newKey
 };

@@ -150,6 +150,11 @@ public final class Lane implements Receiver {
     return context.layout().map().getGeneration();
   }
 
+  /** Whether every node of the cluster knows this format. */
+  public boolean hasFormat(int format) {
+    return context.layout().hasFormat(format);
+  }
+
   /** The generation is not told until the cluster serves, since a restore changes it until then. */
   public Result describeGeneration() {
     if (!context.layout().canServe() || Generations.awaitsRestore(context.layout().map())) {

@@ -285,7 +285,7 @@ public final class Request {
     boolean isResultRead = call.hasOrigin() && !call.getOrigin().hasEnvelope();
     return new Arguments(
         call.getArguments(),
-        call.getFromQuery(),
+        call.getFromQuery() || call.getStringArgumentsCount() > 0,
         this::caller,
         call.getSocket(),
         call.getOrigin().getObject(),

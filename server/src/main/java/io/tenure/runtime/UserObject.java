@@ -13,6 +13,7 @@ import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.fields.GuardedState;
+import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.sql.ObjectSql;
 import java.io.Serializable;
 import java.lang.reflect.Type;

@@ -10,9 +10,12 @@ import java.util.Set;
 
 /** Turns one call into as many attempts as it takes, and says truthfully how it ended. */
 final class Caller {
-  /** The body is null unless the call succeeded, and the problem is null if it did. */
+  /** The answer is null unless the call succeeded, and the problem is null if it did. */
   private record Ending(
-      String body, Problem problem, boolean mayHaveApplied, boolean wasEachAttemptRefused) {}
+      Transport.Answered answer,
+      Problem problem,
+      boolean mayHaveApplied,
+      boolean wasEachAttemptRefused) {}
 
   final Transport transport;
   final EdgeSelector edges;
@@ -26,22 +29,27 @@ final class Caller {
   }
 
   String write(String target, String body, CallOptions options) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .POST(BodyPublishers.ofString(body))
+            .header("Content-Type", "application/json");
+    return write(target, request, options).text();
+  }
+
+  /** Sends the request under one key, so that it takes effect at most once. */
+  Transport.Answered write(String target, HttpRequest.Builder request, CallOptions options) {
     boolean usesClock = options.key() == null && !isClockWrong;
     String key =
         options.key() != null
             ? options.key()
             : usesClock ? IdempotencyKeys.timed() : IdempotencyKeys.random();
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder()
-            .POST(BodyPublishers.ofString(body))
-            .header("Content-Type", "application/json")
-            .header("Idempotency-Key", key);
+    request.setHeader("Idempotency-Key", key);
     if (options.home() != null) {
       request.header("Tenure-Home", options.home());
     }
     Ending ending = send(request, target, options.timeout());
     if (ending.problem == null) {
-      return ending.body;
+      return ending.answer;
     }
     Problem problem = ending.problem.forEveryCopy();
     if (usesClock && blamesTheClock(problem)) {
@@ -59,7 +67,7 @@ final class Caller {
     if (options.home() != null) {
       request.header("Tenure-Home", options.home());
     }
-    return bodyOf(send(request, target, options.timeout()));
+    return answerIn(send(request, target, options.timeout())).text();
   }
 
   /** A key that was made a moment ago is out of date only if this machine's clock is wrong. */
@@ -78,18 +86,22 @@ final class Caller {
     if (!strings.isEmpty()) {
       request.header("Tenure-Strings", strings);
     }
+    return read(target, request, options).text();
+  }
+
+  Transport.Answered read(String target, HttpRequest.Builder request, CallOptions options) {
     if (options.quorum()) {
       request.header("Tenure-Read", "quorum");
     }
-    return bodyOf(send(request, target, options.timeout()));
+    return answerIn(send(request, target, options.timeout()));
   }
 
   /** For a request that has no effect. */
-  private static String bodyOf(Ending ending) {
+  private static Transport.Answered answerIn(Ending ending) {
     if (ending.problem != null) {
       throw new RefusedException(ending.problem);
     }
-    return ending.body;
+    return ending.answer;
   }
 
   private Ending send(HttpRequest.Builder request, String target, Duration timeout) {
@@ -105,8 +117,8 @@ final class Caller {
       URI edge = edges.current();
       request.uri(URI.create(edge + target));
       switch (transport.send(request, deadlineNanos - System.nanoTime())) {
-        case Transport.Answered(String body) -> {
-          return new Ending(body, null, true, false);
+        case Transport.Answered answer -> {
+          return new Ending(answer, null, true, false);
         }
         case Transport.Failed(Problem problem, Duration retryAfter) -> {
           // An edge's "no" covers its own attempt only. A rejection is the result that is stored

@@ -1,7 +1,10 @@
 package io.tenure.client;
 
+import io.tenure.api.WebRequest;
+import io.tenure.api.WebResponse;
 import java.lang.reflect.Type;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -57,6 +60,17 @@ public final class RemoteObject {
   /** Like {@link #read}. */
   public <T> CompletableFuture<T> readAsync(String method, Object arguments, Class<T> resultType) {
     return inBackground(prepareRead(method, Query.of(arguments, Set.of()), resultType));
+  }
+
+  /**
+   * Sends a request to the object's own HTTP handler. It is retried like a call, and takes effect
+   * at most once. Whatever the handler answers is returned, and any other ending is thrown.
+   */
+  public WebResponse request(WebRequest request) {
+    CallOptions keyed =
+        request.header("Idempotency-Key").map(key -> withKey(key).options).orElse(options);
+    return WebExchange.send(
+        caller, path.replaceFirst("^/v1/objects/", "/v1/http/"), request, keyed);
   }
 
   /** Delivers the events from now on: in order, once each, whichever edges or owners fail. */
@@ -127,6 +141,10 @@ public final class RemoteObject {
   /** Encodes the arguments at once, so that the caller is free to change them afterwards. */
   <T> Supplier<T> prepareCall(String method, Object arguments, Type resultType) {
     String target = path + "/" + Encoding.inUrl(method);
+    Optional<RawBody> raw = RawBody.of(arguments);
+    if (raw.isPresent()) {
+      return () -> Encoding.decode(raw.get().send(caller, target, options), resultType);
+    }
     String body = Encoding.asBody(arguments);
     return () -> Encoding.decode(caller.write(target, body, options), resultType);
   }

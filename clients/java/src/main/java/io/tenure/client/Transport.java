@@ -1,5 +1,6 @@
 package io.tenure.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.ConnectException;
@@ -26,7 +27,12 @@ final class Transport {
   /** How one request to one edge ended. */
   sealed interface Attempt {}
 
-  record Answered(String body) implements Attempt {}
+  /** A result, or whatever an object's HTTP handler has answered. */
+  record Answered(HttpResponse<byte[]> response) implements Attempt {
+    String text() {
+      return new String(response.body(), UTF_8);
+    }
+  }
 
   record Failed(Problem problem, Duration retryAfter) implements Attempt {}
 
@@ -57,7 +63,7 @@ final class Transport {
     }
     HttpRequest request = unsigned.build();
     // A request's own time-out would not cover an edge that freezes halfway through the body.
-    var pending = http.sendAsync(request, BodyHandlers.ofString());
+    var pending = http.sendAsync(request, BodyHandlers.ofByteArray());
     String edge = request.uri().getAuthority();
     try {
       return attemptOf(pending.get(Math.min(nanosLeft, attemptTimeout.toNanos()), NANOSECONDS));
@@ -79,13 +85,14 @@ final class Transport {
     }
   }
 
-  private static Attempt attemptOf(HttpResponse<String> response) {
-    if (response.statusCode() == 200) {
-      return new Answered(response.body());
+  private static Attempt attemptOf(HttpResponse<byte[]> response) {
+    if (response.statusCode() == 200
+        || response.headers().firstValue("Tenure-Handled").isPresent()) {
+      return new Answered(response);
     }
     String seconds =
         response.headers().firstValue("Retry-After").filter(s -> s.matches("\\d{1,9}")).orElse("0");
-    Problem problem = Problem.in(response.statusCode(), response.body());
+    Problem problem = Problem.in(response.statusCode(), new String(response.body(), UTF_8));
     return new Failed(problem, Duration.ofSeconds(Long.parseLong(seconds)));
   }
 

@@ -19,6 +19,7 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.http.EncodedResponse.Ending;
 import io.tenure.loop.Fatal;
+import io.tenure.payload.BytesJson;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicReference;
@@ -189,7 +190,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   void answer(Result result) {
     ByteString value = result.value();
-    if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
+    if (result.code() == Code.OK && BytesJson.isBytes(value)) {
+      answer(result, Responses.linesOf(result), BytesJson.unmarked(value));
+    } else if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
       respond(Responses.of(result));
     } else {
       sendLarge(result, Responses.headOf(result), value);

@@ -88,7 +88,7 @@ final class Responses {
     return linesOf(result).substring(FIRST_LINES.get(result.code()).length());
   }
 
-  private static String linesOf(Result result) {
+  static String linesOf(Result result) {
     String lines = FIRST_LINES.get(result.code());
     return result.owner().isEmpty()
         ? lines

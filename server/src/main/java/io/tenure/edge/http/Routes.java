@@ -23,6 +23,7 @@ import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.Formats;
 import io.tenure.yjs.Yjs;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -286,19 +287,38 @@ final class Routes {
     allow(request, POST, GET, HEAD);
     boolean isPost = request.method().equals(POST);
     String key = Inputs.key(headers.get(KEY));
+    String bodyName = isPost ? headers.get(RawBytes.BODY) : null;
+    if (bodyName != null && !edge.hasFormat(Formats.THIRD)) {
+      throw Refusal.badRequest(
+          "Tenure-Body works only once every node runs release 0.3.0 or later");
+    }
     var invocation =
         new Invocation(
             object,
             Inputs.method(Inputs.decode(segments[2])),
-            isPost ? bodyOf(request) : Inputs.argumentsIn(query),
+            isPost ? argumentsOfPost(request, query, bodyName) : Inputs.argumentsIn(query),
             !isPost,
             isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)),
             caller,
             spanFor(headers, edge.tracing()),
-            isPost ? List.of() : Inputs.strings(headers.get(STRINGS)));
-    edge.call(client.share, invocation, client.expectAnswer());
+            Inputs.strings(isPost ? stringsOfPost(headers, bodyName) : headers.get(STRINGS)));
+    edge.call(client.share, invocation, RawBytes.expectAnswer(headers, client));
+  }
+
+  private static ByteString argumentsOfPost(FullHttpRequest request, String query, String bodyName)
+      throws Refusal {
+    return bodyName == null
+        ? bodyOf(request)
+        : RawBytes.arguments(query, Inputs.decode(bodyName), bodyOf(request));
+  }
+
+  /** Naming a string tells the host that a POST's arguments are to be read as a query's. */
+  private static String stringsOfPost(HttpHeaders headers, String bodyName) {
+    return bodyName == null || !headers.contains(STRINGS)
+        ? bodyName
+        : bodyName + "," + headers.get(STRINGS);
   }
 
   static String clientsObject(String rawType, String rawName) throws Refusal {

@@ -58,10 +58,9 @@ public final class AlarmTimers {
 
   void heard(WakeUp wakeUp) {
     if (wakeUp.getAllowsTimers()) {
-      long nowNanos = loop.nanoTime();
       leaders
-          .computeIfAbsent(wakeUp.getShard(), _ -> new LeaderClock(wakeUp.getNowMillis(), nowNanos))
-          .heard(wakeUp.getNowMillis(), nowNanos);
+          .computeIfAbsent(wakeUp.getShard(), _ -> new LeaderClock())
+          .heard(wakeUp.getNowMillis(), loop.nanoTime());
     }
   }
 

@@ -233,6 +233,8 @@ final class UserParameter {
       return SCALARS.get(type);
     } else if (Number.class.isAssignableFrom(type)) {
       return "a number";
+    } else if (type == byte[].class) {
+      return "bytes, as a string in base64";
     } else if (type.isArray() || Iterable.class.isAssignableFrom(type)) {
       return "an array";
     } else if (Map.class.isAssignableFrom(type)) {

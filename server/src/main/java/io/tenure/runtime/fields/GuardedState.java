@@ -293,7 +293,8 @@ public final class GuardedState implements TurnState {
 
   private void admitWrite(int bytes) {
     if (!writable) {
-      throw remember(new Violation("a constructor or a @ReadOnly method may not write or emit"));
+      throw remember(
+          new Violation("a GET, a constructor or a @ReadOnly method may not write or emit"));
     }
     hasWritten = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;

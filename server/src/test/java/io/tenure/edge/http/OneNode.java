@@ -73,6 +73,8 @@ final class OneNode implements NodeControls {
           Chat.class,
           Board.class,
           Club.class,
+          Depot.class,
+          Depot.Letterbox.class,
           FailedAdmissionTest.Porter.class,
           StringsHeaderTest.Mirror.class);
 

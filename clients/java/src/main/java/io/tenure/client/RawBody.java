@@ -1,0 +1,41 @@
+package io.tenure.client;
+
+import java.net.http.HttpRequest;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A call with an argument of so many bytes that their base64 would not fit into a request. They are
+ * sent as the body, and the other arguments in the query.
+ */
+record RawBody(String name, HttpRequest.BodyPublisher bytes, Query others) {
+  private static final int MOST_BYTES_IN_JSON = 760 << 10;
+
+  static Optional<RawBody> of(Object arguments) {
+    if (arguments instanceof Map<?, ?> all) {
+      for (Map.Entry<?, ?> it : all.entrySet()) {
+        if (it.getValue() instanceof byte[] bytes && bytes.length > MOST_BYTES_IN_JSON) {
+          Map<?, ?> others = new LinkedHashMap<>(all);
+          others.remove(it.getKey());
+          var body = HttpRequest.BodyPublishers.ofByteArray(bytes.clone());
+          return Optional.of(new RawBody(it.getKey().toString(), body, Query.of(others, Set.of())));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  String send(Caller caller, String path, CallOptions options) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .POST(bytes)
+            .header("Content-Type", "application/octet-stream")
+            .header("Tenure-Body", Encoding.inUrl(name));
+    if (!others.strings().isEmpty()) {
+      request.header("Tenure-Strings", others.strings());
+    }
+    return caller.write(path + others.text(), request, options).text();
+  }
+}

@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fromBase64, Tenure } from "tenure-client";
+import { hangUp, ok, scriptedEdge } from "./scripted-edge.js";
+
+const wider = new Uint8Array([9, 1, 2, 255, 9]);
+
+for (const json of [undefined, JSON]) {
+  test(`bytes of every kind go as base64, with ${json ? "another" : "the usual"} library`, async (t) => {
+    const edge = await scriptedEdge(t, ok({ member: "AQL/" }));
+    const all = [
+      wider.subarray(1, 4),
+      wider.slice(1, 4).buffer,
+      new DataView(wider.buffer, 1, 3),
+      Buffer.from([1, 2, 255]),
+    ];
+
+    const result = await new Tenure({ edges: edge.url, json })
+      .object("a", "b")
+      .call("put", { all });
+
+    assert.deepEqual(JSON.parse(edge.requests[0].body).all, Array(4).fill("AQL/"));
+    assert.deepEqual(fromBase64(result.member), wider.slice(1, 4));
+  });
+}
+
+test("a fetch is retried under one key, until the handler answers with whatever status", async (t) => {
+  const handled = (response) => response.writeHead(503, { "Tenure-Handled": "true" }).end("own");
+  const edge = await scriptedEdge(t, hangUp, handled);
+  const init = {
+    method: "PUT",
+    body: new URLSearchParams("a=1"),
+    headers: { "Idempotency-Key": "k" },
+  };
+
+  const response = await new Tenure({ edges: edge.url }).object("a", "b").fetch("/c d?e", init);
+
+  assert.deepEqual([response.status, await response.text()], [503, "own"]);
+  assert.deepEqual(
+    edge.requests.map(({ method, url, body, key }) => [method, url, body, key]),
+    Array(2).fill(["PUT", "/v1/http/a/b/c%20d?e", "a=1", "k"]),
+  );
+});
+
+test("a fetch cannot lead out of its object", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+  const object = new Tenure({ edges: edge.url }).object("a", "b");
+
+  for (const path of ["/../other/", "/%2e%2e/other/", "other"]) {
+    await assert.rejects(object.fetch(path), RangeError);
+  }
+  assert.deepEqual(edge.requests, []);
+});

@@ -1,0 +1,91 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.api.Alarm;
+import io.tenure.api.DurableMap;
+import io.tenure.api.DurableObject;
+import io.tenure.api.ReadOnly;
+import io.tenure.wire.WakeUp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class AlarmTimersTest {
+  private static final String GAME = "game/x";
+  private static final int TICK_MILLIS = 50;
+
+  /**
+   * Here the shard's leader is in the farthest region, so its readings are 75 ms old on arrival.
+   */
+  private static final int LATEST_MILLIS = 75 + TICK_MILLIS;
+
+  private final Workbench bench = new Workbench(1, Game.class);
+
+  /** It notes how late each tick was, by the true time. */
+  public static final class Game extends DurableObject {
+    private final DurableMap<Long> lateMillis = map("late", Long.class);
+
+    public void start() {
+      setAlarm("tick", now().plusMillis(TICK_MILLIS));
+    }
+
+    @Override
+    protected void onAlarm(Alarm alarm) {
+      lateMillis.put(
+          "%06d".formatted(emit("tick")), Duration.between(alarm.time(), now()).toMillis());
+      setAlarm("tick", alarm.time().plusMillis(TICK_MILLIS));
+    }
+
+    @ReadOnly
+    public List<Long> lateMillis() {
+      return List.copyOf(lateMillis.all().values());
+    }
+  }
+
+  @Test
+  void commitsTakeLongerThanATick_theTicksArePunctual_andTheShardSeldomWakesTheObject() {
+    start();
+    List<Object> messages = new ArrayList<>();
+    bench.cluster.network.tap = messages::add;
+    bench.world.runFor(120_000);
+
+    assertThat(lateMillis().stream().skip(20))
+        .hasSizeGreaterThan(2400)
+        .allMatch(it -> it >= 0 && it < LATEST_MILLIS);
+    assertThat(messages).filteredOn(WakeUp.class::isInstance).hasSizeLessThan(250);
+  }
+
+  @Test
+  void ownerCrashes_theNextMakesUpTheTicks_andIsPunctualAgain() {
+    start();
+    bench.restartHosts();
+    bench.world.runFor(15_000);
+
+    List<Long> late = lateMillis();
+    assertThat(late).hasSizeBetween(400, 415);
+    assertThat(late.reversed().subList(0, 50)).allMatch(it -> it >= 0 && it < LATEST_MILLIS);
+  }
+
+  @Test
+  void hostsClockJumpsAhead_noTickComesEarly() {
+    start();
+    bench.cluster.hosts.forEach(host -> host.setWallError(1500));
+    bench.world.runFor(10_000);
+
+    assertThat(lateMillis()).hasSizeGreaterThan(230).allMatch(it -> it >= 0);
+  }
+
+  private void start() {
+    bench.home = "c";
+    bench.call(GAME, "start", Map.of());
+    bench.world.runFor(2000);
+  }
+
+  private List<Long> lateMillis() {
+    return bench.call(GAME, "lateMillis", Map.of()).valueStream().map(JsonNode::asLong).toList();
+  }
+}
