@@ -1,5 +1,6 @@
 package io.tenure.host.alarms;
 
+import io.tenure.host.HostContext;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
@@ -59,8 +60,8 @@ public final class AlarmTimers {
   void heard(WakeUp wakeUp) {
     if (wakeUp.getAllowsTimers()) {
       leaders
-          .computeIfAbsent(wakeUp.getShard(), _ -> new LeaderClock())
-          .heard(wakeUp.getNowMillis(), loop.nanoTime());
+          .computeIfAbsent(wakeUp.getShard(), _ -> new LeaderClock(loop))
+          .heard(wakeUp.getNowMillis());
     }
   }
 
@@ -91,7 +92,7 @@ public final class AlarmTimers {
     }
     Timer before = timers.get(activation);
     var timer = new Timer(activation, leader, dueMillis);
-    if (leader.isKnownAt(loop.nanoTime()) && timer.isSoon()) {
+    if (timer.isSoon()) {
       timers.put(activation, timer);
       timer.start(before != null && before.hasRung ? LEAST_GAP_NANOS : 0);
     } else if (before != null && !before.hasRung) {
@@ -112,24 +113,26 @@ public final class AlarmTimers {
     }
 
     long nowMillis() {
-      return Math.min(leader.millisAt(loop.nanoTime()), loop.wallMillis());
+      return leader.nowMillis();
     }
 
     boolean isSoon() {
-      return dueMillis - HORIZON_MILLIS <= nowMillis();
+      long nowMillis = nowMillis();
+      return nowMillis != 0 && dueMillis <= nowMillis + HORIZON_MILLIS;
     }
 
     void start(long leastNanos) {
-      loop.after(
-          Math.max(leastNanos, MILLISECONDS.toNanos(dueMillis - nowMillis())), this::expired);
+      long leftMillis = Math.clamp(dueMillis - nowMillis(), 0, HORIZON_MILLIS);
+      loop.after(Math.max(leastNanos, MILLISECONDS.toNanos(leftMillis)), this::expired);
     }
 
     private void expired() {
       if (!equals(timers.get(activation))) {
         return;
       }
-      boolean hasRoom = openTurns < MOST_OPEN_TURNS && !activation.tenancy.shared.isFull();
-      if (activation.isClosed() || activation.isRetiring() || !hasRoom || !isSoon()) {
+      HostContext host = activation.tenancy.shared;
+      boolean mayRing = openTurns < MOST_OPEN_TURNS && !host.isFull() && !host.holdsSavedWork();
+      if (activation.isClosed() || activation.isRetiring() || !mayRing || !isSoon()) {
         timers.remove(activation);
       } else if (nowMillis() < dueMillis) {
         start(0);

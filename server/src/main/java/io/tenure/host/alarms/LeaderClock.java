@@ -1,44 +1,54 @@
 package io.tenure.host.alarms;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
-import java.time.Duration;
+import io.tenure.loop.Loop;
 import java.util.ArrayDeque;
 
 /**
- * The least that the wall clock of a shard's leader shows by now, going by the readings in its
- * wake-ups. Each reading is behind by its time on the way, so the best of the last few counts.
+ * The time that both this host's wall clock and that of a shard's leader have reached.
+ *
+ * <p>Each wake-up has a reading of the leader's clock, which shows how far this host's is ahead at
+ * most. A reading is behind by its time on the way, so the best of the last few counts. It holds only
+ * until this host's clock jumps, which shows against the monotonic clock.
  */
 final class LeaderClock {
   private static final int READINGS = 8;
+  private static final long LONGEST_TRUST_MILLIS = 30_000;
 
-  /** A reading that is so far behind the others shows that the clock has been set back. */
-  private static final long SET_BACK_MILLIS = 1_000;
+  /** Each of two readings is rounded, and the two clocks' rates may differ by one part in 32. */
+  private static final long ROUNDING_MILLIS = 2;
 
-  private static final long LONGEST_TRUST_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final int DRIFT_DIVISOR = 32;
 
-  private record Reading(long millis, long heardNanos) {}
+  private record Reading(long leaderMillis, long wallMillis, long heardNanos) {}
 
+  private final Loop loop;
   private final ArrayDeque<Reading> readings = new ArrayDeque<>(READINGS);
 
-  void heard(long millis, long nowNanos) {
-    if (!isKnownAt(nowNanos) || millisAt(nowNanos) - millis > SET_BACK_MILLIS) {
-      readings.clear();
-    } else if (readings.size() == READINGS) {
+  LeaderClock(Loop loop) {
+    this.loop = loop;
+  }
+
+  void heard(long leaderMillis) {
+    if (readings.size() == READINGS) {
       readings.remove();
     }
-    readings.add(new Reading(millis, nowNanos));
+    readings.add(new Reading(leaderMillis, loop.wallMillis(), loop.nanoTime()));
   }
 
-  boolean isKnownAt(long nowNanos) {
-    return !readings.isEmpty() && nowNanos - readings.getLast().heardNanos < LONGEST_TRUST_NANOS;
-  }
-
-  long millisAt(long nowNanos) {
+  /** It is 0 if no reading holds any more, and no alarm is due at that time. */
+  long nowMillis() {
+    long wallMillis = loop.wallMillis();
+    long nowNanos = loop.nanoTime();
     long best = 0;
     for (Reading reading : readings) {
-      best = Math.max(best, reading.millis + NANOSECONDS.toMillis(nowNanos - reading.heardNanos));
+      long ageMillis = NANOSECONDS.toMillis(nowNanos - reading.heardNanos);
+      long wallAgeMillis = wallMillis - reading.wallMillis;
+      if (ageMillis < LONGEST_TRUST_MILLIS
+          && wallAgeMillis - ageMillis <= ROUNDING_MILLIS + ageMillis / DRIFT_DIVISOR) {
+        best = Math.max(best, reading.leaderMillis + Math.min(ageMillis, wallAgeMillis));
+      }
     }
-    return best;
+    return Math.min(best, wallMillis);
   }
 }

@@ -25,6 +25,7 @@ public final class GuardedState implements TurnState {
   private final Thread thread = Thread.currentThread();
   private final TurnState state;
   private boolean writable;
+  private String whoMayNotWrite = "a constructor or a @ReadOnly method";
   private boolean hasWritten;
   private long writtenBytes;
   private long writtenBytesAtDeletion;
@@ -68,6 +69,11 @@ public final class GuardedState implements TurnState {
   @Override
   public Error demandUpkeep(Consumer<TurnState> work) {
     return remember(state.demandUpkeep(work));
+  }
+
+  /** For an HTTP handler, whose author has marked nothing as read-only. */
+  public void noteGet() {
+    whoMayNotWrite = "the turn of a GET";
   }
 
   public void allowWrites() {
@@ -294,7 +300,7 @@ public final class GuardedState implements TurnState {
   private void admitWrite(int bytes) {
     if (!writable) {
       throw remember(
-          new Violation("a GET, a constructor or a @ReadOnly method may not write or emit"));
+          new Violation(whoMayNotWrite + " may not write or emit"));
     }
     hasWritten = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
