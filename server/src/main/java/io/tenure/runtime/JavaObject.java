@@ -1,8 +1,8 @@
 package io.tenure.runtime;
 
-import io.tenure.payload.WebCalls;
 import io.tenure.api.Effect;
 import io.tenure.api.spi.ObjectContext;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.JarLoader;

@@ -54,7 +54,10 @@ class AlarmTimersTest {
     bench.world.runFor(120_000);
 
     // The simulated log loses an entry now and then, and the owner's lease may lapse for a moment.
-    assertThat(lateMillis()).hasSizeGreaterThan(2400).filteredOn(it -> it >= LATEST_MILLIS).hasSizeLessThan(120);
+    assertThat(lateMillis())
+        .hasSizeGreaterThan(2400)
+        .filteredOn(it -> it >= LATEST_MILLIS)
+        .hasSizeLessThan(120);
     assertThat(messages).filteredOn(WakeUp.class::isInstance).hasSizeLessThan(250);
   }
 

@@ -20,9 +20,11 @@ final class WebResponses {
    * its requests count as a foreign page's. A handler's own policy can only add to this.
    */
   private static final String OWN_LINES =
-      "content-security-policy: sandbox allow-scripts allow-forms allow-modals allow-popups allow-downloads\r\n"
-          + "x-content-type-options: nosniff\r\n"
-          + "Tenure-Handled: true\r\n";
+      """
+      content-security-policy: sandbox allow-scripts allow-forms allow-modals allow-popups allow-downloads\r
+      x-content-type-options: nosniff\r
+      Tenure-Handled: true\r
+      """;
 
   private static final ByteString MALFORMED =
       ByteString.copyFromUtf8("the object's response is malformed");

@@ -1,10 +1,10 @@
 package io.tenure.host.alarms;
 
-import io.tenure.host.HostContext;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
+import io.tenure.host.HostContext;
 import io.tenure.host.Request;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Work;

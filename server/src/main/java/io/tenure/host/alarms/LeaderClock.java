@@ -1,6 +1,7 @@
 package io.tenure.host.alarms;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tenure.loop.Loop;
 import java.util.ArrayDeque;
 
@@ -8,8 +9,8 @@ import java.util.ArrayDeque;
  * The time that both this host's wall clock and that of a shard's leader have reached.
  *
  * <p>Each wake-up has a reading of the leader's clock, which shows how far this host's is ahead at
- * most. A reading is behind by its time on the way, so the best of the last few counts. It holds only
- * until this host's clock jumps, which shows against the monotonic clock.
+ * most. A reading is behind by its time on the way, so the best of the last few counts. It holds
+ * only until this host's clock jumps, which shows against the monotonic clock.
  */
 final class LeaderClock {
   private static final int READINGS = 8;

@@ -299,8 +299,7 @@ public final class GuardedState implements TurnState {
 
   private void admitWrite(int bytes) {
     if (!writable) {
-      throw remember(
-          new Violation(whoMayNotWrite + " may not write or emit"));
+      throw remember(new Violation(whoMayNotWrite + " may not write or emit"));
     }
     hasWritten = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
