@@ -1,9 +1,9 @@
 package io.tenure;
 
-import com.tngtech.archunit.base.DescribedPredicate;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -109,7 +109,9 @@ class ArchitectureTest {
         .accessTargetWhere(
             DescribedPredicate.describe(
                 "it is any member of System but arraycopy",
-                access -> access.getTargetOwner().isEquivalentTo(System.class) && !access.getName().equals("arraycopy")))
+                access ->
+                    access.getTargetOwner().isEquivalentTo(System.class)
+                        && !access.getName().equals("arraycopy")))
         .check(SERVER);
   }
 

@@ -1,6 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.wire.Answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.DurableMap;
@@ -9,6 +8,7 @@ import io.tenure.api.ReadOnly;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.testkit.Keys;
+import io.tenure.wire.Answer;
 import io.tenure.wire.Call;
 import io.tenure.wire.Question;
 import java.time.Instant;

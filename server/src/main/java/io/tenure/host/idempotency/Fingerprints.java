@@ -31,13 +31,19 @@ public final class Fingerprints {
     INSTANCE;
 
     @Override
-    public long of(String text) { return Hashes.of(text); }
+    public long of(String text) {
+      return Hashes.of(text);
+    }
 
     @Override
-    public long ofAscii(byte[] text, int start, int end) { return Hashes.ofAscii(text, start, end); }
+    public long ofAscii(byte[] text, int start, int end) {
+      return Hashes.ofAscii(text, start, end);
+    }
 
     @Override
-    public long mix(long value) { return Hashes.mix(value); }
+    public long mix(long value) {
+      return Hashes.mix(value);
+    }
   }
 
   private Fingerprints() {}

@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
-import io.tenure.runtime.values.JsonTexts;
 import io.tenure.runtime.values.ByteSpan;
-
+import io.tenure.runtime.values.JsonTexts;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Set;

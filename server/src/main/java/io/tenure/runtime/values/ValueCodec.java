@@ -3,7 +3,6 @@ package io.tenure.runtime.values;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.runtime.Limits;
-
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.OptionalLong;

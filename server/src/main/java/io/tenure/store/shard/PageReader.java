@@ -1,12 +1,12 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.StateKeys;
-import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
+import io.tenure.wire.StateKeys;
+import java.util.Comparator;
 import java.util.function.Predicate;
 
 /**
@@ -21,7 +21,8 @@ record PageReader(Contents contents, StateRows state) {
   private static final int MOST_COUNTED_BYTES = 16 << 20;
   private static final ByteString ZERO = ByteString.copyFrom(new byte[1]);
 
-  private static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+  private static final Comparator<ByteString> ORDER =
+      ByteString.unsignedLexicographicalComparator();
 
   Page read(String object, Lease lease, Load load) {
     if (load.getOnlyCounts()) {
@@ -32,7 +33,8 @@ record PageReader(Contents contents, StateRows state) {
   }
 
   /**
-   * The page of an absent key reaches up to the next entry. So keys that lie in one gap take one scan between them, and one range in the host's cache.
+   * The page of an absent key reaches up to the next entry. So keys that lie in one gap take one
+   * scan between them, and one range in the host's cache.
    */
   private Page withFurtherKeys(Page first, String object, Lease lease, Load load) {
     Page.Builder page = first.toBuilder();
