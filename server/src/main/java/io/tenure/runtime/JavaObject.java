@@ -13,25 +13,25 @@ import java.util.ArrayDeque;
 
 /** An object whose code is a class in this JVM. */
 final class JavaObject extends UserObject {
-  private final UserType type;
+  
 
   /** Null until a turn has constructed it. */
   private Object target;
 
   JavaObject(UserType type, String object) {
     super(type, object);
-    this.type = type;
+    
   }
 
   @Override
   public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
-    UserMethod method = type.method(methodName);
+    UserMethod method = type().method(methodName);
     var guarded = new GuardedState(turnState);
     Thread thread = Thread.currentThread();
     ClassLoader hostLoader = thread.getContextClassLoader();
     Throwable thrown = null;
     try {
-      thread.setContextClassLoader(type.loader());
+      thread.setContextClassLoader(type().loader());
       Object[] values =
           arguments.report() == null
               ? method.bind(arguments)
@@ -55,14 +55,14 @@ final class JavaObject extends UserObject {
     } finally {
       endRun();
       thread.setContextClassLoader(hostLoader);
-      if (type.loader() instanceof JarLoader loader && loader.isRetired()) {
+      if (type().loader() instanceof JarLoader loader && loader.isRetired()) {
         // It may have put its classes back into the caches that the reload cleared.
         Application.forgetOldClasses();
       }
     }
     // Its plain fields may remember writes that are now rolled back.
     target = null;
-    if (type.loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
+    if (type().loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
       return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
     }
     return failedRun(method.failures(), arguments, guarded, thrown);
@@ -71,7 +71,7 @@ final class JavaObject extends UserObject {
   private Object argumentFor(Report report) {
     return switch (report.item()) {
       case Outgoing.Message message -> Invocations.undelivered(message, report.answer());
-      case Outgoing.Effect effect -> type.effects().resultOf(effect, report.answer());
+      case Outgoing.Effect effect -> type().effects().resultOf(effect, report.answer());
     };
   }
 
@@ -81,7 +81,7 @@ final class JavaObject extends UserObject {
     offer.add(this);
     beginConstruction();
     try {
-      target = ScopedValue.where(OFFERED, offer::poll).call(type::construct);
+      target = ScopedValue.where(OFFERED, offer::poll).call(type()::construct);
     } finally {
       guarded.setConstructing(false);
     }
@@ -89,8 +89,12 @@ final class JavaObject extends UserObject {
 
   @Override
   public String startEffect(Effect effect) {
-    Outgoing.Effect stored = type.effects().store(state().callJournal().nextEffectKey(), effect);
+    Outgoing.Effect stored = type().effects().store(state().callJournal().nextEffectKey(), effect);
     state().post(stored);
     return stored.key();
   }
+
+private UserType type() {
+ return (UserType) services();
+ }
 }

@@ -37,8 +37,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   /** Null between turns. */
   private GuardedState state;
 
-  /** The running turn's, and null between turns. */
-  private Arguments running;
+  
 
   /** Null until the object asks for it. */
   private ObjectSql sql;
@@ -48,10 +47,14 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
     this.object = object;
   }
 
-  /** Begins a run of a turn, which may not write yet. {@link #endRun} must follow. */
+  protected final TypeServices services() {
+ return type;
+ }
+
+ /** Begins a run of a turn, which may not write yet. {@link #endRun} must follow. */
   protected final void beginRun(GuardedState guarded, Arguments arguments) {
     state = guarded;
-    running = arguments;
+    guarded.setArguments(arguments);
   }
 
   protected final void beginConstruction() {
@@ -71,7 +74,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   protected final void endRun() {
     dropUnsavedSql();
     state = null;
-    running = null;
+    
   }
 
   /** The outcome of a run that has a fault, or whose code has thrown. */
@@ -166,13 +169,13 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   @Override
   public Optional<Caller> caller() {
     requireMethod("ask for the caller, since later calls have others");
-    return running.caller().get();
+    return state.arguments().caller().get();
   }
 
   @Override
   public Optional<String> callingObject() {
     requireMethod("ask for the caller, since later calls have others");
-    return Optional.of(running.callingObject()).filter(name -> !name.isEmpty());
+    return Optional.of(state.arguments().callingObject()).filter(name -> !name.isEmpty());
   }
 
   private void requireMethod(String action) {
@@ -213,8 +216,8 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   public boolean cancelEffect(String key) {
     GuardedState current = state();
     boolean isBeingReported =
-        running.report() != null
-            && running.report().item() instanceof Outgoing.Effect effect
+        state.arguments().report() != null
+            && state.arguments().report().item() instanceof Outgoing.Effect effect
             && effect.key().equals(key);
     return !isBeingReported && current.cancelEffect(key);
   }
@@ -259,7 +262,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
       throw new Violation(
           "a constructor or a @ReadOnly method may serve many sockets, and so may not ask which");
     }
-    long socket = running.socket();
+    long socket = state.arguments().socket();
     return socket == 0 ? Optional.empty() : Optional.of(HexFormat.of().toHexDigits(socket));
   }
 

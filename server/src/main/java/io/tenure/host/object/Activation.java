@@ -49,7 +49,8 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   Activation nextInSlot;
 
-  private List<Subscriptions.Id> subscribers = List.of();
+  /** To store anything in it, use {@link #attach}. */
+  private Attachments attached = Attachments.NONE;
 
   /** Null until the claim has been granted. */
   private LiveObject live;
@@ -57,29 +58,18 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   /** Null while there is nothing to run. */
   private TurnRunner runner;
 
-  /** Null until presence is of use to somebody. */
-  private HostPresence hostPresence;
-
-  /** Null while its outbox is empty. */
-  private OutboxDispatcher outbox;
-
   /** The type as one jar has it, from its first use here to the release. Null until then. */
   private ObjectType type;
 
   /** The latest version of the host's code that is known to have that very type for this object. */
   private CodeVersion version;
 
-  /** Each is null until the object has been a transaction's callee, or its root. */
-  private Participant participant;
-
-  private Decisions decisions;
-
   private boolean hasWonClaim;
   private boolean called;
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
-  private long lastCalledNanos;
+  
   private int longestPauseMillis;
   private int chargedBytes;
 
@@ -92,7 +82,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     this.hash = tenancy.activations.hashOf(object);
     this.claimedNanos = tenancy.nanoTime();
     this.lastUsedNanos = claimedNanos;
-    this.lastCalledNanos = claimedNanos;
+    
     account();
   }
 
@@ -125,6 +115,13 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return runner != null && runner.isBusy();
   }
 
+  private Attachments attach() {
+    if (attached.equals(Attachments.NONE)) {
+      attached = new Attachments();
+    }
+    return attached;
+  }
+
   private TurnRunner runner() {
     if (runner == null) {
       runner = new TurnRunner(this, live);
@@ -134,18 +131,18 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public boolean isInUse() {
-    return outbox != null
+    return attached.outbox != null
         || !canSpareLease()
-        || (decisions != null && decisions.awaitsConfirmations());
+        || (attached.decisions != null && attached.decisions.awaitsConfirmations());
   }
 
   /** Whether a host that is short of memory may let it go. */
   public boolean canSpareLease() {
     return !(hasCalls()
         || isLocked()
-        || !subscribers.isEmpty()
-        || (outbox != null && !outbox.onlyWaitsForReceivers())
-        || (hostPresence != null && hostPresence.isAwaited()));
+        || !attached.subscribers.isEmpty()
+        || (attached.outbox != null && !attached.outbox.onlyWaitsForReceivers())
+        || (attached.presence != null && attached.presence.isAwaited()));
   }
 
   public boolean isClosed() {
@@ -157,21 +154,21 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public HostPresence audience() {
-    hostPresence = hostPresence != null ? hostPresence : new HostPresence(this, null);
-    return hostPresence;
+    attach().presence = attached.presence != null ? attached.presence : new HostPresence(this, null);
+    return attached.presence;
   }
 
   public OutboxDispatcher outbox() {
-    outbox = outbox != null ? outbox : new OutboxDispatcher(this);
-    return outbox;
+    attach().outbox = attached.outbox != null ? attached.outbox : new OutboxDispatcher(this);
+    return attached.outbox;
   }
 
   boolean isOutboxAtStandstill() {
-    return outbox != null && outbox.isAtStandstill();
+    return attached.outbox != null && attached.outbox.isAtStandstill();
   }
 
   public void outboxEmptied() {
-    outbox = null;
+    attach().outbox = null;
     rest();
   }
 
@@ -219,21 +216,21 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public Participant participant() {
-    participant = participant != null ? participant : new Participant(this);
-    return participant;
+    attach().participant = attached.participant != null ? attached.participant : new Participant(this);
+    return attached.participant;
   }
 
   public Decisions decisions() {
-    decisions = decisions != null ? decisions : new Decisions(this);
-    return decisions;
+    attach().decisions = attached.decisions != null ? attached.decisions : new Decisions(this);
+    return attached.decisions;
   }
 
   boolean isLocked() {
-    return participant != null && participant.isLocked();
+    return attached.participant != null && attached.participant.isLocked();
   }
 
   boolean isPrepared() {
-    return participant != null && participant.isPrepared();
+    return attached.participant != null && attached.participant.isPrepared();
   }
 
   /** An id that this object has never used, under any owner. */
@@ -274,8 +271,8 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   void committing(Request request, Commit commit, long batch) {
     tenancy.shared.messaging().alarmTimers.committing(this, commit);
-    if (outbox != null) {
-      outbox.committing(commit);
+    if (attached.outbox != null) {
+      attached.outbox.committing(commit);
     }
     if (runner != null && runner.savedState != null) {
       runner.savedState.committing(request, commit, batch);
@@ -296,7 +293,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   /** When an edge last reached it. Having subscribers counts as use, but does not count here. */
   public long lastCalledNanos() {
-    return lastCalledNanos;
+    return lastUsedNanos - attached.usedSinceCallNanos;
   }
 
   /**
@@ -323,8 +320,11 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return tenancy.nanoTime() - claimedNanos < LONGEST_WARM_UP_NANOS;
   }
 
+  /** For any use but an edge's call. */
   public void markUsed() {
-    lastUsedNanos = tenancy.nanoTime();
+    long nowNanos = tenancy.nanoTime();
+    attach().usedSinceCallNanos += nowNanos - lastUsedNanos;
+    lastUsedNanos = nowNanos;
   }
 
   public boolean hasIdledTooLong(long nowNanos) {
@@ -341,13 +341,15 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
     called = true;
     long beforeNanos = lastUsedNanos;
-    markUsed();
-    lastCalledNanos = lastUsedNanos;
+    lastUsedNanos = tenancy.nanoTime();
+    if (attached.usedSinceCallNanos != 0) {
+      attach().usedSinceCallNanos = 0;
+    }
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
     if (type().hasPresenceHook()) {
-      hostPresence =
-          hostPresence != null ? hostPresence : new HostPresence(this, new PresenceHook(this));
-      hostPresence.tellObject();
+      attach().presence =
+          attached.presence != null ? attached.presence : new HostPresence(this, new PresenceHook(this));
+      attached.presence.tellObject();
     }
     enqueue(request);
   }
@@ -387,7 +389,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
     runner().granted(live);
     if (grant.getLease().getOutboxMillis() != 0) {
-      outbox = new OutboxDispatcher(this);
+      attach().outbox = new OutboxDispatcher(this);
     }
     advance();
   }
@@ -416,12 +418,12 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   public void close(Reply refusal) {
     closed = true;
     discardInstance();
-    if (outbox != null) {
-      outbox.close();
-      outbox = null;
+    if (attached.outbox != null) {
+      attached.outbox.close();
+      attach().outbox = null;
     }
     refuseWaiting(refusal);
-    subscribers.forEach(tenancy.shared.subscriptions()::end);
+    attached.subscribers.forEach(tenancy.shared.subscriptions()::end);
     leaveLine();
     dropRunnerIfSpent();
     account();
@@ -435,9 +437,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
 
   private void account() {
     int bytes = closed ? 0 : OVERHEAD_BYTES + object.length() + (isGranted() ? live.bytes() : 0);
-    bytes += outbox == null ? 0 : outbox.bytes();
+    bytes += attached.outbox == null ? 0 : attached.outbox.bytes();
     bytes += closed || runner == null || runner.savedState == null ? 0 : runner.savedState.bytes();
-    bytes += participant == null ? 0 : participant.bytes();
+    bytes += attached.participant == null ? 0 : attached.participant.bytes();
     tenancy.shared.memory().charge(bytes - chargedBytes);
     chargedBytes = bytes;
   }
@@ -477,7 +479,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   List<Subscriptions.Id> subscribers() {
-    return subscribers;
+    return attached.subscribers;
   }
 
   public void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
@@ -485,14 +487,14 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public void subscribed(Subscriptions.Id id) {
-    subscribers = Stream.concat(subscribers.stream(), Stream.of(id)).toList();
+    attach().subscribers = Stream.concat(attached.subscribers.stream(), Stream.of(id)).toList();
   }
 
   public void unsubscribed(Subscriptions.Id id) {
-    if (hostPresence != null) {
-      hostPresence.unsubscribed(id);
+    if (attached.presence != null) {
+      attached.presence.unsubscribed(id);
     }
-    subscribers = subscribers.stream().filter(other -> !other.equals(id)).toList();
+    attach().subscribers = attached.subscribers.stream().filter(other -> !other.equals(id)).toList();
     rest();
   }
 

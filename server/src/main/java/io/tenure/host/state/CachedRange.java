@@ -35,7 +35,7 @@ public final class CachedRange {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final byte[] NO_ROWS = {};
-  private static final long[] NO_SLOTS = {};
+  private static final int[] NO_SLOTS = {};
   private static final byte[] LAZY_KEYS = StateKeys.LAZY.toByteArray();
 
   final byte[] from;
@@ -52,12 +52,15 @@ public final class CachedRange {
    * One for each entry, in the order of the keys. The upper half is the key's hash, so that finding
    * a key reads no other row. The lower half is where its row starts.
    */
-  private long[] slots = NO_SLOTS;
+  private int[] slots = NO_SLOTS;
 
   /** Where the next row goes. Only one of the ranges that share an array has any room left. */
   private int end;
 
   private int liveBytes;
+
+  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
+ private int touched;
 
   CachedRange(byte[] from, byte[] to) {
     this.from = from;
@@ -65,7 +68,7 @@ public final class CachedRange {
   }
 
   int bytes() {
-    return OVERHEAD_BYTES + rows.length + Long.BYTES * slots.length;
+    return OVERHEAD_BYTES + rows.length + Integer.BYTES * slots.length;
   }
 
   /** Reads the start of both arrays, to bring it into the processor's cache. */
@@ -73,14 +76,14 @@ public final class CachedRange {
     return slots.length + rows.length;
   }
 
-  /** Asks memory for all the rows at once. The sum means nothing. */
-  int touchAll() {
+  /** Asks memory for all the rows at once. */
+ void touchAll() {
     byte[] all = rows;
     int sum = 0;
     for (int at = 0; at < end; at += CACHE_LINE_BYTES) {
       sum += all[at];
     }
-    return sum;
+    touched = sum;
   }
 
   /** Returns null if there is no such key. */
@@ -121,7 +124,7 @@ public final class CachedRange {
     }
     if (index < 0) {
       index = countBelow(key);
-      long[] more = Arrays.copyOf(slots, slots.length + 1);
+      int[] more = Arrays.copyOf(slots, slots.length + 1);
       System.arraycopy(slots, index, more, index + 1, slots.length - index);
       slots = more;
     }
@@ -132,7 +135,8 @@ public final class CachedRange {
     INTS.set(rows, end + VALUE_LENGTH_START, value.size());
     System.arraycopy(key, 0, rows, end + KEY_START, key.length);
     value.copyTo(rows, end + KEY_START + key.length);
-    slots[index] = (long) Arrays.hashCode(key) << Integer.SIZE | end;
+    assert end <= Character.MAX_VALUE : "a larger array holds a single row, and has no room left";
+ slots[index] = hashOf(key) << Character.SIZE | end;
     end += rowBytes;
     liveBytes = otherBytes + rowBytes;
     return true;
@@ -144,7 +148,7 @@ public final class CachedRange {
       return;
     }
     liveBytes -= lengthOf(index);
-    long[] fewer = Arrays.copyOf(slots, slots.length - 1);
+    int[] fewer = Arrays.copyOf(slots, slots.length - 1);
     System.arraycopy(slots, index + 1, fewer, index, fewer.length - index);
     slots = fewer;
     if (liveBytes < rows.length / 2) {
@@ -226,11 +230,11 @@ public final class CachedRange {
 
   /** Returns -1 if there is no such key. */
   private int indexOf(byte[] key) {
-    int hash = Arrays.hashCode(key);
-    long[] all = slots;
+    int hash = hashOf(key);
+    int[] all = slots;
     for (int i = 0; i < all.length; i++) {
-      int start = (int) all[i];
-      if (all[i] >> Integer.SIZE == hash
+      int start = (char) all[i];
+      if (all[i] >>> Character.SIZE == hash
           && Arrays.equals(rows, start + KEY_START, keyEnd(start), key, 0, key.length)) {
         return i;
       }
@@ -238,8 +242,12 @@ public final class CachedRange {
     return -1;
   }
 
-  private int startOf(int index) {
-    return (int) slots[index];
+  private static char hashOf(byte[] key) {
+ return (char) Arrays.hashCode(key);
+ }
+
+ private int startOf(int index) {
+    return (char) slots[index];
   }
 
   private int lengthOf(int index) {

@@ -49,8 +49,7 @@ public final class StateCache {
   private int bytes;
   private int turn;
 
-  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
-  private int touched;
+  
 
   /** For an object that has never been written. */
   public static StateCache knownToBeEmpty() {
@@ -72,7 +71,7 @@ public final class StateCache {
   /** Waits for all of a stretch's rows at once, whereas a reader would wait for each in turn. */
   private void touchIfMany(CachedRange stretch, long wantedEntries) {
     if (wantedEntries >= MANY_ENTRIES) {
-      touched = stretch.touchAll();
+      stretch.touchAll();
     }
   }
 

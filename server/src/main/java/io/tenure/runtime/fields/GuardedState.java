@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.runtime.Arguments;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.SocketOutput;
@@ -24,7 +25,11 @@ import java.util.function.Supplier;
 public final class GuardedState implements TurnState {
   private final Thread thread = Thread.currentThread();
   private final TurnState state;
-  private boolean writable;
+  
+ /** Null until the object's code is about to run. */
+ private Arguments arguments;
+
+ private boolean writable;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
   private boolean hasWritten;
   private long writtenBytes;
@@ -42,6 +47,14 @@ public final class GuardedState implements TurnState {
 
   public GuardedState(TurnState state) {
     this.state = state;
+  }
+
+  public void setArguments(Arguments arguments) {
+    this.arguments = arguments;
+  }
+
+  public Arguments arguments() {
+    return arguments;
   }
 
   public boolean belongsToThisThread() {
