@@ -144,7 +144,8 @@ public final class CommitStream {
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSent().nanos();
     window.answered(sent.batch().getSerializedSize(), tookNanos);
-    delay.add(tookNanos, lastProgressNanos);
+    assert inFlight.isEmpty() == (window.unansweredBytes() == 0) : "the window counts just the batches in flight";
+ delay.add(tookNanos, lastProgressNanos);
     batchClock.heardClock(leaderNanos, lastProgressNanos);
     batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
     return sent.firstSent();
@@ -243,6 +244,8 @@ public final class CommitStream {
     boolean wantsNoMore =
         shared.isFull() || shared.claimPolicy().isCold() || declinesClaims.getAsBoolean();
     Batch batch = open.setHostIsFull(wantsNoMore).build();
+    assert batch.getOperationsCount() <= BATCH_OPERATIONS : "a full batch is sealed at once";
+    assert inFlight.isEmpty() || inFlight.getLast().batch().getNumber() == batch.getNumber() - 1 : "batches leave in the order of their numbers";
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
     openClears = 0;

@@ -270,6 +270,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   void committing(Request request, Commit commit, long batch) {
+    assert !closed : "nothing is committed after the lease has been given up";
+    assert live.isNext(commit) : "commits have the lease's epoch, and numbers without a gap";
+    assert batch > tenancy.lastAppliedBatch() : "a new commit cannot be durable already";
     tenancy.shared.messaging().alarmTimers.committing(this, commit);
     if (attached.outbox != null) {
       attached.outbox.committing(commit);
@@ -377,7 +380,8 @@ public final class Activation extends IntrusiveList.Member<Activation> {
    * No output leaves before the claim's batch is applied, or it could show an epoch not in the log.
    */
   public void granted(ClaimResult grant, long claimBatch) {
-    live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
+    assert live == null : "an activation has one epoch for life";
+ live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
 
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = wallMillis();
@@ -425,8 +429,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     refuseWaiting(refusal);
     attached.subscribers.forEach(tenancy.shared.subscriptions()::end);
     leaveLine();
-    dropRunnerIfSpent();
-    account();
+ dropRunnerIfSpent();
+ account();
+ assert runner == null : "a closed activation owes no reply";
   }
 
   void refuseWaiting(Reply refusal) {

@@ -81,7 +81,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     Commit.Builder next = live.nextCommit();
     turn.addTo(next);
     Commit commit = (record == null ? next : next.setKey(record)).build();
-    long batch = append(request, commit);
+    long batch = append(request, commit, turn.staged());
     if (request.trace() != null) {
       request.trace().committing(commit.getSequence(), batch, commit.getSerializedSize());
     }
@@ -101,16 +101,16 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     if (tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
       return marked;
     }
-    var _ = append(request, live.nextCommit().setKey(CallerKeys.markerOf(marked)).build());
+    var _ = append(request, live.nextCommit().setKey(CallerKeys.markerOf(marked)).build(), null);
     return record;
   }
 
-  private long append(Request request, Commit commit) {
+  private long append(Request request, Commit commit, StagedWrites staged) {
     assert !activation.isPrepared() || request.call.getMethod().equals(Methods.PREPARE)
         : "no commit may come between a promise and its verdict";
     long batch = tenancy.commit(activation.object, commit);
     activation.committing(request, commit, batch);
-    live.committed(commit, batch);
+    live.committed(commit, batch, staged);
     if (commit.hasKey()) {
       if (!commit.getKey().getMarkerKey().isEmpty()) {
         remember(request, CallerKeys.markerOf(commit.getKey()), batch);

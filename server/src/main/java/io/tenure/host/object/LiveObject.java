@@ -168,11 +168,25 @@ public final class LiveObject {
     return wasAwake;
   }
 
+  boolean isNext(Commit commit) {
+    return commit.getEpoch() == epoch && commit.getSequence() == sequence + 1;
+  }
+
   public Commit.Builder nextCommit() {
     return Commit.newBuilder().setEpoch(epoch).setSequence(sequence + 1);
   }
 
+  StagedWrites stage(Turn turn) {
+    return turn.stage(sequence + 1, cache.copy());
+  }
+
   public void committed(Commit commit, long batch) {
+    committed(commit, batch, null);
+  }
+
+  /** The commit's writes may have been staged. If not, that is null. */
+  void committed(Commit commit, long batch, StagedWrites staged) {
+    assert batch >= lastBatch : "an object's commits travel in the order of their batches";
     sequence = commit.getSequence();
     lastDeletedEvent = commit.getDeletesObject() ? lastEvent : lastDeletedEvent;
     lastEvent += commit.getEventsCount();
@@ -180,6 +194,13 @@ public final class LiveObject {
     isKnownToBeListed = !commit.getDeletesObject() && (isKnownToBeListed || plainlyCreates(commit));
     if (commit.getDeletesObject()) {
       discardInstance();
+    }
+    StateCache prepared = staged == null ? null : staged.cacheAfter(commit, batch);
+    if (prepared != null) {
+      cache = prepared;
+      return;
+    }
+    if (commit.getDeletesObject()) {
       cache.clear(Turn.DELETABLE_KEYS, batch);
     }
     for (int i = 0; i < commit.getClearsCount(); i++) {

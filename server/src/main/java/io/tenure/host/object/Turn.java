@@ -97,7 +97,10 @@ public final class Turn implements TurnState {
   /** What this run has demanded, or what has failed just before it. Mostly null. */
   private Upkeep upkeep;
 
-  private Load missing;
+  /** Null unless the turn has very many writes, and is about to be committed. */
+ private StagedWrites staged;
+
+ private Load missing;
   private Outcome failure;
   private boolean calledOff;
 
@@ -375,16 +378,17 @@ public final class Turn implements TurnState {
 
   @Override
   public void put(ByteString key, ByteString value) {
-    writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).setValue(value).build());
+    write(Entry.newBuilder().setKey(key).setValue(value).build());
   }
 
   @Override
   public void delete(ByteString key) {
-    writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).build());
+    write(Entry.newBuilder().setKey(key).build());
   }
 
   @Override
   public void clear(ByteString from, ByteString to) {
+ staged = null;
     KeyRange keys = KeyRange.newBuilder().setFrom(from).setTo(to).build();
     writes.subMap(from.toByteArray(), to.toByteArray()).clear();
     if (!deletesObject && !clears.contains(keys)) {
@@ -396,16 +400,38 @@ public final class Turn implements TurnState {
 
   @Override
   public void deleteObject() {
+ staged = null;
     writes.headMap(StateKeys.LASTING.toByteArray()).clear();
     clearInOwnCache(DELETABLE_KEYS);
     clears = Set.of();
     deletesObject = true;
   }
 
+  private void write(Entry write) {
+    writes.put(write.getKey().toByteArray(), write);
+    if (staged != null) {
+      staged.addLater(write);
+    }
+  }
+
+  /** Begins to apply the turn to a copy of its object's cache, for the commit with this number. */
+  StagedWrites stage(long sequence, StateCache copy) {
+    if (deletesObject) {
+      copy.clear(DELETABLE_KEYS, StateCache.NO_BATCH_YET);
+    }
+    clears.forEach(keys -> copy.clear(keys, StateCache.NO_BATCH_YET));
+    staged = new StagedWrites(sequence, copy, writes.values().iterator());
+    return staged;
+  }
+
+  /** Mostly null. */
+  StagedWrites staged() {
+    return staged;
+  }
+
   private void clearInOwnCache(KeyRange keys) {
     cache = hasOwnCache() ? cache : cache.copy();
-    // No batch has this yet, so storage cannot give it back.
-    cache.clear(keys, Long.MAX_VALUE);
+    cache.clear(keys, StateCache.NO_BATCH_YET);
   }
 
   @Override
@@ -482,7 +508,11 @@ public final class Turn implements TurnState {
 
   /** Adds all that the turn has done to the object. */
   public void addTo(Commit.Builder commit) {
-    writes.forEach((_, write) -> commit.addWrites(write));
+    if (staged != null && staged.allWrites() != null) {
+      commit.addAllWrites(staged.allWrites());
+    } else {
+      writes.forEach((_, write) -> commit.addWrites(write));
+    }
     events.forEach(commit::addEvents);
     if (deletesObject || !clears.isEmpty()) {
       commit.setDeletesObject(deletesObject).addAllClears(clears);
@@ -500,7 +530,11 @@ public final class Turn implements TurnState {
         || strikes != null;
   }
 
-  boolean deletesObject() {
+  int writeCount() {
+ return writes.size();
+ }
+
+ boolean deletesObject() {
     return deletesObject;
   }
 
@@ -531,7 +565,7 @@ public final class Turn implements TurnState {
       deleteObject();
     }
     commit.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
-    commit.getWritesList().forEach(write -> writes.put(write.getKey().toByteArray(), write));
+    commit.getWritesList().forEach(this::write);
     events.addAll(commit.getEventsList());
     socketOutputs = new ArrayList<>(changes.socketOutputs());
     posted = new ArrayList<>(changes.posted());

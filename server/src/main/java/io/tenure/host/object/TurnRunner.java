@@ -485,9 +485,33 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (calls != null && outcome instanceof Outcome.Returned && calls.needsVotes()) {
       phase = Phase.CALLING;
       calls.gatherVotes(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
+    } else if (turn.writeCount() > StagedWrites.WRITES_PER_SLICE
+        && calls == null
+        && outcome instanceof Outcome.Returned
+        && !(waiting.first().work instanceof Work.Step)) {
+      phase = Phase.WORKING;
+      commitInSlices(turn, outcome, live.stage(turn));
     } else {
       commit(turn, outcome);
     }
+  }
+
+  /** To all others it looks as if the turn's code were still running. */
+  private void commitInSlices(Turn turn, Outcome outcome, StagedWrites staged) {
+    Runnable slice =
+        () -> {
+          if (activation.isClosed()) {
+            return;
+          }
+          if (staged.stageSlice()) {
+            phase = Phase.READY;
+            commit(turn, outcome);
+            activation.advance();
+          } else {
+            commitInSlices(turn, outcome, staged);
+          }
+        };
+    tenancy.shared.context().loop().execute(slice);
   }
 
   private void resume() {

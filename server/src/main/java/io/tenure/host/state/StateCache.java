@@ -21,7 +21,10 @@ import java.util.stream.Stream;
  * absent keys included, and newer than storage. Of the keys between stretches it knows nothing.
  */
 public final class StateCache {
-  private static final byte[] LOWEST_KEY = {};
+  /** Marks changes that no commit has yet, so that storage cannot give them back. */
+ public static final long NO_BATCH_YET = Long.MAX_VALUE;
+
+ private static final byte[] LOWEST_KEY = {};
   private static final byte[] END_OF_KEYS = StateKeys.END.toByteArray();
 
   /** What a stretch costs for being in the tree, with the keys at its two ends. */
@@ -200,6 +203,13 @@ public final class StateCache {
     }
     stretch.lastBatch = batch;
     store(stretch, key, write.hasValue() ? write.getValue() : null);
+  }
+
+  /** The changes that had no batch yet have been committed in this one. */
+  public void assignBatch(long batch) {
+    Stream.concat(Stream.ofNullable(first), later == null ? Stream.empty() : later.values().stream())
+        .filter(stretch -> stretch.lastBatch == NO_BATCH_YET)
+        .forEach(stretch -> stretch.lastBatch = batch);
   }
 
   /** Takes from storage whatever is not known better here. */
