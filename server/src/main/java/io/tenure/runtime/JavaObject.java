@@ -13,14 +13,12 @@ import java.util.ArrayDeque;
 
 /** An object whose code is a class in this JVM. */
 final class JavaObject extends UserObject {
-  
 
   /** Null until a turn has constructed it. */
   private Object target;
 
   JavaObject(UserType type, String object) {
     super(type, object);
-    
   }
 
   @Override
@@ -94,7 +92,7 @@ final class JavaObject extends UserObject {
     return stored.key();
   }
 
-private UserType type() {
- return (UserType) services();
- }
+  private UserType type() {
+    return (UserType) services();
+  }
 }

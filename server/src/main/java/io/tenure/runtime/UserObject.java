@@ -37,8 +37,6 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   /** Null between turns. */
   private GuardedState state;
 
-  
-
   /** Null until the object asks for it. */
   private ObjectSql sql;
 
@@ -48,10 +46,10 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   protected final TypeServices services() {
- return type;
- }
+    return type;
+  }
 
- /** Begins a run of a turn, which may not write yet. {@link #endRun} must follow. */
+  /** Begins a run of a turn, which may not write yet. {@link #endRun} must follow. */
   protected final void beginRun(GuardedState guarded, Arguments arguments) {
     state = guarded;
     guarded.setArguments(arguments);
@@ -74,7 +72,6 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   protected final void endRun() {
     dropUnsavedSql();
     state = null;
-    
   }
 
   /** The outcome of a run that has a fault, or whose code has thrown. */

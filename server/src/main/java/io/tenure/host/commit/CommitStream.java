@@ -144,8 +144,9 @@ public final class CommitStream {
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSent().nanos();
     window.answered(sent.batch().getSerializedSize(), tookNanos);
-    assert inFlight.isEmpty() == (window.unansweredBytes() == 0) : "the window counts just the batches in flight";
- delay.add(tookNanos, lastProgressNanos);
+    assert inFlight.isEmpty() == (window.unansweredBytes() == 0)
+        : "the window counts just the batches in flight";
+    delay.add(tookNanos, lastProgressNanos);
     batchClock.heardClock(leaderNanos, lastProgressNanos);
     batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
     return sent.firstSent();
@@ -245,7 +246,8 @@ public final class CommitStream {
         shared.isFull() || shared.claimPolicy().isCold() || declinesClaims.getAsBoolean();
     Batch batch = open.setHostIsFull(wantsNoMore).build();
     assert batch.getOperationsCount() <= BATCH_OPERATIONS : "a full batch is sealed at once";
-    assert inFlight.isEmpty() || inFlight.getLast().batch().getNumber() == batch.getNumber() - 1 : "batches leave in the order of their numbers";
+    assert inFlight.isEmpty() || inFlight.getLast().batch().getNumber() == batch.getNumber() - 1
+        : "batches leave in the order of their numbers";
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
     openClears = 0;

@@ -69,7 +69,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
-  
+
   private int longestPauseMillis;
   private int chargedBytes;
 
@@ -82,7 +82,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     this.hash = tenancy.activations.hashOf(object);
     this.claimedNanos = tenancy.nanoTime();
     this.lastUsedNanos = claimedNanos;
-    
+
     account();
   }
 
@@ -154,7 +154,8 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public HostPresence audience() {
-    attach().presence = attached.presence != null ? attached.presence : new HostPresence(this, null);
+    attach().presence =
+        attached.presence != null ? attached.presence : new HostPresence(this, null);
     return attached.presence;
   }
 
@@ -216,7 +217,8 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   public Participant participant() {
-    attach().participant = attached.participant != null ? attached.participant : new Participant(this);
+    attach().participant =
+        attached.participant != null ? attached.participant : new Participant(this);
     return attached.participant;
   }
 
@@ -351,7 +353,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
     if (type().hasPresenceHook()) {
       attach().presence =
-          attached.presence != null ? attached.presence : new HostPresence(this, new PresenceHook(this));
+          attached.presence != null
+              ? attached.presence
+              : new HostPresence(this, new PresenceHook(this));
       attached.presence.tellObject();
     }
     enqueue(request);
@@ -381,7 +385,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
    */
   public void granted(ClaimResult grant, long claimBatch) {
     assert live == null : "an activation has one epoch for life";
- live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
+    live = new LiveObject(grant, claimBatch, tenancy.nanoTime());
 
     // The newest key says about when the object was last written, on whichever host.
     long wallMillis = wallMillis();
@@ -429,9 +433,9 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     refuseWaiting(refusal);
     attached.subscribers.forEach(tenancy.shared.subscriptions()::end);
     leaveLine();
- dropRunnerIfSpent();
- account();
- assert runner == null : "a closed activation owes no reply";
+    dropRunnerIfSpent();
+    account();
+    assert runner == null : "a closed activation owes no reply";
   }
 
   void refuseWaiting(Reply refusal) {
@@ -499,7 +503,8 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     if (attached.presence != null) {
       attached.presence.unsubscribed(id);
     }
-    attach().subscribers = attached.subscribers.stream().filter(other -> !other.equals(id)).toList();
+    attach().subscribers =
+        attached.subscribers.stream().filter(other -> !other.equals(id)).toList();
     rest();
   }
 

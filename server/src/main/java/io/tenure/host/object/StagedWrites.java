@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Prepares the commit of a turn with very many writes, a slice at a time. Done in one task, that
- * would keep the loop from its renewals for most of a second, and a few such turns would cost the host its tenancy.
+ * would keep the loop from its renewals for most of a second, and a few such turns would cost the
+ * host its tenancy.
  *
  * <p>The writes go into a copy of the object's cache, which the commit then puts in the place of
  * the original. So nothing shows before the commit, and all this can be dropped at any moment.

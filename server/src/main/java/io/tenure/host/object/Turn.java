@@ -98,9 +98,9 @@ public final class Turn implements TurnState {
   private Upkeep upkeep;
 
   /** Null unless the turn has very many writes, and is about to be committed. */
- private StagedWrites staged;
+  private StagedWrites staged;
 
- private Load missing;
+  private Load missing;
   private Outcome failure;
   private boolean calledOff;
 
@@ -388,7 +388,7 @@ public final class Turn implements TurnState {
 
   @Override
   public void clear(ByteString from, ByteString to) {
- staged = null;
+    staged = null;
     KeyRange keys = KeyRange.newBuilder().setFrom(from).setTo(to).build();
     writes.subMap(from.toByteArray(), to.toByteArray()).clear();
     if (!deletesObject && !clears.contains(keys)) {
@@ -400,7 +400,7 @@ public final class Turn implements TurnState {
 
   @Override
   public void deleteObject() {
- staged = null;
+    staged = null;
     writes.headMap(StateKeys.LASTING.toByteArray()).clear();
     clearInOwnCache(DELETABLE_KEYS);
     clears = Set.of();
@@ -531,10 +531,10 @@ public final class Turn implements TurnState {
   }
 
   int writeCount() {
- return writes.size();
- }
+    return writes.size();
+  }
 
- boolean deletesObject() {
+  boolean deletesObject() {
     return deletesObject;
   }
 

@@ -60,7 +60,7 @@ public final class CachedRange {
   private int liveBytes;
 
   @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
- private int touched;
+  private int touched;
 
   CachedRange(byte[] from, byte[] to) {
     this.from = from;
@@ -77,7 +77,7 @@ public final class CachedRange {
   }
 
   /** Asks memory for all the rows at once. */
- void touchAll() {
+  void touchAll() {
     byte[] all = rows;
     int sum = 0;
     for (int at = 0; at < end; at += CACHE_LINE_BYTES) {
@@ -136,7 +136,7 @@ public final class CachedRange {
     System.arraycopy(key, 0, rows, end + KEY_START, key.length);
     value.copyTo(rows, end + KEY_START + key.length);
     assert end <= Character.MAX_VALUE : "a larger array holds a single row, and has no room left";
- slots[index] = hashOf(key) << Character.SIZE | end;
+    slots[index] = hashOf(key) << Character.SIZE | end;
     end += rowBytes;
     liveBytes = otherBytes + rowBytes;
     return true;
@@ -243,10 +243,10 @@ public final class CachedRange {
   }
 
   private static char hashOf(byte[] key) {
- return (char) Arrays.hashCode(key);
- }
+    return (char) Arrays.hashCode(key);
+  }
 
- private int startOf(int index) {
+  private int startOf(int index) {
     return (char) slots[index];
   }
 

@@ -22,9 +22,9 @@ import java.util.stream.Stream;
  */
 public final class StateCache {
   /** Marks changes that no commit has yet, so that storage cannot give them back. */
- public static final long NO_BATCH_YET = Long.MAX_VALUE;
+  public static final long NO_BATCH_YET = Long.MAX_VALUE;
 
- private static final byte[] LOWEST_KEY = {};
+  private static final byte[] LOWEST_KEY = {};
   private static final byte[] END_OF_KEYS = StateKeys.END.toByteArray();
 
   /** What a stretch costs for being in the tree, with the keys at its two ends. */
@@ -51,8 +51,6 @@ public final class StateCache {
 
   private int bytes;
   private int turn;
-
-  
 
   /** For an object that has never been written. */
   public static StateCache knownToBeEmpty() {
@@ -207,7 +205,8 @@ public final class StateCache {
 
   /** The changes that had no batch yet have been committed in this one. */
   public void assignBatch(long batch) {
-    Stream.concat(Stream.ofNullable(first), later == null ? Stream.empty() : later.values().stream())
+    Stream.concat(
+            Stream.ofNullable(first), later == null ? Stream.empty() : later.values().stream())
         .filter(stretch -> stretch.lastBatch == NO_BATCH_YET)
         .forEach(stretch -> stretch.lastBatch = batch);
   }

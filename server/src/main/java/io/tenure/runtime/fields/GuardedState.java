@@ -1,7 +1,7 @@
 package io.tenure.runtime.fields;
 
-import io.tenure.runtime.Arguments;
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
@@ -25,11 +25,11 @@ import java.util.function.Supplier;
 public final class GuardedState implements TurnState {
   private final Thread thread = Thread.currentThread();
   private final TurnState state;
-  
- /** Null until the object's code is about to run. */
- private Arguments arguments;
 
- private boolean writable;
+  /** Null until the object's code is about to run. */
+  private Arguments arguments;
+
+  private boolean writable;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
   private boolean hasWritten;
   private long writtenBytes;

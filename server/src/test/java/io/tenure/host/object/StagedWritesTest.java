@@ -18,12 +18,14 @@ class StagedWritesTest {
   private static final int WRITES = 3 * StagedWrites.WRITES_PER_SLICE;
 
   @ParameterizedTest
-  @ValueSource(strings = {"nothing", "clears", "deletes", "writes later", "clears later", "is overtaken"})
+  @ValueSource(
+      strings = {"nothing", "clears", "deletes", "writes later", "clears later", "is overtaken"})
   void stagedTurn_leavesTheSameCommitAndStateAsAnyOther(String what) {
     LiveObject plain = filled();
     LiveObject staged = filled();
 
-    assertThat(commitLargeTurn(staged, what, /* isStaged= */ true)).isEqualTo(commitLargeTurn(plain, what, /* isStaged= */ false));
+    assertThat(commitLargeTurn(staged, what, /* isStaged= */ true))
+        .isEqualTo(commitLargeTurn(plain, what, /* isStaged= */ false));
     assertThat(rowsOf(staged)).isEqualTo(rowsOf(plain));
   }
 
@@ -52,7 +54,8 @@ class StagedWritesTest {
     if (isStaged) {
       var before = rowsOf(live);
       StagedWrites staged = live.stage(turn);
-      assertThat(List.of(staged.stageSlice(), staged.stageSlice(), staged.stageSlice())).containsExactly(false, false, true);
+      assertThat(List.of(staged.stageSlice(), staged.stageSlice(), staged.stageSlice()))
+          .containsExactly(false, false, true);
       assertThat(rowsOf(live)).isEqualTo(before);
     }
     switch (what) {
@@ -86,7 +89,8 @@ class StagedWritesTest {
   }
 
   private static List<Map.Entry<ByteString, ByteString>> rowsOf(LiveObject live) {
-    return live.newTurn().range(ByteString.EMPTY, StateKeys.END, Integer.MAX_VALUE, /* downwards= */ false);
+    return live.newTurn()
+        .range(ByteString.EMPTY, StateKeys.END, Integer.MAX_VALUE, /* downwards= */ false);
   }
 
   private static ByteString key(int number) {
