@@ -108,6 +108,9 @@ final class SavedState {
   /** To be told of every commit, before the live object takes it. */
   void committing(Request request, Commit commit, long batch) {
     catchUp();
+    if (commit.getSerializedSize() > MOST_BYTES && !isReading()) {
+      dropCopy();
+    }
     if (copy == null) {
       return;
     }

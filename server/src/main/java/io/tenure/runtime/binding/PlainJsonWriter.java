@@ -89,6 +89,9 @@ final class PlainJsonWriter {
   private boolean write(Object value, int depth, Sink sink) {
     if (value instanceof String text) {
       return writeString(text, sink);
+    } else if (value instanceof Long number && number >= 0) {
+      writeDigits(number, sink);
+      return true;
     } else if (value == null
         || value instanceof Long
         || value instanceof Json
@@ -163,6 +166,19 @@ final class PlainJsonWriter {
     }
     writeByte('}', sink);
     return true;
+  }
+
+  private void writeDigits(long number, Sink sink) {
+    int count = 1;
+    for (long rest = number; rest >= 10; rest /= 10) {
+      count++;
+    }
+    reserve(count, sink);
+    long rest = number;
+    for (int at = size + count - 1; at >= size; at--, rest /= 10) {
+      bytes[at] = (byte) ('0' + rest % 10);
+    }
+    size += count;
   }
 
   private boolean writeString(String text, Sink sink) {
