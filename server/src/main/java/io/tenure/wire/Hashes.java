@@ -4,25 +4,13 @@ package io.tenure.wire;
  * Hashes that decide where things are stored, so every node and every version must agree on them.
  */
 public final class Hashes {
-  private static final long FNV_BASIS = 0xcbf29ce484222325L;
-  private static final long FNV_PRIME = 0x100000001b3L;
-
   private Hashes() {}
 
   /** FNV-1a over the UTF-16 units, then {@link #mix}. */
   public static long of(String text) {
-    long hash = FNV_BASIS;
+    long hash = 0xcbf29ce484222325L;
     for (int i = 0; i < text.length(); i++) {
-      hash = (hash ^ text.charAt(i)) * FNV_PRIME;
-    }
-    return mix(hash);
-  }
-
-  /** The same hash, of the ASCII text in a part of an array. */
-  public static long ofAscii(byte[] text, int start, int end) {
-    long hash = FNV_BASIS;
-    for (int i = start; i < end; i++) {
-      hash = (hash ^ text[i]) * FNV_PRIME;
+      hash = (hash ^ text.charAt(i)) * 0x100000001b3L;
     }
     return mix(hash);
   }

@@ -2,7 +2,6 @@ package io.tenure.host.idempotency;
 
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
-import io.tenure.runtime.binding.PlainJsonReader;
 import io.tenure.runtime.outgoing.MarkedSets;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
@@ -26,25 +25,6 @@ public final class Fingerprints {
   private static final long DELETE = of(Call.newBuilder().setMethod(Methods.DELETE).build());
   private static final long END_QUARANTINE =
       of(Call.newBuilder().setMethod(Methods.END_QUARANTINE).build());
-
-  private enum StoredHashing implements PlainJsonReader.Hashing {
-    INSTANCE;
-
-    @Override
-    public long of(String text) {
-      return Hashes.of(text);
-    }
-
-    @Override
-    public long ofAscii(byte[] text, int start, int end) {
-      return Hashes.ofAscii(text, start, end);
-    }
-
-    @Override
-    public long mix(long value) {
-      return Hashes.mix(value);
-    }
-  }
 
   private Fingerprints() {}
 
@@ -80,19 +60,6 @@ public final class Fingerprints {
   }
 
   private static long of(long method, Arguments json, boolean hasMarks) {
-    if (json.json().isEmpty()) {
-      return Hashes.mix(method + EMPTY_OBJECT);
-    }
-    try {
-      return hasMarks
-          ? ofAnyJson(method, json, hasMarks)
-          : Hashes.mix(method + PlainJsonReader.hashOf(json.json(), StoredHashing.INSTANCE));
-    } catch (PlainJsonReader.NotPlain _) {
-      return ofAnyJson(method, json, hasMarks);
-    }
-  }
-
-  private static long ofAnyJson(long method, Arguments json, boolean hasMarks) {
     try (JsonParser parser = json.parser()) {
       long arguments = parser.nextToken() == null ? EMPTY_OBJECT : ofValue(parser, hasMarks);
       return parser.nextToken() == null ? Hashes.mix(method + arguments) : method;

@@ -1,12 +1,10 @@
 package io.tenure.runtime.binding;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.tenure.api.spi.GetterMarks;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Arguments.Reading;
-import java.util.Arrays;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -17,23 +15,15 @@ import tools.jackson.core.exc.StreamReadException;
 final class Binder {
   private final List<UserParameter> parameters;
 
-  /** The parameters' names in UTF-8, or null unless all of their types are plain. */
-  private final byte[][] plainNames;
-
   Binder(List<UserParameter> parameters) {
     this.parameters = List.copyOf(parameters);
-    this.plainNames =
-        parameters.stream().allMatch(UserParameter::isPlain)
-            ? parameters.stream().map(it -> it.name().getBytes(UTF_8)).toArray(byte[][]::new)
-            : null;
   }
 
   /** Throws {@link ArgumentMismatch}, or whatever the user's code throws as its values are made. */
   Object[] bind(Arguments arguments) {
     var values = new Object[parameters.size()];
     var given = new boolean[parameters.size()];
-    if (!ArgumentText.withoutByteOrderMark(arguments.json()).isEmpty()
-        && !readIfPlain(arguments, values, given)) {
+    if (!ArgumentText.withoutByteOrderMark(arguments.json()).isEmpty()) {
       read(arguments, values, given);
     }
     for (int i = 0; i < values.length; i++) {
@@ -42,35 +32,6 @@ final class Binder {
       }
     }
     return values;
-  }
-
-  /** Returns false if Jackson has to read the arguments, or to say what is wrong with them. */
-  private boolean readIfPlain(Arguments arguments, Object[] values, boolean[] given) {
-    if (plainNames == null) {
-      return false;
-    }
-    try {
-      var in = new PlainJsonReader(arguments.json());
-      for (boolean hasMember = in.firstMember(); hasMember; hasMember = in.nextMember()) {
-        int index = indexOfNewName(in, given);
-        values[index] = parameters.get(index).readPlain(in, arguments.fromQuery());
-        given[index] = true;
-      }
-      in.requireEnd();
-      return true;
-    } catch (PlainJsonReader.NotPlain | ArgumentMismatch _) {
-      Arrays.fill(given, false);
-      return false;
-    }
-  }
-
-  private int indexOfNewName(PlainJsonReader in, boolean[] given) {
-    for (int i = 0; i < plainNames.length; i++) {
-      if (!given[i] && in.isNamed(plainNames[i])) {
-        return i;
-      }
-    }
-    throw new PlainJsonReader.NotPlain();
   }
 
   private void read(Arguments arguments, Object[] values, boolean[] given) {

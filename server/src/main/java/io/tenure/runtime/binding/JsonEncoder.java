@@ -78,11 +78,7 @@ public final class JsonEncoder {
   }
 
   public ByteString encode(Object value) {
-    if (isInput) {
-      return encodeForAnObject(value);
-    }
-    var out = new Output();
-    return PlainJsonWriter.tryToWrite(value, out) ? out.toByteString() : encode(value, writer);
+    return isInput ? encodeForAnObject(value) : encode(value, writer);
   }
 
   /** The same JSON with {@link GetterMarks}, for a reader that makes Java values of it. */
@@ -138,14 +134,12 @@ public final class JsonEncoder {
   }
 
   /** Fails as soon as the limit is passed, rather than once the heap is full. */
-  private final class Output extends OutputStream implements PlainJsonWriter.Sink {
+  private final class Output extends OutputStream {
     /** A large value is kept in pieces, because growing one array would need thrice its size. */
     private static final int PIECE_BYTES = 1 << 20;
 
-    private static final byte[] NO_BYTES = {};
-
     private ByteString earlierPieces = ByteString.EMPTY;
-    private byte[] bytes = NO_BYTES;
+    private byte[] bytes = {};
     private int size;
 
     @Override

@@ -116,19 +116,7 @@ final class UserParameter {
 
   /** Reads the value that the parser stands at. */
   Object read(JsonParser in, Reading reading, GetterMarks marks) {
-    return argumentOf(in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, reading, marks));
-  }
-
-  /** Whether a {@link PlainJsonReader} can make its values. */
-  boolean isPlain() {
-    return PlainJsonReader.CLASSES.contains(boxedClass);
-  }
-
-  Object readPlain(PlainJsonReader in, boolean isFromQuery) {
-    return argumentOf(in.read(boxedClass, isFromQuery));
-  }
-
-  private Object argumentOf(Object value) {
+    Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, reading, marks);
     if (optional) {
       return Optional.ofNullable(value);
     }
@@ -209,9 +197,6 @@ final class UserParameter {
       throw wrongType(e, e.getTargetType());
     } catch (InputCoercionException e) {
       throw wrongType(e, e.getTargetType());
-    } catch (NumberFormatException e) {
-      // Jackson throws this for an exponent beyond any BigDecimal. A user's class may throw it too.
-      throw SCALARS.containsKey(boxedClass) ? wrongType() : e;
     } catch (InvalidDefinitionException e) {
       String reason = "JSON cannot be read as " + e.getType().getRawClass().getSimpleName();
       throw new Violation("argument '" + Limits.shorten(pathOf(e)) + "': " + reason, e);
