@@ -1,5 +1,6 @@
 package io.tenure.runtime;
 
+import io.tenure.runtime.values.ByteSpan;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.spi.JsonMapping;
@@ -101,7 +102,7 @@ public record Arguments(
 
   /** Whoever reads arguments needs the same limits, or would take sound ones for malformed. */
   public JsonParser parser() {
-    return JsonMapping.ARGUMENTS.createParser(
-        ArgumentText.withoutByteOrderMark(json).toByteArray());
+    var text = new ByteSpan(ArgumentText.withoutByteOrderMark(json));
+    return JsonMapping.ARGUMENTS.createParser(text.array(), text.start(), text.end() - text.start());
   }
 }

@@ -16,10 +16,12 @@ final class Habits {
 
   private Habits() {}
 
-  static int of(long lastTurnNanos, long pauseNanos) {
-    return 1
-        + GRADES * gradeOf(lastTurnNanos, LEAST_COST_NANOS)
-        + gradeOf(pauseNanos, LEAST_PAUSE_NANOS);
+  static byte costGradeOf(long turnNanos) {
+    return (byte) gradeOf(turnNanos, LEAST_COST_NANOS);
+  }
+
+  static int of(byte costGrade, long pauseNanos) {
+    return 1 + GRADES * costGrade + gradeOf(pauseNanos, LEAST_PAUSE_NANOS);
   }
 
   /** Each grade reaches four times as far as the one below. */

@@ -46,8 +46,8 @@ public final class LiveObject {
   private long lastDeletedEvent;
   private long lastBatch;
 
-  /** For how long its code ran in its last turn, or -1, and when that was. */
-  private int lastTurnMicros = -1;
+  /** The grade of its last turn's cost, or -1, and when that was. */
+  private byte lastCostGrade = -1;
 
   private long lastTurnEndedNanos;
 
@@ -125,14 +125,14 @@ public final class LiveObject {
   }
 
   void hadTurn(long codeNanos, long nowNanos) {
-    lastTurnMicros = Math.clamp(codeNanos / 1000, 0, Integer.MAX_VALUE);
+    lastCostGrade = Habits.costGradeOf(codeNanos);
     lastTurnEndedNanos = nowNanos;
   }
 
   int habit(long nowNanos) {
-    return lastTurnMicros < 0
+    return lastCostGrade < 0
         ? Habits.UNKNOWN
-        : Habits.of(lastTurnMicros * 1000L, nowNanos - lastTurnEndedNanos);
+        : Habits.of(lastCostGrade, nowNanos - lastTurnEndedNanos);
   }
 
   public Turn newTurn() {

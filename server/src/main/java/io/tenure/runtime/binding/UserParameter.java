@@ -181,6 +181,14 @@ final class UserParameter {
   private Object readPresent(JsonParser in, Reading reading, GetterMarks marks) {
     ObjectReader typed = readerFor(reading);
     try {
+      // The parser has these ready, and setting a reader up would cost more than the whole parse.
+      if (boxedClass == String.class && in.hasToken(JsonToken.VALUE_STRING)) {
+        return in.getString();
+      } else if (boxedClass == Long.class && in.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+        return in.getLongValue();
+      } else if (boxedClass == Integer.class && in.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+        return in.getIntValue();
+      }
       if (reading == Reading.STRICT && isFloatingPoint() && !in.currentToken().isNumeric()) {
         throw wrongType();
       }
@@ -197,6 +205,9 @@ final class UserParameter {
       throw wrongType(e, e.getTargetType());
     } catch (InputCoercionException e) {
       throw wrongType(e, e.getTargetType());
+    } catch (NumberFormatException e) {
+      // Jackson throws this for an exponent beyond any BigDecimal. A user's class may throw it too.
+      throw SCALARS.containsKey(boxedClass) ? wrongType() : e;
     } catch (InvalidDefinitionException e) {
       String reason = "JSON cannot be read as " + e.getType().getRawClass().getSimpleName();
       throw new Violation("argument '" + Limits.shorten(pathOf(e)) + "': " + reason, e);
