@@ -113,12 +113,17 @@ class TutorialTest {
     follow(new Markdown.Block("", "console", Markdown.firstBlock(page, "console", port + 1)));
   }
 
-  /** Their own tests run first. The cluster has no payment provider, so the effect has to fail. */
+  /** Their own tests run first, with those of the recipes. The cluster has no payment provider, so the effect has to fail. */
   private void runTheExamplesOfMessages() throws IOException {
     for (Markdown.Block block : Markdown.blocksOf("docs/messages.md", port)) {
       follow(block);
     }
-    terminals.run("mvn --quiet package -Dtest=ShopTest", List.of());
+    for (Markdown.Block block : Markdown.blocksOf("docs/recipes.md", port)) {
+      if (block.language().equals("java")) {
+        follow(block);
+      }
+    }
+    terminals.run("mvn --quiet package -Dtest=ShopTest,RecipesTest", List.of());
     terminals.await(List.of("b-node-1 | Reloaded…wallet]", "c-node-1 | Reloaded…wallet]"));
     var edge = new Client(URI.create("http://127.0.0.1:" + (port + 1)));
     var ann = new Name("wallet", "ann");

@@ -271,6 +271,7 @@ class ClientsTest {
     int port = edges.getFirst().getPort();
     Path folder = NodeJs.prepare(TypeScriptPackageTest.FOLDER).resolve("target");
     Files.createDirectories(folder);
+    Files.writeString(folder.resolve("recipe.js"), Markdown.firstBlock("docs/recipes.md", "js", port));
     Files.writeString(folder.resolve("docs.ts"), Markdown.firstBlock(DOCS, "ts", port));
     Files.writeString(
         folder.resolve("readme.js"),
@@ -281,6 +282,7 @@ class ClientsTest {
         cd '%s'
         ../node_modules/.bin/tsc --ignoreConfig --strict --module nodenext docs.ts
         node readme.js
+        node recipe.js
         node docs.js
         """
             .formatted(folder),
