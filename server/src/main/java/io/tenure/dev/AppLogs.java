@@ -22,7 +22,8 @@ import java.util.regex.Pattern;
 final class AppLogs {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Pattern NODES_OWN =
-      Pattern.compile("\\d{4}-\\S+ \\[.*?] (TRACE|DEBUG|INFO|WARN|ERROR) (\\S+) - (.*)");
+      Pattern.compile(
+          "(?<object>\\[.*?] |)\\d{4}-\\S+ \\[.*?] (?<level>TRACE|DEBUG|INFO|WARN|ERROR) (?<logger>\\S+) - (?<text>.*)");
 
   private AppLogs() {}
 
@@ -61,10 +62,12 @@ final class AppLogs {
     if (!own.matches()) {
       return Optional.of(line);
     }
-    String level = own.group(1);
+    String level = own.group("level");
     if (level.equals("WARN") || level.equals("ERROR")) {
-      return Optional.of(level + " " + own.group(3));
+      return Optional.of(own.group("object") + level + " " + own.group("text"));
     }
-    return own.group(2).equals("AppReloader") ? Optional.of(own.group(3)) : Optional.empty();
+    return own.group("logger").equals("AppReloader")
+        ? Optional.of(own.group("text"))
+        : Optional.empty();
   }
 }

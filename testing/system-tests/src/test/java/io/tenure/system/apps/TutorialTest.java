@@ -113,7 +113,10 @@ class TutorialTest {
     follow(new Markdown.Block("", "console", Markdown.firstBlock(page, "console", port + 1)));
   }
 
-  /** Their own tests run first, with those of the recipes. The cluster has no payment provider, so the effect has to fail. */
+  /**
+   * Their own tests run first, with those of the recipes. The cluster has no payment provider, so
+   * the effect has to fail.
+   */
   private void runTheExamplesOfMessages() throws IOException {
     for (Markdown.Block block : Markdown.blocksOf("docs/messages.md", port)) {
       follow(block);

@@ -271,7 +271,8 @@ class ClientsTest {
     int port = edges.getFirst().getPort();
     Path folder = NodeJs.prepare(TypeScriptPackageTest.FOLDER).resolve("target");
     Files.createDirectories(folder);
-    Files.writeString(folder.resolve("recipe.js"), Markdown.firstBlock("docs/recipes.md", "js", port));
+    Files.writeString(
+        folder.resolve("recipe.js"), Markdown.firstBlock("docs/recipes.md", "js", port));
     Files.writeString(folder.resolve("docs.ts"), Markdown.firstBlock(DOCS, "ts", port));
     Files.writeString(
         folder.resolve("readme.js"),
