@@ -38,10 +38,15 @@ paths:
           in: header
           description: The region for a new object; by default, the edge's own.
           schema: {type: string}
+        - name: Tenure-Body
+          in: header
+          description: The body is the bytes of the argument with this name, and the others are in the query.
+          schema: {type: string}
       requestBody:
         description: The named arguments, at most 1 MiB.
         content:
           application/json: {schema: {type: object}}
+          application/octet-stream: {}
       responses:
         "200": {$ref: "#/components/responses/Result"}
         default: {$ref: "#/components/responses/Problem"}
@@ -64,6 +69,28 @@ paths:
       responses:
         "101": {description: Upgraded.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/http/{type}/{name}/{path}:
+    description: Any request, for the object's own HTTP handler. See http.md.
+    parameters:
+      - $ref: "#/components/parameters/Type"
+      - $ref: "#/components/parameters/Name"
+      - {name: path, in: path, required: true, description: It may have slashes., schema: {type: string}}
+    get:
+      summary: Read through the object's HTTP handler
+      responses:
+        2XX: {$ref: "#/components/responses/Handled"}
+        default: {$ref: "#/components/responses/Handled"}
+    post:
+      summary: Write through the object's HTTP handler. PUT, PATCH, DELETE and other methods work alike
+      parameters:
+        - {name: Idempotency-Key, in: header, schema: {type: string}}
+      requestBody:
+        description: At most 1 MiB.
+        content:
+          "*/*": {}
+      responses:
+        2XX: {$ref: "#/components/responses/Handled"}
+        default: {$ref: "#/components/responses/Handled"}
   /v1/names:
     post:
       summary: Generate a name that nobody has used, and that needs no record in the directory
@@ -510,12 +537,19 @@ components:
       schema: {type: string}
   responses:
     Result:
-      description: The method's result.
+      description: The method's result. Bytes come as they are if the request accepts application/octet-stream.
       headers:
         Tenure-Owner: {description: The host that answered., schema: {type: string}}
         Tenure-Epoch: {description: The epoch of its lease., schema: {type: integer}}
       content:
         application/json: {schema: {}}
+        application/octet-stream: {}
+    Handled:
+      description: With the header Tenure-Handled, whatever the handler answered. Otherwise a problem, as for a call.
+      headers:
+        Tenure-Handled: {schema: {type: boolean}}
+      content:
+        "*/*": {}
     Problem:
       description: RFC 9457. Retryable problems carry Retry-After.
       content:

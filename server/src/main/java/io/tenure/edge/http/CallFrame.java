@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,6 +20,7 @@ import tools.jackson.core.json.JsonFactory;
 /** What a client sent up a socket. The arguments are cut out as they are, for the host to read. */
 final class CallFrame {
   private static final int MAX_PRESENCE_BYTES = 1 << 10;
+  private static final int MAX_BYTES_BESIDE_BODY = 64 << 10;
   private static final String USUAL_START = "{\"t\":\"call\",\"id\":";
   private static final int MAX_ID_DIGITS = 19;
 
@@ -51,6 +53,7 @@ final class CallFrame {
 
   private ByteString data;
   private String kind;
+  private String bodyName;
   private String mistake;
 
   /** The id of a call that begins in the usual way, with a whole number for it; otherwise null. */
@@ -91,12 +94,34 @@ final class CallFrame {
     check();
   }
 
+  /** A binary frame is a call on one line, followed by the bytes of the argument that it names. */
+  void readBinary(byte[] frame) throws Refusal {
+    int end = 0;
+    while (end < frame.length && frame[end] != '\n') {
+      end++;
+    }
+    if (end < frame.length) {
+      read(Arrays.copyOf(frame, end));
+    }
+    if (!"call".equals(kind) || bodyName == null) {
+      throw Refusal.badRequest(
+          "a binary frame is a line like {\"t\":\"call\",\"id\":1,\"method\":…,\"body\":\"data\"}, and then the bytes of that argument");
+    }
+    ByteString body = UnsafeByteOperations.unsafeWrap(frame).substring(end + 1);
+    if (arguments.size() + bodyName.length() + body.size() > Inputs.MAX_BODY_BYTES + MAX_BYTES_BESIDE_BODY
+        || body.size() > Inputs.MAX_BODY_BYTES) {
+      throw new Refusal(Code.TOO_LARGE, "a call's arguments are at most 1 MiB");
+    }
+    arguments = RawBytes.plus(arguments, bodyName, body);
+  }
+
   private void readMember(String name, JsonParser parser, byte[] text) {
     JsonToken token = parser.currentToken();
     switch (name) {
       case "t" -> kind = string(name, parser);
       case "method" -> method = string(name, parser);
       case "key" -> key = string(name, parser);
+      case "body" -> bodyName = token == JsonToken.VALUE_STRING ? parser.getString() : null;
       case "token" -> newToken = token == JsonToken.VALUE_STRING ? parser.getString() : null;
       case "traceparent" ->
           traceparent = token == JsonToken.VALUE_STRING ? parser.getString() : null;

@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
@@ -60,6 +62,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
   private static final int MAX_UNANSWERED = 1024;
 
+  private static final String SUBPROTOCOLS = AccessControl.SUBPROTOCOL + "," + Packing.BINARY_SUBPROTOCOL;
+
   private static final WebSocketCloseStatus STOPPING =
       new WebSocketCloseStatus(
           WebSocketCloseStatus.SERVICE_RESTART.code(), "this edge stops; resume with ?after=");
@@ -84,6 +88,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private FullHttpRequest upgrade;
   private HttpConnection connection;
   private SocketWriter writer;
+  private Packing packing = Packing.PLAIN;
   private SocketHeartbeat heartbeat;
   private SocketSession session;
   private RoomMember seat;
@@ -192,11 +197,13 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private void open(Runnable firstWords) {
     ChannelPipeline pipeline = channel.pipeline();
+    HttpHeaders agreed = negotiate();
     // Netty's own close frame would overtake the answers that the writer has gathered.
     WebSocketDecoderConfig decoding =
         WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(maxMessageBytes())
             .closeOnProtocolViolation(false)
+            .allowExtensions(packing.deflates())
             .build();
     if (channel.isActive()) {
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
@@ -204,16 +211,19 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
       pipeline.remove(RequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, decoding) {
+      new WebSocketServerHandshaker13(upgrade.uri(), SUBPROTOCOLS, decoding) {
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
           return holding.metered(new FrameDecoder(decoding, holding.throttle));
         }
-      }.handshake(channel, upgrade);
+      }.handshake(channel, upgrade, agreed, channel.newPromise());
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
       pipeline.addLast(new FrameAggregator(maxMessageBytes(), holding), this);
+      if (packing.deflates()) {
+        pipeline.addBefore(pipeline.context(this).name(), null, new FrameInflater(maxMessageBytes(), holding.throttle));
+      }
       // Frames that came before the end of the input are still served.
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       holding.taken();
@@ -229,6 +239,17 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     }
     forgetRequest();
     connection = null;
+  }
+
+  /** Chooses the packing, and returns the headers that tell the client. Yjs has frames of its own. */
+  private HttpHeaders negotiate() {
+    HttpHeaders agreed = new DefaultHttpHeaders();
+    if (!(this instanceof YjsSocket)) {
+      Deflate.agreementWith(upgrade.headers()).ifPresent(it -> agreed.add(SEC_WEBSOCKET_EXTENSIONS, it));
+      boolean takesBinary = "".equals(Inputs.subprotocol(upgrade.headers(), Packing.BINARY_SUBPROTOCOL));
+      packing = new Packing(takesBinary, /* deflates= */ !agreed.isEmpty());
+    }
+    return agreed;
   }
 
   /** The close frame is only for a client that was asleep, so nothing waits for its answer. */
@@ -289,9 +310,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   void deliver(Event event) {
-    if (event.json.size() <= Holdings.COPIED_BYTES) {
+    if (event.json.size() <= Holdings.COPIED_BYTES && !packing.changes(event.json)) {
       writer.write(event.encodedBy(Frames::event));
-    } else if (!writer.write(Frames.eventStart(event), event.json)) {
+    } else if (!write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
   }
@@ -323,7 +344,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   @Override
   public void message(ByteString json) {
-    if (isListening() && !writer.write(Frames.MESSAGE_START, json)) {
+    if (isListening() && !write(Frames.MESSAGE_START, json)) {
       writer.closeAsTooSlow();
     }
   }
@@ -359,8 +380,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     // If every peer has changed, the whole view is the shorter frame.
     boolean isWritten =
         (wantsChanges && hasViewBefore && view.changed.size() < view.peers.size())
-            ? writer.write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
-            : writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers));
+            ? write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
+            : write(Frames.viewStart(view), view.encodedBy(Frames::peers));
     if (!isWritten) {
       writer.closeAsTooSlow();
     }
@@ -381,6 +402,11 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   @Override
   public boolean isReady() {
     return writer != null && writer.isReady();
+  }
+
+  /** Returns false, and writes nothing, if the edge has no room. */
+  private boolean write(String start, ByteString json) {
+    return packing.changes(json) ? packing.write(writer, start, json) : writer.write(start, json);
   }
 
   private void write(ByteBuffer frame) {
@@ -418,7 +444,14 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   void receiveBinary(byte[] bytes) {
-    answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
+    var frame = new CallFrame();
+    try {
+      frame.readBinary(bytes);
+      session.takeFromRate();
+      call(frame, session.caller());
+    } catch (Refusal refusal) {
+      answer(frame.id, refusal.result());
+    }
   }
 
   /** Under a flood most frames are refused, and parsing them would be most of what they cost. */
@@ -623,7 +656,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private void answer(String id, Result result) {
     if (result.code() != Code.OK) {
       write(Frames.error(id, result));
-    } else if (!writer.write(Frames.resultStart(id), result.value())) {
+    } else if (!write(Frames.resultStart(id), result.value())) {
       write(Frames.error(id, result.undeliverable()));
     }
     writer.hurry();

@@ -33,8 +33,8 @@ final class SocketWriter {
   private static final int FRAME_OVERHEAD_BYTES = 80;
 
   // The first byte of a frame that is a whole message.
-  private static final byte TEXT = (byte) 0x81;
-  private static final byte BINARY = (byte) 0x82;
+  static final byte TEXT = (byte) 0x81;
+  static final byte BINARY = (byte) 0x82;
   private static final byte PING = (byte) 0x89;
   private static final byte PONG = (byte) 0x8a;
 
@@ -97,7 +97,7 @@ final class SocketWriter {
     return frame.flip();
   }
 
-  private static ByteBuffer header(byte kind, int length, int spareBytes) {
+  static ByteBuffer header(byte kind, int length, int spareBytes) {
     int lengthBytes = length < 126 ? 0 : length <= 0xffff ? Short.BYTES : Long.BYTES;
     ByteBuffer frame = ByteBuffer.allocate(2 + lengthBytes + spareBytes);
     frame.put(kind);
@@ -160,6 +160,11 @@ final class SocketWriter {
       writeAnySize(frame(start, json));
       return true;
     }
+    return writeLarge(begin(start, json.size(), 0).flip(), json, List.of(END));
+  }
+
+  /** The same for a frame in three parts, whose value is too large to copy for each socket. */
+  boolean writeLarge(ByteBuffer head, ByteString json, List<ByteBuffer> end) {
     if (isOpenForMore()) {
       passOnOwed();
     }
@@ -170,7 +175,7 @@ final class SocketWriter {
     if (value == null) {
       return false;
     }
-    passOnCopyOf(List.of(begin(start, json.size(), 0).flip()));
+    passOnCopyOf(List.of(head));
     backlogBytes += json.size();
     wire.write(value)
         .addListener(
@@ -178,7 +183,9 @@ final class SocketWriter {
               holding.giveBack(json);
               sent(json.size());
             });
-    passOnCopyOf(List.of(END));
+    if (!end.isEmpty()) {
+      passOnCopyOf(end);
+    }
     return true;
   }
 

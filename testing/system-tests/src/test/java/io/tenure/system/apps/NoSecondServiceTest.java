@@ -1,5 +1,7 @@
 package io.tenure.system.apps;
 
+import io.tenure.testkit.Program;
+import io.tenure.system.NodeJs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -85,6 +87,27 @@ class NoSecondServiceTest {
           .hasMessageContaining("unauthenticated");
       assertThatThrownBy(() -> own.call("note", Map.of("text", "x"), void.class))
           .hasMessageContaining("unknown_method");
+    }
+  }
+
+  @Test
+  void javaScriptClientAndABrowser_getBytesAndCompression_andAServedPageIsSandboxed() {
+    NodeJs.requireTool("Chromium", "command -v chromium || command -v chromium-browser");
+    NodeJs.prepare("clients/typescript");
+    Path script = NodeJs.prepare("examples/quillroom/web-tests").resolve("handler.test.js");
+    List<String> command =
+        List.of(
+            "env",
+            "EDGE=" + cluster.edge("a").url(),
+            "NODE_EXTRA_CA_CERTS=" + security.get("ca").stringValue(),
+            "TOKEN=" + security.get("token").stringValue(),
+            "ADMIN_TOKEN=" + security.get("adminToken").stringValue(),
+            "node",
+            script.toString());
+
+    try (Program node = Program.start(cluster.folder().resolve("handler.log"), command)) {
+      assertThat(node.awaitExit()).as(node.output()).isZero();
+      assertThat(node.output()).contains("pass 3");
     }
   }
 

@@ -118,7 +118,12 @@ class TutorialTest {
     for (Markdown.Block block : Markdown.blocksOf("docs/messages.md", port)) {
       follow(block);
     }
-    terminals.run("mvn --quiet package -Dtest=ShopTest", List.of());
+    for (Markdown.Block block : Markdown.blocksOf("docs/http.md", port)) {
+      if (block.language().equals("java")) {
+        follow(block);
+      }
+    }
+    terminals.run("mvn --quiet package -Dtest=ShopTest,InvoiceTest", List.of());
     terminals.await(List.of("b-node-1 | Reloaded…wallet]", "c-node-1 | Reloaded…wallet]"));
     var edge = new Client(URI.create("http://127.0.0.1:" + (port + 1)));
     var ann = new Name("wallet", "ann");
