@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.wire.Formats;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -47,6 +48,10 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
       return;
     }
     origins.checkHost(request.headers(), access.asksForTokens());
+    if (!edge.hasFormat(Formats.THIRD)) {
+      // A host of an earlier release would tell a stranger which types and methods there are.
+      throw new Refusal(Code.NOT_FOUND, "/v1/http works only once every node runs release 0.3.0 or later");
+    }
     String[] target = request.uri().split("\\?", 2);
     SentPath.check(request, target[0]);
     call(request, target[0], target.length > 1 ? target[1] : "");
