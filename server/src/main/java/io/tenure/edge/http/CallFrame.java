@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.tenure.api.spi.ForgetfulJsonFactory;
 import io.tenure.edge.Code;
+import java.util.Arrays;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -108,7 +108,8 @@ final class CallFrame {
           "a binary frame is a line like {\"t\":\"call\",\"id\":1,\"method\":…,\"body\":\"data\"}, and then the bytes of that argument");
     }
     ByteString body = UnsafeByteOperations.unsafeWrap(frame).substring(end + 1);
-    if (arguments.size() + bodyName.length() + body.size() > Inputs.MAX_BODY_BYTES + MAX_BYTES_BESIDE_BODY
+    if (arguments.size() + bodyName.length() + body.size()
+            > Inputs.MAX_BODY_BYTES + MAX_BYTES_BESIDE_BODY
         || body.size() > Inputs.MAX_BODY_BYTES) {
       throw new Refusal(Code.TOO_LARGE, "a call's arguments are at most 1 MiB");
     }

@@ -17,18 +17,21 @@ import java.util.zip.Inflater;
  * The WebSocket extension permessage-deflate (RFC 7692).
  *
  * <p>Neither side keeps a dictionary from one message to the next. That compresses small messages
- * less, but a socket then holds no memory for it, where a dictionary would take about 300 KiB. And the
- * same compressed bytes suit every member of a room.
+ * less, but a socket then holds no memory for it, where a dictionary would take about 300 KiB. And
+ * the same compressed bytes suit every member of a room.
  */
 final class Deflate {
   /** The bit among a frame's three reserved ones which says that its message is compressed. */
   static final int RESERVED_BIT = 0b100;
 
-  /** An uncompressed block starts with a byte for its type, its length, and that length inverted. */
+  /**
+   * An uncompressed block starts with a byte for its type, its length, and that length inverted.
+   */
   static final int BLOCK_HEADER_BYTES = 5;
 
   private static final String NAME = "permessage-deflate";
-  private static final String AGREEMENT = NAME + "; server_no_context_takeover; client_no_context_takeover";
+  private static final String AGREEMENT =
+      NAME + "; server_no_context_takeover; client_no_context_takeover";
 
   /** The JDK compresses with no other size. */
   private static final String FULL_WINDOW = "server_max_window_bits=15";
@@ -56,7 +59,9 @@ final class Deflate {
     return upgrade.getAll(HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS).stream()
         .flatMap(header -> Stream.of(header.replaceAll("[\\s\"]", "").split(",", -1)))
         .map(offer -> List.of(offer.split(";", -1)))
-        .filter(offer -> offer.getFirst().equals(NAME) && offer.stream().skip(1).allMatch(Deflate::suits))
+        .filter(
+            offer ->
+                offer.getFirst().equals(NAME) && offer.stream().skip(1).allMatch(Deflate::suits))
         .map(offer -> offer.contains(FULL_WINDOW) ? AGREEMENT + "; " + FULL_WINDOW : AGREEMENT)
         .findFirst();
   }

@@ -39,7 +39,8 @@ final class PackedValue {
   private PackedValue(ByteString json, Packing packing) {
     ByteString raw = packing.takesBinary() ? BytesJson.bytesIn(json) : null;
     byte[] plain = (raw != null ? raw : BytesJson.unmarked(json).concat(END)).toByteArray();
-    byte[] compressed = packing.compresses(plain.length) ? Deflate.ofThisThread().compress(plain) : plain;
+    byte[] compressed =
+        packing.compresses(plain.length) ? Deflate.ofThisThread().compress(plain) : plain;
     this.json = json;
     this.isBinary = raw != null;
     this.isCompressed = compressed.length < plain.length;

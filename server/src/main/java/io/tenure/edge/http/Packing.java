@@ -1,6 +1,7 @@
 package io.tenure.edge.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.tenure.payload.BytesJson;
 import java.nio.ByteBuffer;
@@ -12,7 +13,8 @@ import java.util.List;
  * <p>A frame is a short start, which may be the socket's own, and a {@link PackedValue}, which all
  * sockets with the same packing share.
  *
- * @param takesBinary a value that is bytes goes in a binary frame: a line of JSON, and then the bytes
+ * @param takesBinary a value that is bytes goes in a binary frame: a line of JSON, and then the
+ *     bytes
  */
 record Packing(boolean takesBinary, boolean deflates) {
   static final Packing PLAIN = new Packing(false, false);
@@ -38,9 +40,13 @@ record Packing(boolean takesBinary, boolean deflates) {
   /** As {@link SocketWriter#write(String, ByteString)}. The start ends with the value's name. */
   boolean write(SocketWriter writer, String start, ByteString json) {
     PackedValue value = PackedValue.of(json, this);
-    byte[] head = (value.isBinary ? start.substring(0, start.lastIndexOf(',')) + "}\n" : start).getBytes(UTF_8);
+    byte[] head =
+        (value.isBinary ? start.substring(0, start.lastIndexOf(',')) + "}\n" : start)
+            .getBytes(UTF_8);
     int headBytes = head.length + (value.isCompressed ? Deflate.BLOCK_HEADER_BYTES : 0);
-    int kind = (value.isBinary ? SocketWriter.BINARY : SocketWriter.TEXT) | (value.isCompressed ? Deflate.RESERVED_BIT << 4 : 0);
+    int kind =
+        (value.isBinary ? SocketWriter.BINARY : SocketWriter.TEXT)
+            | (value.isCompressed ? Deflate.RESERVED_BIT << 4 : 0);
     ByteBuffer frame = SocketWriter.header((byte) kind, headBytes + value.bytes.size(), headBytes);
     if (value.isCompressed) {
       Deflate.putUncompressed(frame, head);

@@ -1,8 +1,7 @@
 package io.tenure.edge.http;
 
-import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
@@ -19,6 +18,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -62,7 +62,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
   private static final int MAX_UNANSWERED = 1024;
 
-  private static final String SUBPROTOCOLS = AccessControl.SUBPROTOCOL + "," + Packing.BINARY_SUBPROTOCOL;
+  private static final String SUBPROTOCOLS =
+      AccessControl.SUBPROTOCOL + "," + Packing.BINARY_SUBPROTOCOL;
 
   private static final WebSocketCloseStatus STOPPING =
       new WebSocketCloseStatus(
@@ -222,7 +223,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       pipeline.remove(connection);
       pipeline.addLast(new FrameAggregator(maxMessageBytes(), holding), this);
       if (packing.deflates()) {
-        pipeline.addBefore(pipeline.context(this).name(), null, new FrameInflater(maxMessageBytes(), holding.throttle));
+        pipeline.addBefore(
+            pipeline.context(this).name(),
+            null,
+            new FrameInflater(maxMessageBytes(), holding.throttle));
       }
       // Frames that came before the end of the input are still served.
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -241,12 +245,16 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     connection = null;
   }
 
-  /** Chooses the packing, and returns the headers that tell the client. Yjs has frames of its own. */
+  /**
+   * Chooses the packing, and returns the headers that tell the client. Yjs has frames of its own.
+   */
   private HttpHeaders negotiate() {
     HttpHeaders agreed = new DefaultHttpHeaders();
     if (!(this instanceof YjsSocket)) {
-      Deflate.agreementWith(upgrade.headers()).ifPresent(it -> agreed.add(SEC_WEBSOCKET_EXTENSIONS, it));
-      boolean takesBinary = "".equals(Inputs.subprotocol(upgrade.headers(), Packing.BINARY_SUBPROTOCOL));
+      Deflate.agreementWith(upgrade.headers())
+          .ifPresent(it -> agreed.add(SEC_WEBSOCKET_EXTENSIONS, it));
+      boolean takesBinary =
+          "".equals(Inputs.subprotocol(upgrade.headers(), Packing.BINARY_SUBPROTOCOL));
       packing = new Packing(takesBinary, /* deflates= */ !agreed.isEmpty());
     }
     return agreed;

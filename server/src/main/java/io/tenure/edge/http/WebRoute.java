@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import io.tenure.wire.Formats;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -19,6 +18,7 @@ import io.tenure.payload.WebCall;
 import io.tenure.payload.WebCalls;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.CallerKeys;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeySpellings;
 import java.util.Locale;
 import java.util.Map;
@@ -50,7 +50,8 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
     origins.checkHost(request.headers(), access.asksForTokens());
     if (!edge.hasFormat(Formats.THIRD)) {
       // A host of an earlier release would tell a stranger which types and methods there are.
-      throw new Refusal(Code.NOT_FOUND, "/v1/http works only once every node runs release 0.3.0 or later");
+      throw new Refusal(
+          Code.NOT_FOUND, "/v1/http works only once every node runs release 0.3.0 or later");
     }
     String[] target = request.uri().split("\\?", 2);
     SentPath.check(request, target[0]);

@@ -1,7 +1,5 @@
 package io.tenure.system.apps;
 
-import io.tenure.testkit.Program;
-import io.tenure.system.NodeJs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +8,7 @@ import io.tenure.api.WebRequest;
 import io.tenure.client.RemoteObject;
 import io.tenure.client.TenureClient;
 import io.tenure.system.Clusters;
+import io.tenure.system.NodeJs;
 import io.tenure.system.TestJars;
 import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
@@ -18,6 +17,7 @@ import io.tenure.testkit.Credentials;
 import io.tenure.testkit.Json;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Patience;
+import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import io.tenure.testkit.Socket;
 import java.io.IOException;
