@@ -1,5 +1,6 @@
 package io.tenure.bench;
 
+import io.tenure.bench.growth.Growth;
 import io.tenure.bench.flood.Flood;
 import io.tenure.bench.report.Figure;
 import io.tenure.bench.room.Room;
@@ -22,6 +23,7 @@ final class Scenarios {
         switch (settings.text("scenario")) {
           case "flood" -> new Flood(settings, means);
           case "soak" -> new Soak(settings, means);
+          case "growth" -> new Growth(settings, means);
           case "room" -> room(settings, sharing, means);
           default ->
               throw new IllegalArgumentException(
