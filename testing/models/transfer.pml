@@ -10,7 +10,7 @@
  *
  * The share's host serves without the log, as in standing.pml. The options add one concern each:
  * KEYS an idempotency key that each shard forgets by a horizon of its own, EPOCHS each shard's
- * counter of epochs, BACKUP a snapshot of each shard, and RETIRE the end of a shard.
+ * counter of epochs, and RETIRE the end of a shard. snapshots.pml has backups.
  */
 
 #define ONE_COPY 1     /* the share is served under one shard at most */
@@ -18,9 +18,8 @@
 #define NOT_STRANDED 4 /* some shard has the share, or has it complete and is sure to open it */
 #define AT_MOST_ONCE 8
 #define EPOCHS_RISE 16
-#define BACKED_UP 32   /* a backup has one copy of the share, with every write from before it began */
 #ifndef PROMISES
-#define PROMISES 63
+#define PROMISES 31
 #endif
 #define promise(which, kept) assert(!(PROMISES & which) || (kept))
 
@@ -48,16 +47,10 @@ Transfer transfers[MOST_TRANSFERS + 1];
 byte trueRows = 1, writes, highestEpoch;
 bool isKeyApplied;
 
-/* By shard: what its snapshot shows. A shard is held from its snapshot until both are taken. */
-mtype savedStage[2];
-byte savedNumber[2], writesBeforeBackup;
-bool isBackupOver;
-
 #define latest(s) transfers[number[s]]
 #define isLeaving(s) (latest(s).source == s && (latest(s).step == COPYING || latest(s).step == FROZEN))
 #define isOpen(s) (stage[s] == OWNED && !(isLeaving(s) && latest(s).step == FROZEN))
 #define isComing(s) (stage[s] == COMPLETE && latest(s).step == COMMITTED && stage[1 - s] != RETIRED)
-#define isHeld(s) (savedStage[s] != 0)
 
 #ifdef SERVE_ANY_SHARE
 #define mayServe (isOpen(s) || stage[s] == NONE)
@@ -117,13 +110,6 @@ proctype shard(byte s) {
      }
   :: d_step { isPastHorizon[s] = true; hasKey[s] = false }
 #endif
-#ifdef BACKUP
-  :: d_step {
-       !isHeld(s) && !isBackupOver ->
-       savedStage[s] = stage[s]; savedNumber[s] = number[s];
-       writesBeforeBackup = (isHeld(1 - s) -> writesBeforeBackup : writes)
-     }
-#endif
 #ifdef RETIRE
   :: d_step { hasNothing && owesNoVerdict -> stage[s] = RETIRED; check() }
 #endif
@@ -156,16 +142,6 @@ proctype shard(byte s) {
 #else
 #define hasAllPages (pages[b] == BOTH_ROWS)
 #endif
-#ifdef ACKNOWLEDGE_WHILE_HELD
-#define mayAcknowledge true
-#else
-#define mayAcknowledge (!isHeld(b))
-#endif
-#ifdef COMMIT_WHILE_HELD
-#define mayCommit true
-#else
-#define mayCommit (!isHeld(a))
-#endif
 
 /* A page has only the rows that exist. */
 inline takePage(row) {
@@ -181,7 +157,7 @@ proctype transfer(byte t) {
        it.epochCounter = epochCounter[a]; it.hasKey = hasKey[a]; it.isPastHorizon = isPastHorizon[a]
      }
   :: d_step {
-       it.step == FROZEN && it.isAcknowledged && mayCommit ->
+       it.step == FROZEN && it.isAcknowledged ->
        it.step = COMMITTED; stage[a] = NONE; hasLeftovers[a] = true; check()
      }
   :: d_step { it.step == COPYING || it.step == FROZEN -> it.step = ABORTED }
@@ -211,7 +187,7 @@ proctype transfer(byte t) {
        epochCounter[b] = (it.epochCounter > epochCounter[b] -> it.epochCounter : epochCounter[b]);
 #endif
      }
-  :: d_step { mayTalk && number[b] == t && stage[b] == COMPLETE && mayAcknowledge -> it.isAcknowledged = true }
+  :: d_step { mayTalk && number[b] == t && stage[b] == COMPLETE -> it.isAcknowledged = true }
   :: d_step { mayTalk && it.step == COMMITTED && isPending -> stage[b] = OWNED; it.isConfirmed = true; check() }
   :: d_step {
        mayTalk && it.step == ABORTED && (number[b] < t || isPending) ->
@@ -226,28 +202,11 @@ proctype transfer(byte t) {
   od
 }
 
-/* A complete copy counts only if no snapshot owns the share, and none has a later such copy. */
-#define owns(s) (savedStage[s] == OWNED)
-#ifdef IGNORE_COMPLETE_COPY
-#define counts(s) owns(s)
-#else
-#define isOutdone(s) (owns(1 - s) || savedStage[1 - s] == COMPLETE && savedNumber[1 - s] > savedNumber[s])
-#define counts(s) (owns(s) || savedStage[s] == COMPLETE && !isOutdone(s))
-#endif
-#define isRecent(s) (owns(s) || transfers[savedNumber[s]].writesAtFreeze >= writesBeforeBackup)
-
 init {
   byte t;
   atomic {
     stage[0] = OWNED; stage[1] = NONE; rows[0] = trueRows;
     run shard(0); run shard(1);
     for (t : 1 .. MOST_TRANSFERS) { run transfer(t) }
-  }
-  d_step {
-    isHeld(0) && isHeld(1) ->
-    promise(BACKED_UP, counts(0) != counts(1) && (counts(0) -> isRecent(0) : isRecent(1)));
-    isBackupOver = true;
-    for (t : 0 .. 1) { savedStage[t] = 0; savedNumber[t] = 0 }
-    writesBeforeBackup = 0
   }
 }

@@ -67,13 +67,11 @@ public final class Layout {
     }
     for (Group retired : map.getRetiredShardsList()) {
       retiredShards.put(retired.getId(), retired);
-      if (openShards.containsKey(retired.getHome())) {
+      // A retired shard stays a home if it ever was one, so edges still guess old names right.
+      if (retired.getFounded() && openShards.containsKey(retired.getHome())) {
         openShards.get(retired.getHome()).add(retired);
       }
     }
-    // A retired shard stays a home if it ever was one, so edges still guess old names right.
-    openShards.values().forEach(shards -> shards.removeIf(Group::getIsExtension));
-    openShards.values().removeIf(List::isEmpty);
     for (Distance distance : map.getDistancesList()) {
       // Regions on one machine measure 0, and a region must still be nearest to itself.
       int millis = Math.max(1, distance.getRoundTripMillis());
@@ -150,7 +148,7 @@ public final class Layout {
   /** The shards, retired ones too, that names may have been given as their first home. */
   public List<Group> homes() {
     return Stream.concat(groups(Group.Kind.SHARD).stream(), map.getRetiredShardsList().stream())
-        .filter(shard -> shard.getFounded() && !shard.getIsExtension())
+        .filter(Group::getFounded)
         .toList();
   }
 

@@ -73,7 +73,7 @@ final class ModelShards {
     return parts.computeIfAbsent(
         shard.getId(),
         id ->
-            IntStream.range(0, shard.getIsExtension() ? 0 : Shares.COUNT)
+            IntStream.range(0, Shares.COUNT)
                 .mapToObj(share -> new Part(id, share))
                 .collect(toCollection(HashSet::new)));
   }
@@ -100,7 +100,7 @@ final class ModelShards {
     }
     assertThat(involved).as("one transfer at a time for each shard").doesNotHaveDuplicates();
     assertThat(involved.size() / 2).as("the budget").isLessThanOrEqualTo(3);
-    layout.map().getRetiredShardsList().forEach(shard -> assertThat(partsOf(shard)).isEmpty());
+    layout.map().getRetiredShardsList().stream().filter(Group::getFounded).forEach(shard -> assertThat(partsOf(shard)).isEmpty());
   }
 
   private void commit(Group source, Group target, BitSet shares) {

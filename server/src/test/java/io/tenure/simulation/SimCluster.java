@@ -146,9 +146,8 @@ final class SimCluster {
     map.addGroups(addGroup(2, Group.Kind.SHARD, 0, 1, 2));
     map.addGroups(addGroup(3, Group.Kind.SHARD, 2, 0, 1));
     if (hasTransfers()) {
-      // The first is a home of names, as in a cluster that grew before shares could move.
       map.addGroups(addGroup(4, Group.Kind.SHARD, 0, 2, 1));
-      map.addGroups(addGroup(5, Group.Kind.SHARD, 0, 1, 2).toBuilder().setIsExtension(true));
+      map.addGroups(addGroup(5, Group.Kind.SHARD, 0, 1, 2));
     }
     layout = new Layout(map.build());
     network.nodes.values().forEach(SimNode::start);

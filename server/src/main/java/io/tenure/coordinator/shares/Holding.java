@@ -21,8 +21,8 @@ final class Holding {
   /** The part of each share's bytes that no survey has reported by itself. */
   private final double[] guessedBytes = new double[Shares.COUNT];
 
-  Holding(boolean isHome) {
-    Arrays.fill(homes, isHome ? 1 : 0);
+  Holding() {
+    Arrays.fill(homes, 1);
   }
 
   double weight(int share) {

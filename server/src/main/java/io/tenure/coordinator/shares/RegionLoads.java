@@ -60,7 +60,7 @@ final class RegionLoads {
     boolean hasMoved = false;
     for (Group shard : shards) {
       if (everSeen.add(shard.getId())) {
-        holdings.put(shard.getId(), new Holding(!shard.getIsExtension()));
+        holdings.put(shard.getId(), new Holding());
       }
       long revision = shard.getShareTable().getRevision();
       hasMoved |= revisions.getOrDefault(shard.getId(), 0L) != revision;

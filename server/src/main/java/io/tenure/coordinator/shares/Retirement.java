@@ -52,7 +52,6 @@ final class Retirement {
             .sorted(
                 comparing(Group.Builder::getIsRetiring)
                     .thenComparing(shard -> !shard.getFounded())
-                    .thenComparing(Group.Builder::getIsExtension)
                     .thenComparingInt(Group.Builder::getId)
                     .reversed())
             .toList();
@@ -99,7 +98,6 @@ final class Retirement {
             .setKind(Group.Kind.SHARD)
             .setHome(shard.getHome())
             .setFounded(shard.getFounded())
-            .setIsExtension(shard.getIsExtension() || !shard.getFounded())
             .setRoundedTerm(shard.getRoundedTerm())
             .setShareTable(shard.getShareTable());
         map.removeGroups(i);

@@ -54,9 +54,12 @@ final class HomeProofs {
     return areRequired;
   }
 
-  /** Whether every leader admits a claim of this name, even if it has never been written. */
+  /**
+   * Whether every leader admits a claim of this name, even if it has never been written. That holds
+   * only while its share has an heir, since no share leaves or arrives until its heir has let go.
+   */
   boolean needsNoProof(String object) {
-    return !areRequired || groups.generatedHome(object) == shard;
+    return !areRequired || leadsHere(groups.generatedHome(object), object);
   }
 
   /** Whether a claim of this name may be logged. If not, this sets about finding out. */

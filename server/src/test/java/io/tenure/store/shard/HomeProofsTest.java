@@ -1,5 +1,8 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.ShareTable;
+import io.tenure.wire.ShareTables;
+import java.util.function.IntConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.loop.ManualLoop;
@@ -13,6 +16,8 @@ import org.junit.jupiter.api.Test;
 
 class HomeProofsTest {
   private static final int SHARD = 3;
+  private static final int FIRST_HOME = 4;
+  private static final String GENERATED = "a/generated";
 
   /** The names of the type "a" are in one partition, and all others in another. */
   private static final GroupLocator GROUPS =
@@ -28,10 +33,36 @@ class HomeProofsTest {
         }
 
         @Override
+        public int generatedHome(String object) {
+          return object.equals(GENERATED) ? FIRST_HOME : 0;
+        }
+
+        @Override
         public int partitionOf(String object) {
           return object.startsWith("a/") ? 1 : 2;
         }
       };
+
+  @Test
+  void generatedNamesShareComesAndGoes_itNeedsNoProofExactlyWhileItsClaimIsAdmitted() {
+    var table = new MemoryTable();
+    var parts = new Machine.Parts(SHARD, "store", table, _ -> {}, new ManualLoop(), (_, _) -> {});
+    var ledger = new Ledger(table, 1, () -> 1 << 20);
+    var proofs = new HomeProofs(SHARD, ledger, GROUPS, new PeerClient(parts, GROUPS, () -> true));
+    proofs.setRequired(true);
+    IntConsumer takeAllFrom =
+        source ->
+            ledger.shares.arrive(
+                SHARD,
+                ShareTables.lineageOf(source, ShareTable.getDefaultInstance(), ShareTables.all()));
+
+    takeAllFrom.accept(FIRST_HOME + 1);
+    assertThat(proofs.needsNoProof(GENERATED)).isEqualTo(proofs.admitsClaim(GENERATED)).isFalse();
+    takeAllFrom.accept(FIRST_HOME);
+    assertThat(proofs.needsNoProof(GENERATED)).isEqualTo(proofs.admitsClaim(GENERATED)).isTrue();
+    ledger.shares.depart(FIRST_HOME, ShareTables.all());
+    assertThat(proofs.needsNoProof(GENERATED)).isEqualTo(proofs.admitsClaim(GENERATED)).isFalse();
+  }
 
   @Test
   void onePartitionAnswersNothing_theNamesOfAnotherAreStillProved() {
