@@ -1,7 +1,8 @@
 package io.tenure.bench;
 
-import io.tenure.bench.growth.Growth;
 import io.tenure.bench.flood.Flood;
+import io.tenure.bench.growth.Growth;
+import io.tenure.bench.growth.LargeMove;
 import io.tenure.bench.report.Figure;
 import io.tenure.bench.room.Room;
 import io.tenure.bench.room.Wing;
@@ -24,6 +25,7 @@ final class Scenarios {
           case "flood" -> new Flood(settings, means);
           case "soak" -> new Soak(settings, means);
           case "growth" -> new Growth(settings, means);
+          case "large-move" -> new LargeMove(settings, means);
           case "room" -> room(settings, sharing, means);
           default ->
               throw new IllegalArgumentException(

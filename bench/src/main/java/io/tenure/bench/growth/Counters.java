@@ -21,13 +21,15 @@ final class Counters implements AutoCloseable {
 
   private final Site site;
   private final String prefix;
+  private final int nameBytes;
   private final WrongAnswers wrong;
   private final AtomicIntegerArray values;
   private final List<Errands> clients;
 
-  Counters(Site site, int count, Scenario.Means means, WrongAnswers wrong) {
+  Counters(Site site, int count, int nameBytes, Scenario.Means means, WrongAnswers wrong) {
     this.site = site;
     this.prefix = "counter/" + means.prefix();
+    this.nameBytes = nameBytes;
     this.wrong = wrong;
     this.values = new AtomicIntegerArray(count);
     var keyDraws = new Random(means.seed());
@@ -56,7 +58,8 @@ final class Counters implements AutoCloseable {
   }
 
   String nameOf(int counter) {
-    return prefix + counter;
+    String name = prefix + counter;
+    return name + "-".repeat(Math.max(0, nameBytes - name.length()));
   }
 
   int homeOf(int counter) {

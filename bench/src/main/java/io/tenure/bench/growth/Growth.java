@@ -54,7 +54,7 @@ public final class Growth implements Scenario {
   @Override
   public Findings play(Site site) throws IOException, InterruptedException {
     try (var newcomers = new Newcomers(site);
-        var counters = new Counters(site, objects, means, wrong);
+        var counters = new Counters(site, objects, settings.count("name-bytes", 0), means, wrong);
         var operator = new Operator(site.edge(0, 0))) {
       fill(counters);
       try (var load = new Load(counters, site.geography(), wrong)) {
@@ -127,7 +127,9 @@ public final class Growth implements Scenario {
         "spread",
         "%s, and %.0f%% in a sample of %d objects",
         spread,
-        100 * spread.farthestFromMean(it -> byShard.getOrDefault(it.path("id").asString(), 0L).doubleValue()),
+        100
+            * spread.farthestFromMean(
+                it -> byShard.getOrDefault(it.path("id").asString(), 0L).doubleValue()),
         byShard.values().stream().mapToLong(it -> it).sum());
   }
 
@@ -164,7 +166,8 @@ public final class Growth implements Scenario {
     int active = settings.count("active", 1);
     int checked = Math.min(objects, settings.count("checked", 1));
     Counters.forEach(active, CHECKS_AT_ONCE, counters::read);
-    Counters.forEach(checked, CHECKS_AT_ONCE, i -> counters.read((int) ((long) i * objects / checked)));
+    Counters.forEach(
+        checked, CHECKS_AT_ONCE, i -> counters.read((int) ((long) i * objects / checked)));
     findings.add("read back", "the %d active objects, and %d of all", active, checked);
   }
 

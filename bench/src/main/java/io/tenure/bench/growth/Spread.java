@@ -20,7 +20,8 @@ record Spread(JsonNode status) {
     return status
         .path("nodes")
         .valueStream()
-        .filter(node -> node.path("roles").valueStream().anyMatch(it -> it.asString().equals("store")))
+        .filter(
+            node -> node.path("roles").valueStream().anyMatch(it -> it.asString().equals("store")))
         .map(node -> node.path("id").asString())
         .toList();
   }
