@@ -99,8 +99,12 @@ final class ModelShards {
       }
     }
     assertThat(involved).as("one transfer at a time for each shard").doesNotHaveDuplicates();
-    assertThat(involved.size() / 2).as("the budget").isLessThanOrEqualTo(3);
-    layout.map().getRetiredShardsList().stream().filter(Group::getFounded).forEach(shard -> assertThat(partsOf(shard)).isEmpty());
+    assertThat(involved.size() / 2)
+        .as("the budget")
+        .isLessThanOrEqualTo(Math.max(3, (layout.map().getNodesCount() - 3) / 4));
+    layout.map().getRetiredShardsList().stream()
+        .filter(Group::getFounded)
+        .forEach(shard -> assertThat(partsOf(shard)).isEmpty());
   }
 
   private void commit(Group source, Group target, BitSet shares) {

@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,48 @@ class SharePlannerTest {
     assertNearMean(byStore(shards::bytesOf), 0.1);
     assertNearMean(byStore(shards::callsOf), 0.1);
     assertThat(shards.partsMoved).isCloseTo(768, withinPercentage(5));
+  }
+
+  @Test
+  void storesJoinOneByOneAndOneRegionHasAllTheData_storesOfEveryRegionEndNearTheMean() {
+    foundEmpty(1);
+    int imported = inA().getFirst().getId();
+    shards.bytes = part -> part.home() == imported ? 1e6 : 0;
+
+    for (String store : stores(1, 4).sorted().toList()) {
+      fleet.join(store);
+      fleet.settle();
+    }
+
+    assertNearMean(byStore(shards::bytesOf), 0.15);
+  }
+
+  @Test
+  void fromThreeStoresToNinetyNineAndBack_neitherTakesAStepForEachShard() {
+    int perRegion = Integer.getInteger("storesPerRegion", 33);
+    found(1);
+    int lastFounder = fleet.shards().getLast().getId();
+    double mean = shards.bytesOf(inA().getFirst()) / perRegion;
+
+    stores(1, perRegion).forEach(fleet::join);
+    int growing =
+        secondsUntil(
+            () -> fleet.shards().stream().allMatch(it -> shards.bytesOf(it) < 1.25 * mean + 1e6));
+    shards.bytes = part -> part.home() <= lastFounder ? 1e6 : 1e3;
+    stores(1, perRegion).forEach(store -> fleet.mark(store, NodeInfo.State.DRAINING));
+    int shrinking = secondsUntil(() -> fleet.shards().size() == 3);
+
+    System.out.printf("Level after %d s, and back after %d s.%n", growing, shrinking);
+    assertThat(growing).isLessThan(75);
+    assertThat(shrinking).isLessThan(180);
+  }
+
+  private int secondsUntil(BooleanSupplier isReached) {
+    int seconds = 0;
+    for (; seconds < 1200 && !isReached.getAsBoolean(); seconds++) {
+      fleet.run(1);
+    }
+    return seconds;
   }
 
   @Test

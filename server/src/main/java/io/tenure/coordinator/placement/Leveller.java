@@ -14,8 +14,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * Moves replicas of sound groups to better places. A move brings a quorum nearer home, or else
- * levels the leaders, or else levels the replicas, and never undoes an earlier of those three. So
- * it comes to an end.
+ * levels the leaders, or else levels the replicas, or else their {@link HomeMix}, and never undoes
+ * an earlier of those four. So it comes to an end.
  */
 public final class Leveller {
   private final Workforce workforce;
@@ -48,6 +48,9 @@ public final class Leveller {
         return;
       }
     }
+    List<Group.Builder> shards =
+        groups.stream().filter(it -> it.getKind() == Group.Kind.SHARD && isFree(it)).toList();
+    new HomeMix(workforce, moves, shards).level();
   }
 
   private boolean isFree(Group.Builder group) {

@@ -59,6 +59,10 @@ public final class Moves {
     return underWay.size() < limit;
   }
 
+  boolean hasRoomToExchange() {
+    return underWay.size() + 2 <= limit;
+  }
+
   boolean involves(String node) {
     return count(it -> it.getArriving().equals(node) || it.getLeaving().equals(node)) > 0;
   }

@@ -116,6 +116,11 @@ public final class Seats {
         .orElseThrow();
   }
 
+  /** How many replicas of this home's groups the node has. */
+  int replicasOf(String home, String node) {
+    return onNode.count(home, node);
+  }
+
   boolean wouldLevelLeaders(String from, String to) {
     return led(to) + 1 < led(from);
   }

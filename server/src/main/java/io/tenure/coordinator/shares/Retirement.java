@@ -1,7 +1,6 @@
 package io.tenure.coordinator.shares;
 
 import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.toSet;
 
 import io.tenure.cluster.Layout;
@@ -15,7 +14,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -65,19 +63,6 @@ final class Retirement {
 
   boolean hasStoppedShrinking(String region, long nowNanos) {
     return !markedNanos.containsKey(region) || nowNanos - markedNanos.get(region) >= LULL_NANOS;
-  }
-
-  /** Gives the shard's shares to the emptiest of the targets that may take any. */
-  static Optional<Transfer> next(
-      int shard, List<Integer> targets, RegionLoads loads, Layout layout) {
-    return targets.stream()
-        .sorted(comparingDouble(to -> loads.of(to).weight()))
-        .map(
-            to ->
-                new Transfer(
-                    shard, to, Transfer.possibleShares(shard, to, layout).boxed().toList()))
-        .filter(transfer -> !transfer.shares().isEmpty())
-        .findFirst();
   }
 
   /** The idle shards are in no transfer, and the map has their tables as their leaders do. */

@@ -20,6 +20,10 @@ import java.util.Set;
  * rules keep an unsteady load from moving shares to and fro: levelling begins only after a clear
  * difference has lasted, it takes a larger gain to begin than to go on, and a share does not soon
  * return to a shard that it has left.
+ *
+ * <p>A shard makes one transfer at a time, and reads its whole table for each. So one that has
+ * enough for many others does not fill them in turn. It gives up to half of what it has to one of
+ * them, and both then go on. The number of shards at work doubles with each round.
  */
 final class ShareLeveller {
   private static final double CLEAR_DIFFERENCE = 0.15;
@@ -38,6 +42,12 @@ final class ShareLeveller {
 
   /** Differences far below this many calls a second are not worth moving anything for. */
   private static final double TRIFLING_CALLS = 200;
+
+  /** A shard with this many times the mean in bytes has others help to pass its shares on. */
+  private static final double LEVEL_THAT_SPLITS = 5;
+
+  /** A shard this full has a whole shard's worth to give, and waits for no fuller one. */
+  private static final double LEVEL_THAT_NEVER_WAITS = 1.9;
 
   private static final int BYTES = 0;
   private static final int CALLS = 1;
@@ -117,12 +127,13 @@ final class ShareLeveller {
               .filter(shard -> !shards.contains(shard))
               .mapToDouble(shard -> levels.get(shard)[measure])
               .reduce(1, Math::max);
+      double leastToGive = Math.min((1 + fullestBusy) / 2, LEVEL_THAT_NEVER_WAITS);
       int tried = Math.min(SHARDS_TRIED, rising.size());
       for (int from : rising.reversed().subList(0, tried)) {
         for (int to : rising.subList(0, tried)) {
           double higher = levels.get(from)[measure];
           double lower = levels.get(to)[measure];
-          if (higher > (1 + fullestBusy) / 2 && lower < 1 && higher - lower > OVERSHOOT) {
+          if (higher > leastToGive && lower < 1 && higher - lower > OVERSHOOT) {
             Optional<Transfer> transfer = between(from, to, measure, layout);
             if (transfer.isPresent()) {
               return transfer;
@@ -144,10 +155,12 @@ final class ShareLeveller {
               .sorted(comparingDouble(it -> -gain(source, target, sizeOf(holding, it))))
               .toList();
       List<Integer> chosen = new ArrayList<>();
+      boolean splits = measure == BYTES && source[BYTES] >= LEVEL_THAT_SPLITS;
+      double goal = splits ? Math.floor(source[BYTES] / 2) : 1;
       double gained = 0;
       for (int share : bestFirst) {
         double surplus = source[measure] - 1;
-        double room = 1 - target[measure];
+        double room = goal - target[measure];
         double overshoot = gained < GAIN_TO_BEGIN ? OVERSHOOT : 0;
         if (Math.max(surplus, room) <= 0 || Math.min(surplus, room) <= -overshoot) {
           break;

@@ -47,6 +47,7 @@ public final class SharePlanner {
   private static final class Region {
     final RegionLoads loads;
     final ShareLeveller leveller;
+    final OrderLimits limits;
 
     /** Nothing needed levelling at the last look, and no figure has changed since. */
     boolean isAtRest;
@@ -54,6 +55,7 @@ public final class SharePlanner {
     Region(long nowNanos) {
       this.loads = new RegionLoads(nowNanos);
       this.leveller = new ShareLeveller(loads, nowNanos);
+      this.limits = new OrderLimits(loads);
     }
   }
 
@@ -205,6 +207,7 @@ public final class SharePlanner {
         moved.andNot(ShareTables.kept(shard.getShareTable()));
         if (moved.isEmpty()) {
           abortedNanos.put(shard.getId(), nowNanos);
+          regionNamed(shard.getHome()).limits.aborted(shard.getId(), nowNanos);
         }
         // The order stands until the map also shows that the target has the shares.
         moved.andNot(
@@ -230,17 +233,21 @@ public final class SharePlanner {
       free.removeIf(shard -> !shards.get(shard).getLeaving().isEmpty());
     }
 
-    private void estimate() {
+    private Region regionNamed(String name) {
       if (regions.isEmpty()) {
         sampledNanos = nowNanos;
       }
+      return regions.computeIfAbsent(name, _ -> new Region(nowNanos));
+    }
+
+    private void estimate() {
       Stream.concat(
               layout.groups(Group.Kind.SHARD).stream(),
               layout.map().getRetiredShardsList().stream())
           .collect(groupingBy(Group::getHome))
           .forEach(
               (name, there) -> {
-                RegionLoads loads = regions.computeIfAbsent(name, _ -> new Region(nowNanos)).loads;
+                RegionLoads loads = regionNamed(name).loads;
                 loads.follow(there, layout, nowNanos);
                 loads.survey(reports, nowNanos);
               });
@@ -262,17 +269,22 @@ public final class SharePlanner {
     private void planRegion(String name, List<Group.Builder> there, boolean mayLevel) {
       Region region = regions.get(name);
       retirement.mark(name, there, layout, nowNanos);
-      boolean mayEmpty = retirement.hasStoppedShrinking(name, nowNanos);
+      region.limits.forgetOldAborts(nowNanos);
       List<Integer> staying =
           there.stream().filter(it -> !it.getIsRetiring()).map(Group.Builder::getId).toList();
-      for (Group.Builder shard : there) {
-        if (mayEmpty && shard.getIsRetiring() && free.contains(shard.getId()) && budget > 0) {
-          List<Integer> targets = staying.stream().filter(free::contains).toList();
-          Retirement.next(shard.getId(), targets, region.loads, layout).ifPresent(this::order);
-        }
+      List<Integer> retiring =
+          there.stream().filter(Group.Builder::getIsRetiring).map(Group.Builder::getId).toList();
+      // A transfer would make its shards begin a survey again, and without one, orders stay small.
+      boolean awaitsFirstSurvey =
+          region.loads.wantedSurvey() != 0 && retiring.stream().noneMatch(region.loads::isMeasured);
+      if (!retiring.isEmpty()
+          && retirement.hasStoppedShrinking(name, nowNanos)
+          && !awaitsFirstSurvey) {
+        new Emptying(retiring, staying, region.loads, region.limits, layout)
+            .plan(shard -> budget > 0 && free.contains(shard), this::order);
       }
       boolean areFiguresGood =
-          staying.size() == there.size()
+          retiring.isEmpty()
               && reports.keySet().containsAll(staying)
               && region.loads.wantedSurvey() == 0
               && staying.stream().allMatch(region.loads::isMeasured);
@@ -289,7 +301,7 @@ public final class SharePlanner {
     private void order(Transfer wanted) {
       if (budget > 0 && free.contains(wanted.from()) && free.contains(wanted.to())) {
         Region region = regions.get(layout.homeRegionOf(wanted.from()));
-        Transfer transfer = wanted.withinBudget(region.loads.of(wanted.from()));
+        Transfer transfer = region.limits.firstPartOf(wanted);
         // A map that was recovered from the nodes' copies may be behind the shards' logs.
         long lastId = Math.max(map.getVersion(), reports.get(wanted.from()).getLastEndedOrder());
         shards.get(transfer.from()).setTransfer(transfer.toOrder(lastId + 1));
