@@ -13,6 +13,7 @@ import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
 import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
@@ -162,6 +163,13 @@ public final class Layout {
 
   public int shardOfShare(int start, int share) {
     return shareRoutes.follow(start, share);
+  }
+
+  /** Whether the shard has given this share away, or has been ordered to. */
+  public boolean isLeavingOrGone(int shard, int share) {
+    Group group = group(shard);
+    return shardOfShare(shard, share) != shard
+        || (group.hasTransfer() && ShareTables.bits(group.getTransfer().getShares()).get(share));
   }
 
   public Crew crew(int shard) {

@@ -3,6 +3,9 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.DurableMap;
+import io.tenure.api.DurableObject;
+import io.tenure.api.ReadOnly;
 import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
@@ -15,6 +18,7 @@ import io.tenure.wire.Answer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +28,21 @@ import org.junit.jupiter.api.Test;
 class HardMovesTest {
   private static final int SHARD_IN_A = 2;
 
-  private final Workbench bench = new Workbench(1, Till.class, Board.class);
+  /** Unlike a board, it emits no events, and can be read a row at a time. */
+  public static final class Sheet extends DurableObject {
+    private final DurableMap<String> shapes = map("shapes", String.class);
+
+    public void put(String id, String shape) {
+      shapes.put(id, shape);
+    }
+
+    @ReadOnly
+    public String get(String id) {
+      return shapes.get(id);
+    }
+  }
+
+  private final Workbench bench = new Workbench(1, Till.class, Board.class, Sheet.class);
   private final Lane inA = bench.cluster.laneOf(bench.cluster.edges.getFirst());
   private final Lane inC = bench.cluster.laneOf(bench.cluster.edges.getLast());
   private final List<Code> moves = new ArrayList<>();
@@ -63,6 +81,38 @@ class HardMovesTest {
 
     assertThat(moves).containsExactly(Code.OVERLOADED);
     assertThat(longestStopMillis).isLessThan(2000);
+  }
+
+  @Test
+  void objectWritesMoreDuringItsCopyThanAShardKeeps_itArrivesWithEveryWrite() {
+    int shapes = 700;
+    String filling = "x".repeat(100_000);
+    for (int i = 0; i < shapes; i++) {
+      bench.call("sheet/x", "put", Map.of("id", "s" + i, "shape", filling));
+    }
+    Map<String, String> written = new HashMap<>();
+    bench.cluster.network.bytesPerSecond = 10_000_000;
+
+    inC.move("sheet/x", "c", result -> moves.add(result.code()));
+    int writes = 0;
+    for (; moves.isEmpty(); writes++) {
+      String id = "s" + (37 * writes % shapes);
+      written.put(id, writes + filling);
+      String json = "{\"id\":\"%s\",\"shape\":\"%s\"}".formatted(id, written.get(id));
+      var write =
+          new Invocation("sheet/x", "put", ByteString.copyFromUtf8(json), false, "", "a", false);
+      inA.call(new Client(), write, result -> assertThat(result.code()).isEqualTo(Code.OK));
+      bench.world.runFor(20);
+    }
+    bench.world.runFor(5000);
+
+    assertThat(moves).containsExactly(Code.OK);
+    assertThat((long) writes * filling.length()).isGreaterThan(32 << 20);
+    written.forEach(
+        (id, shape) ->
+            assertThat(bench.call("sheet/x", "get", Map.of("id", id)).asString().equals(shape))
+                .as(id)
+                .isTrue());
   }
 
   @Test

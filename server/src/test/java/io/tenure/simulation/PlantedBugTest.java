@@ -164,6 +164,7 @@ class PlantedBugTest {
     "TRANSFER_BEGINS_AGAIN, transfers",
     "TRANSFER_HIDES_ALARMS, alarms",
     "BACKUP_MISSES_TRANSFER, backup",
+    "TRANSFER_KEEPS_OLD_SNAPSHOT, P1",
     "MOVE_CROSSES_TRANSFER, P0"
   })
   void withABugInTransfers_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)

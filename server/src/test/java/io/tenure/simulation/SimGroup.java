@@ -45,6 +45,9 @@ final class SimGroup {
   /** How long the disks take to save an entry. */
   long syncNanos;
 
+  /** Now and then the log drops an entry, or a table a read. A test of waits turns that off. */
+  boolean dropsWork = true;
+
   SimGroup(
       World world,
       SimNetwork network,
@@ -117,7 +120,7 @@ final class SimGroup {
 
   /** Reader threads keep no order, may wait long for the disk, and drop what is too much. */
   private void readLate(SimNode node, MemoryTable table, Runnable reads) {
-    if (world.chance(0.002)) {
+    if (world.chance(0.002) && dropsWork) {
       return;
     }
     long askedAtIndex = table.appliedIndex();
@@ -148,7 +151,7 @@ final class SimGroup {
   }
 
   private void propose(SimNode from, long inTerm, ByteString entry) {
-    if (from.equals(leader) && inTerm == term && !world.chance(0.002)) {
+    if (from.equals(leader) && inTerm == term && !(world.chance(0.002) && dropsWork)) {
       long delayNanos =
           syncNanos
               + followersOf(from).stream()

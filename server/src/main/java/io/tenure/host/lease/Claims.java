@@ -99,7 +99,7 @@ final class Claims {
     all.sort(Comparator.comparingInt(it -> -it.keys().all().size()));
     var look = new OpenLook();
     for (Wanted wanted : all) {
-      if (!tenancy.shares.holds(wanted.share())) {
+      if (!tenancy.shares.holds(wanted.share()) && !mayHaveLeft(wanted.share())) {
         claimInLog(wanted);
         continue;
       }
@@ -110,10 +110,18 @@ final class Claims {
       }
       look.names += names;
       look.objects.add(wanted);
+      if (!tenancy.shares.holds(wanted.share())) {
+        look.voidShares.set(wanted.share());
+      }
     }
     if (!look.objects.isEmpty()) {
       ask(look);
     }
+  }
+
+  /** A look then brings the forward, which a claim would take a log entry to learn. */
+  private boolean mayHaveLeft(int share) {
+    return tenancy.shared.context().layout().isLeavingOrGone(tenancy.shard(), share);
   }
 
   /**
@@ -151,7 +159,7 @@ final class Claims {
         answer -> answered(look, answer.getLook()));
   }
 
-  /** The answer lists the inherited leases in the order of the question. */
+  /** The answer lists the inherited leases and the forwards, in the order of the question. */
   private void answered(OpenLook look, BatchResult answer) {
     tenancy.reach(answer.getIndex());
     int next = 0;
@@ -161,7 +169,9 @@ final class Claims {
           next < answer.getClaimsCount()
               && answer.getClaims(next).getObject().equals(activation.object);
       ClaimResult grant = isListed ? answer.getClaims(next++) : null;
-      if (isListed && !look.voidShares.get(wanted.share()) && mayStartAtOnce(activation)) {
+      if (isListed && grant.getLease().getMovedTo() != 0) {
+        tenancy.decided(grant);
+      } else if (isListed && !look.voidShares.get(wanted.share()) && mayStartAtOnce(activation)) {
         start(wanted, grant);
       } else {
         claimInLog(wanted);

@@ -226,7 +226,7 @@ public final class Tenancy {
     }
   }
 
-  private void decided(ClaimResult claim) {
+  void decided(ClaimResult claim) {
     claims.decided(claim);
     Activation activation = activations.get(claim.getObject());
     if (claim.getLease().getTenancy() == id) {

@@ -52,7 +52,10 @@ record Looks(Ledger ledger, UnusedNames unused, Reservations reservations, Scans
     return size <= Shares.MOST_NAMES_PER_LOOK;
   }
 
-  /** Passes on the leases that the asker inherits, on the loop. It may also never do so. */
+  /**
+   * Passes on the leases that the asker inherits, and the forwards of shares that have left, on the
+   * loop. It may also never do so.
+   */
   void answer(Address asker, Question question, Consumer<List<ClaimResult>> then) {
     Look look = question.getLook();
     List<Runnable> keyReads = new ArrayList<>(0);
@@ -91,7 +94,9 @@ record Looks(Ledger ledger, UnusedNames unused, Reservations reservations, Scans
       String object = wanted.getObject();
       Lease lease = ledger.leases.keepCommitted(object);
       Page state = fetched.get(i).state();
-      if (lease.equals(fetched.get(i).lease())
+      if (ledger.shares.isGone(object)) {
+        inherited.add(ledger.describe(object).build());
+      } else if (lease.equals(fetched.get(i).lease())
           && !reservations.holdsBack(object, heir)
           && unused.admitsLook(object, lease)) {
         ledger

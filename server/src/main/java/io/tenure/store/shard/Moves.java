@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import io.tenure.raft.api.Leadership;
 import io.tenure.raft.api.Machine;
+import io.tenure.store.kv.SingleRead;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -276,14 +277,17 @@ final class Moves {
     return new PieceStream(peers, parts.loop(), unconfirmed, target, piecesTaken, onProgress);
   }
 
-  /** The result arrives on the loop, or never. */
-  <T> void readAside(Supplier<T> read, Consumer<T> then) {
-    table()
-        .readAside(
+  /** The result arrives on the loop. A table may drop a read, so the caller has to repeat it. */
+  <T> SingleRead readAside(Supplier<T> read, Consumer<T> then) {
+    var reading =
+        new SingleRead(
+            table(),
             () -> {
               T result = read.get();
               parts.loop().execute(() -> then.accept(result));
             });
+    reading.request();
+    return reading;
   }
 
   void countCommitBytes(long change) {

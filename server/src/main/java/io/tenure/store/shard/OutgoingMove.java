@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import io.tenure.store.export.Exporter;
+import io.tenure.store.kv.SingleRead;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Commit;
 import io.tenure.wire.EarlierHome;
@@ -16,16 +17,15 @@ import io.tenure.wire.MoveVerdict;
 import io.tenure.wire.NewHome;
 import io.tenure.wire.Question;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * A source's leader at work on one move. It sends the object's rows from a snapshot, and then the
- * commits that the object has made since. Only for the last few of those is the object frozen, so
- * its callers wait for about as long whatever its size. One whose commits pile up faster than they
- * can be sent is not moved.
+ * A source's leader at work on one move. It sends the object's rows from a snapshot, and the {@link
+ * Backlog} of commits that the object has made since. Only for the last few of those is the object
+ * frozen, so its callers wait for about as long whatever its size. One whose commits pile up faster
+ * than they can be sent is not moved.
  *
  * <p>None of this is in the log. A leader that finds a copy half done aborts that move.
  */
@@ -51,11 +51,14 @@ final class OutgoingMove {
 
   private final Moves moves;
   private final MoveRules.Id id;
-  private final ArrayDeque<ByteString> commits = new ArrayDeque<>(0);
+  private final Backlog<ByteString> commits = new Backlog<>(ByteString::size);
   private Phase phase = Phase.INHERITED;
 
   /** Null unless rows remain to be read. */
   private ObjectReader reader;
+
+  /** Null unless there is a reader, and it has been used. */
+  private SingleRead lastRead;
 
   /** Where the next page of rows begins. */
   private byte[] position = new byte[0];
@@ -63,6 +66,7 @@ final class OutgoingMove {
   /** Null unless this leader is copying. */
   private PieceStream pieces;
 
+  /** What {@link Moves} has been told of the backlog. */
   private long commitBytes;
 
   /** What {@link #commitBytes} was before the last piece of commits was taken from it. */
@@ -98,7 +102,7 @@ final class OutgoingMove {
     Lease lease = moves.ledger.lease(id.object());
     MovePiece.Builder first = MovePiece.newBuilder().setLease(lease.toByteString());
     if (ObjectReader.hasRows(lease)) {
-      reader = new ObjectReader(moves.table(), moves.table().snapshot(), id.object());
+      openReader();
       sendRows(first);
     } else {
       send(first);
@@ -109,7 +113,7 @@ final class OutgoingMove {
   void add(Commit commit) {
     if (phase == Phase.SENDING_ROWS || phase == Phase.SENDING_COMMITS) {
       commits.add(commit.toByteString());
-      countCommitBytes(commit.getSerializedSize());
+      countCommitBytes();
     }
   }
 
@@ -149,11 +153,14 @@ final class OutgoingMove {
     isWaiting = false;
     closeReader();
     commits.clear();
-    countCommitBytes(-commitBytes);
+    countCommitBytes();
     phase = Phase.COPIED;
   }
 
   private void copy() {
+    if (isWaiting && lastRead != null) {
+      lastRead.request();
+    }
     boolean isFrozen = seenStep == Step.FROZEN;
     boolean mayGoOn = phase == Phase.SENDING_COMMITS && !isWaiting && pieces.hasRoom();
     boolean isReleased = isFrozen && !moves.isHeld(id.object());
@@ -161,7 +168,7 @@ final class OutgoingMove {
     // If the object writes as fast as it is copied, its stop only gets longer by waiting.
     boolean isNotGaining = commitBytes >= earlierCommitBytes && commitBytes <= MOST_BYTES_TO_FREEZE;
     if (phase == Phase.SENDING_ROWS && !isWaiting && pieces.hasRoom()) {
-      sendRows(MovePiece.newBuilder());
+      readOn();
     } else if (mayGoOn && (isReleased || (hasPage && (isFrozen || !isNotGaining)))) {
       sendCommits(isReleased);
       copy();
@@ -175,34 +182,51 @@ final class OutgoingMove {
     }
   }
 
+  private void readOn() {
+    if (commits.wantsNewSnapshot()) {
+      closeReader();
+      openReader();
+      commits.snapshotRenewed();
+    }
+    while (commits.hasOlderWrites() && pieces.hasRoom()) {
+      send(nextCommits());
+    }
+    if (pieces.hasRoom()) {
+      sendRows(MovePiece.newBuilder());
+    }
+  }
+
   private void sendRows(MovePiece.Builder piece) {
     isWaiting = true;
     ObjectReader used = reader;
     byte[] from = position;
     long keyClockMillis = moves.ledger.keys.clock().getNowMillis();
-    moves.readAside(
-        () -> used.read(from, keyClockMillis),
-        page -> {
-          if (reader != null) {
-            send(piece.mergeFrom(page.contents()));
-            position = page.next();
-            if (position == null) {
-              closeReader();
-              phase = Phase.SENDING_COMMITS;
-            }
-            advance();
-          }
-        });
+    lastRead =
+        moves.readAside(
+            () -> used.read(from, keyClockMillis),
+            page -> {
+              if (reader != null) {
+                send(piece.mergeFrom(page.contents()));
+                commits.rowsRead(page.contents().getSerializedSize());
+                position = page.next();
+                if (position == null) {
+                  closeReader();
+                  phase = Phase.SENDING_COMMITS;
+                }
+                advance();
+              }
+            });
+  }
+
+  private MovePiece.Builder nextCommits() {
+    List<ByteString> page = commits.takePage(Integer.MAX_VALUE);
+    countCommitBytes();
+    return MovePiece.newBuilder().addAllCommits(page);
   }
 
   private void sendCommits(boolean isReleased) {
     earlierCommitBytes = commitBytes;
-    MovePiece.Builder piece = MovePiece.newBuilder();
-    for (long bytes = 0; bytes < Exporter.PAGE_BYTES && !commits.isEmpty(); ) {
-      bytes += commits.element().size();
-      countCommitBytes(-commits.element().size());
-      piece.addCommits(commits.remove());
-    }
+    MovePiece.Builder piece = nextCommits();
     if (isReleased && commits.isEmpty()) {
       findGapInKeys(
           home -> {
@@ -222,17 +246,18 @@ final class OutgoingMove {
       return;
     }
     isWaiting = true;
-    var used = new ObjectReader(moves.table(), moves.table().snapshot(), id.object());
-    reader = used;
-    moves.readAside(
-        () -> used.firstKeyMillisFrom(fromMillis),
-        toMillis -> {
-          if (reader != null) {
-            closeReader();
-            then.accept(
-                EarlierHome.newBuilder().setGapFromMillis(fromMillis).setGapToMillis(toMillis));
-          }
-        });
+    openReader();
+    ObjectReader used = reader;
+    lastRead =
+        moves.readAside(
+            () -> used.firstKeyMillisFrom(fromMillis),
+            toMillis -> {
+              if (reader != null) {
+                closeReader();
+                then.accept(
+                    EarlierHome.newBuilder().setGapFromMillis(fromMillis).setGapToMillis(toMillis));
+              }
+            });
   }
 
   /** It names this shard among those that know the object's keys, and those that still may. */
@@ -345,15 +370,20 @@ final class OutgoingMove {
     }
   }
 
-  private void countCommitBytes(long change) {
-    commitBytes += change;
-    moves.countCommitBytes(change);
+  private void countCommitBytes() {
+    moves.countCommitBytes(commits.bytes() - commitBytes);
+    commitBytes = commits.bytes();
+  }
+
+  private void openReader() {
+    reader = new ObjectReader(moves.table(), moves.table().snapshot(), id.object());
   }
 
   private void closeReader() {
     if (reader != null) {
       reader.snapshot().close();
       reader = null;
+      lastRead = null;
     }
   }
 }

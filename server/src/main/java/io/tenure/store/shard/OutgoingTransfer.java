@@ -97,14 +97,17 @@ final class OutgoingTransfer implements AutoCloseable {
       awaitReleases();
     } else if (seenStep == Step.COPYING && copy.hasCaughtUp()) {
       propose(Step.CLOSING);
-    } else if (seenStep == Step.CLOSING && copy.hasCaughtUp() && !rules.hasHeir()) {
+    } else if (seenStep == Step.CLOSING
+        && copy.hasCaughtUp()
+        && !rules.hasHeir()
+        && !transfers.isAnyTrialRunning()) {
       propose(Step.FROZEN);
     }
   }
 
   private void awaitReleases() {
     Set<String> held = copy.heldObjects();
-    if (held.isEmpty() && !transfers.isAnyTrialFrozen()) {
+    if (held.isEmpty() && !transfers.isAnyTrialRunning()) {
       copy.finish();
     } else if (moves.nanoTime() - askedHoldersNanos >= REPEAT_NANOS) {
       askedHoldersNanos = moves.nanoTime();

@@ -19,6 +19,7 @@ import java.util.function.ToIntFunction;
  * <p>The pieces pass through the target's log, where they delay its ordinary commits. So the
  * <em>window</em>, which is how many bytes may be unconfirmed, follows the delay: it doubles with
  * each round trip while answers are about as quick as the quickest, and shrinks when they are not.
+ * A piece that had none of the others ahead of it sets that standard afresh.
  */
 final class PieceStream {
   /** For all of a shard's streams together. It is half of what a log takes before it refuses. */
@@ -40,6 +41,9 @@ final class PieceStream {
     Question question;
     long sentNanos;
 
+    /** No other piece was on its way when it was sent. */
+    boolean wasFirstInLine;
+
     /** The id of its question, or 0 while it is not on its way. */
     long asked;
   }
@@ -55,6 +59,9 @@ final class PieceStream {
   private long unconfirmedBytes;
   private long windowBytes;
   private long quickestNanos = LONGEST_ROUND_TRIP_NANOS;
+
+  /** A piece that is much smaller than this says nothing about how quick the others could be. */
+  private long quickestBytes;
 
   /**
    * @param piecesTaken reads from an answer how many of this stream's pieces the target has
@@ -78,6 +85,11 @@ final class PieceStream {
   boolean hasRoom() {
     return isConfirmed()
         || (unconfirmedBytes < windowBytes && budget.usedBytes < MOST_UNCONFIRMED_BYTES);
+  }
+
+  /** For the last few pieces, which frozen objects are waiting for. */
+  void openWindow() {
+    windowBytes = MOST_UNCONFIRMED_BYTES;
   }
 
   /** Whether the target's log has every piece so far. */
@@ -113,6 +125,7 @@ final class PieceStream {
         return;
       } else if (piece.asked == 0) {
         piece.sentNanos = loop.nanoTime();
+        piece.wasFirstInLine = bytesBefore == 0;
         piece.asked = peers.ask(target, piece.question.toBuilder(), it -> accept(piece, it));
       }
       bytesBefore += piece.question.getSerializedSize();
@@ -150,7 +163,12 @@ final class PieceStream {
   private void adjustWindow(Piece confirmed) {
     long tookNanos = loop.nanoTime() - confirmed.sentNanos;
     long bytes = confirmed.question.getSerializedSize();
-    quickestNanos = Math.min(quickestNanos, tookNanos);
+    if (confirmed.wasFirstInLine) {
+      quickestNanos = Math.min(LONGEST_ROUND_TRIP_NANOS, tookNanos);
+      quickestBytes = bytes;
+    } else if (4 * bytes >= 3 * quickestBytes) {
+      quickestNanos = Math.min(quickestNanos, tookNanos);
+    }
     if (tookNanos - quickestNanos > TOLERATED_DELAY_NANOS) {
       windowBytes = Math.max(0, windowBytes - bytes / 2);
     } else if (windowBytes < 2 * unconfirmedBytes) {

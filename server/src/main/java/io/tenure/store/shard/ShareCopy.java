@@ -11,7 +11,6 @@ import io.tenure.wire.RowChange;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.TransferOrder;
 import io.tenure.wire.TransferPiece;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,19 +18,20 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Sends all that a shard has in some shares to another shard: first the rows of a snapshot, and
- * then every change since. It sees every lease on the way, and so also knows which are still held.
+ * Sends all that a shard has in some shares to another shard: the rows of a snapshot, and the
+ * {@link Backlog} of changes since. It sees every lease on the way, and so also knows which are
+ * still held.
  */
 final class ShareCopy implements AutoCloseable {
   /** The target decides by an object's lease what to do with its other rows. */
   private static final List<Character> KINDS =
       List.of(Rows.LEASE, Rows.KEY_MARK, Rows.SERIES, Rows.KEY_RESULT);
 
-  /** Changes wait in memory until the snapshot has been sent. */
+  /** So many changes wait only if the objects write faster than they can be copied. */
   private static final long MOST_WAITING_BYTES = 64 << 20;
 
   /** About what a waiting change takes besides its key and its value. */
-  private static final int CHANGE_OVERHEAD_BYTES = 128;
+  private static final long CHANGE_OVERHEAD_BYTES = 128;
 
   private final Machine.Parts parts;
   private final Ledger ledger;
@@ -39,13 +39,13 @@ final class ShareCopy implements AutoCloseable {
   private final BitSet shares;
   private final PieceStream pieces;
   private final Runnable onProgress;
-  private final ArrayDeque<RowChange> changes = new ArrayDeque<>();
+  private final Backlog<RowChange> changes =
+      new Backlog<>(change -> change.getSerializedSize() + CHANGE_OVERHEAD_BYTES);
   private final Map<String, Long> tenancyByObject = new LinkedHashMap<>();
 
   /** Null until the copy has begun. */
   private ShareScan scan;
 
-  private long waitingBytes;
   private boolean hasMetMove;
   private boolean hasSentAll;
 
@@ -73,17 +73,29 @@ final class ShareCopy implements AutoCloseable {
       scan = new ShareScan(parts, shares, KINDS, _ -> true);
       ledger.tap.listen(shares, this::changed);
     }
-    if (scan != null && !scan.hasEnded() && pieces.hasRoom()) {
-      scan.read(this::sendRows);
+    if (scan != null && !scan.hasEnded()) {
+      readOn();
     }
-    while (maySendChanges() && waitingBytes >= Exporter.PAGE_BYTES) {
+    while (maySendChanges() && changes.bytes() >= Exporter.PAGE_BYTES) {
       send(nextChanges());
+    }
+  }
+
+  private void readOn() {
+    if (changes.wantsNewSnapshot() && scan.renewSnapshot()) {
+      changes.snapshotRenewed();
+    }
+    while (changes.hasOlderWrites() && pieces.hasRoom()) {
+      send(nextChanges());
+    }
+    if (pieces.hasRoom()) {
+      scan.read(this::sendRows);
     }
   }
 
   /** Whether so little is left to send that the shares may be frozen. */
   boolean hasCaughtUp() {
-    return maySendChanges() && waitingBytes < Exporter.PAGE_BYTES;
+    return maySendChanges() && changes.bytes() < Exporter.PAGE_BYTES;
   }
 
   /**
@@ -91,7 +103,7 @@ final class ShareCopy implements AutoCloseable {
    * that began before this replica started.
    */
   boolean hasFailed() {
-    return waitingBytes > MOST_WAITING_BYTES || hasMetMove;
+    return changes.bytes() > MOST_WAITING_BYTES || hasMetMove;
   }
 
   /** The objects whose leases are held. It is complete once the copy has caught up. */
@@ -102,6 +114,9 @@ final class ShareCopy implements AutoCloseable {
 
   /** Sends the rest, as far as there is room. No row of the shares may change any more. */
   void finish() {
+    if (!hasSentAll) {
+      pieces.openWindow();
+    }
     while (!hasSentAll && maySendChanges()) {
       TransferPiece.Builder piece = nextChanges();
       hasSentAll = changes.isEmpty();
@@ -135,6 +150,7 @@ final class ShareCopy implements AutoCloseable {
       }
       piece.addRows(row.contents());
     }
+    changes.rowsRead(scan.lastSliceBytes());
     if (!rows.isEmpty() && !hasMetMove) {
       send(piece);
     }
@@ -147,7 +163,6 @@ final class ShareCopy implements AutoCloseable {
       noteHolder(object, Records.parse(Lease.parser(), change.getValue()));
     }
     changes.add(change);
-    waitingBytes += change.getSerializedSize() + CHANGE_OVERHEAD_BYTES;
   }
 
   private void noteHolder(String object, Lease lease) {
@@ -159,16 +174,7 @@ final class ShareCopy implements AutoCloseable {
   }
 
   private TransferPiece.Builder nextChanges() {
-    TransferPiece.Builder piece = TransferPiece.newBuilder();
-    long bytes = 0;
-    while (!changes.isEmpty()
-        && bytes < Exporter.PAGE_BYTES
-        && piece.getRowsCount() < ShareScan.MOST_ROWS) {
-      bytes += changes.element().getSerializedSize() + CHANGE_OVERHEAD_BYTES;
-      piece.addRows(changes.remove());
-    }
-    waitingBytes -= bytes;
-    return piece;
+    return TransferPiece.newBuilder().addAllRows(changes.takePage(ShareScan.MOST_ROWS));
   }
 
   private void send(TransferPiece.Builder piece) {

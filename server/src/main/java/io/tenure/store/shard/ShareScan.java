@@ -33,7 +33,6 @@ final class ShareScan implements AutoCloseable {
 
   private final Table table;
   private final Loop loop;
-  private final Snapshot snapshot;
   private final BitSet shares;
   private final Predicate<String> isWanted;
 
@@ -46,6 +45,8 @@ final class ShareScan implements AutoCloseable {
   /** Null unless a slice is being read. */
   private SingleRead reading;
 
+  private Snapshot snapshot;
+  private long lastSliceBytes;
   private boolean isClosed;
 
   /**
@@ -61,6 +62,20 @@ final class ShareScan implements AutoCloseable {
     this.shares = shares;
     this.kinds = new ArrayDeque<>(kinds);
     this.isWanted = isWanted;
+  }
+
+  /** Reads on from a new snapshot. Returns false, and does nothing, during a read. */
+  boolean renewSnapshot() {
+    if (reading == null) {
+      snapshot.close();
+      snapshot = table.snapshot();
+    }
+    return reading == null;
+  }
+
+  /** This includes the rows that were passed over. */
+  long lastSliceBytes() {
+    return lastSliceBytes;
   }
 
   boolean hasEnded() {
@@ -90,6 +105,7 @@ final class ShareScan implements AutoCloseable {
       return;
     }
     reading = null;
+    lastSliceBytes = slice.bytes + slice.passedBytes;
     position = slice.next;
     if (position == null) {
       kinds.remove();
@@ -110,6 +126,7 @@ final class ShareScan implements AutoCloseable {
     final List<Row> rows = new ArrayList<>();
     byte[] next;
 
+    private final Snapshot source = snapshot;
     private final byte[] from;
     private final byte[] to;
     private long bytes;
@@ -123,7 +140,7 @@ final class ShareScan implements AutoCloseable {
 
     void read() {
       rows.clear();
-      if (!snapshot.scanSlice(from, to, this::visit, cut -> next = cut)) {
+      if (!source.scanSlice(from, to, this::visit, cut -> next = cut)) {
         // A snapshot that was closed with its table must not pass for one that has ended.
         next = from;
       }

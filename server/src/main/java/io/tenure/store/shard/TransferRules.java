@@ -81,7 +81,12 @@ final class TransferRules {
         && present.concerns(object);
   }
 
-  boolean isFrozen(String object) {
+  boolean isClosingOrFrozen(String object) {
+    Step step = state().getDeparture().getStep();
+    return (step == Step.CLOSING || step == Step.FROZEN) && present.concerns(object);
+  }
+
+  private boolean isFrozen(String object) {
     return state().getDeparture().getStep() == Step.FROZEN && present.concerns(object);
   }
 

@@ -1,8 +1,5 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.ShareTable;
-import io.tenure.wire.ShareTables;
-import java.util.function.IntConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.loop.ManualLoop;
@@ -10,8 +7,11 @@ import io.tenure.raft.api.Machine;
 import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Question;
+import io.tenure.wire.ShareTable;
+import io.tenure.wire.ShareTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
 class HomeProofsTest {

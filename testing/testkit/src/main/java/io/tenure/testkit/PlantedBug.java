@@ -86,6 +86,9 @@ public enum PlantedBug {
   TRANSFER_FORGETS_KEYS(
       "store/shard/ShareCopy.java", "Rows.SERIES, Rows.KEY_RESULT", "Rows.SERIES"),
 
+  /** A transfer sends newer writes, and then goes on with the rows of an older snapshot. */
+  TRANSFER_KEEPS_OLD_SNAPSHOT("store/shard/ShareCopy.java", " && scan.renewSnapshot()", ""),
+
   /** A late first piece begins a transfer that has long ended. */
   TRANSFER_BEGINS_AGAIN(
       "store/shard/TransferRules.java", "|| first.getTransfer() <= state().getLastArrival()", ""),
