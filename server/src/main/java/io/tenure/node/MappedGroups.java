@@ -33,6 +33,11 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   }
 
   @Override
+  public Optional<String> rightfulHost(int shard, String object) {
+    return layout.get().crew(shard).ownerOf(object);
+  }
+
+  @Override
   public boolean hasRetired(int shard) {
     return layout.get().hasRetired(shard);
   }

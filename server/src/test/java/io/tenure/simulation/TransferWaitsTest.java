@@ -64,6 +64,17 @@ class TransferWaitsTest {
   }
 
   @Test
+  void objectIsFirstReadAfterItsShareHasLeft_itIsRunningAlready() {
+    orderTransfer();
+    world.runFor(3000);
+    waitsMillis.clear();
+
+    call(new Invocation(OBJECT, "total", ByteString.EMPTY, true, "", "a", false));
+
+    assertThat(longestWaitMillis()).isLessThan(COMMIT_MILLIS / 2);
+  }
+
+  @Test
   void objectIsCalledAllTheWhile_noCallWaitsForMoreThanSixCommits() {
     waitsMillis.clear();
 
@@ -100,12 +111,16 @@ class TransferWaitsTest {
   }
 
   private void add(String object) {
+    call(new Invocation(object, "add", ByteString.EMPTY, false, "", "a", false));
+  }
+
+  private void call(Invocation invocation) {
     long startMillis = SimNode.trueWallMillis(world);
     cluster
         .laneOf(cluster.edges.getFirst())
         .call(
             new Client(),
-            new Invocation(object, "add", ByteString.EMPTY, false, "", "a", false),
+            invocation,
             result -> {
               assertThat(result.code()).isEqualTo(Code.OK);
               waitsMillis.add(SimNode.trueWallMillis(world) - startMillis);

@@ -129,11 +129,14 @@ public final class LargeMove implements Scenario {
     if (errands.read(edges, object + "/oldest").asLong() != oldest) {
       wrong.add("the oldest row is not row " + oldest);
     }
-    int checked = Math.min(rows, settings.count("checked", 1));
-    int fresh = (int) Math.min(rows, added.get() - addedBefore);
-    Counters.forEach(
-        checked, CHECKS_AT_ONCE, i -> check(edges, oldest + (long) i * rows / checked));
-    Counters.forEach(fresh, CHECKS_AT_ONCE, i -> check(edges, added.get() - 1 - i));
+    checkSample(edges, oldest);
+    checkSample(edges, Math.max(oldest, addedBefore));
+  }
+
+  private void checkSample(List<URI> edges, long firstRow) {
+    long among = added.get() - firstRow;
+    int checked = (int) Math.min(among, settings.count("checked", 1));
+    Counters.forEach(checked, CHECKS_AT_ONCE, i -> check(edges, firstRow + i * among / checked));
   }
 
   private void check(List<URI> edges, long row) {

@@ -110,7 +110,7 @@ public final class MessageRules {
     allow(Suspended.class, HOST);
     allow(Invitation.class, HOST);
     allow(PresenceView.class, HOST);
-    allow(ClaimAhead.class, EDGE.or(HOST));
+    allow(ClaimAhead.class, EDGE.or(HOST).or(REPLICA));
     allow(Unsubscribe.class, EDGE.or(HOST));
     allow(Ping.class, EDGE.or(HOST));
 

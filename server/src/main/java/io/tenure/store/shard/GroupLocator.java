@@ -38,6 +38,11 @@ public interface GroupLocator {
     return Optional.empty();
   }
 
+  /** The host that should run an object of this shard, if the map names one. */
+  default Optional<String> rightfulHost(int shard, String object) {
+    return Optional.empty();
+  }
+
   /** Whether the shard has no replicas any more, and so will never answer. */
   default boolean hasRetired(int shard) {
     return false;

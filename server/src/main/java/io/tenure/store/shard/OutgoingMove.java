@@ -33,7 +33,7 @@ final class OutgoingMove {
   /** A frozen object serves nobody, so a target that has stopped answering is soon given up. */
   static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private static final long PROPOSE_AGAIN_NANOS = Duration.ofMillis(300).toNanos();
+  private static final long REPEAT_NANOS = Duration.ofMillis(300).toNanos();
 
   /** With more commits than this still to send, freezing would stop the object for too long. */
   private static final long MOST_BYTES_TO_FREEZE = 8L * Exporter.PAGE_BYTES;
@@ -158,7 +158,7 @@ final class OutgoingMove {
   }
 
   private void copy() {
-    if (isWaiting && lastRead != null) {
+    if (isWaiting && lastRead != null && moves.nanoTime() - progressNanos > REPEAT_NANOS) {
       lastRead.request();
     }
     boolean isFrozen = seenStep == Step.FROZEN;
@@ -362,7 +362,7 @@ final class OutgoingMove {
   }
 
   private void propose(Step step) {
-    if (step != proposedStep || moves.nanoTime() - proposedNanos > PROPOSE_AGAIN_NANOS) {
+    if (step != proposedStep || moves.nanoTime() - proposedNanos > REPEAT_NANOS) {
       proposedStep = step;
       proposedNanos = moves.nanoTime();
       var next = MoveRecord.newBuilder().setObject(id.object()).setMove(id.move()).setStep(step);

@@ -7,6 +7,7 @@ import io.tenure.wire.DepartureRecord.Step;
 import io.tenure.wire.Question;
 import io.tenure.wire.TransferOrder;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
@@ -31,6 +32,9 @@ final class OutgoingTransfer implements AutoCloseable {
 
   /** Null if another leader began the transfer, and once the copy has no further use. */
   private ShareCopy copy;
+
+  /** The objects whose holders have been asked to release them. */
+  private final Set<String> stopped = new LinkedHashSet<>();
 
   private Step seenStep = Step.COPYING;
   private long stepNanos;
@@ -111,12 +115,15 @@ final class OutgoingTransfer implements AutoCloseable {
       copy.finish();
     } else if (moves.nanoTime() - askedHoldersNanos >= REPEAT_NANOS) {
       askedHoldersNanos = moves.nanoTime();
+      stopped.addAll(held);
       held.forEach(moves::askHolderToLetGo);
     }
   }
 
   private void announce(boolean isCommitted) {
     if (isVerdictConfirmed || moves.groups.hasRetired(order.getToShard())) {
+      transfers.reclaims.add(isCommitted ? order.getToShard() : moves.shard(), stopped);
+      stopped.clear();
       propose(isCommitted ? Step.SWEEPING : Step.FINISHED);
     } else if (verdict == 0) {
       Question.Builder question = Question.newBuilder();

@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
  * has made of that. Afterwards it sweeps. {@link TransferRules} describes the protocol.
  */
 final class Transfers {
+  final Reclaims reclaims;
   private final Machine.Parts parts;
   private final Leadership leadership;
   private final ProposalBatcher batcher;
@@ -49,6 +50,7 @@ final class Transfers {
     this.moves = moves;
     this.rules = moves.ledger.transfers;
     this.trials = trials;
+    this.reclaims = new Reclaims(parts.outbox(), moves.groups);
     this.isHeldForBackup = isHeldForBackup;
   }
 
@@ -114,6 +116,7 @@ final class Transfers {
 
   /** Only the leader calls this. */
   void tick() {
+    reclaims.tick();
     if (rules.isIdle()) {
       moves
           .groups

@@ -1,0 +1,131 @@
+package io.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.cluster.Layout;
+import io.tenure.edge.Client;
+import io.tenure.edge.Code;
+import io.tenure.edge.Invocation;
+import io.tenure.wire.Group;
+import io.tenure.wire.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Three nodes grow to twelve under load. Simulated nodes are never short of cores, so these are the
+ * waits that the protocols themselves cause. Each object is called every four seconds on average.
+ */
+class GrowthWaitsTest {
+  private static final List<String> REGIONS = List.of("a", "b", "c");
+  private static final List<Integer> COMMIT_MILLIS = List.of(30, 30, 80);
+  private static final int OBJECTS = 1500;
+  private static final int BYTES_PER_OBJECT = 50_000;
+  private static final int CALLS_PER_SECOND = OBJECTS / 4;
+
+  private final ScaleCluster cluster = new ScaleCluster(1, 3, Duration.ofMinutes(5));
+  private final World world = cluster.world;
+  private final List<ScaleProcess> founders =
+      REGIONS.stream()
+          .map(it -> cluster.add(it, List.of(Role.STORE, Role.HOST, Role.EDGE)))
+          .toList();
+  private final List<Long> millisAboveFloor = new ArrayList<>();
+
+  @Test
+  void nineNodesJoin_theStoresAreSoonLevel_andFewCallsWait() {
+    foundAndFill();
+    Layout small = cluster.newest();
+    runOneSecond();
+    runOneSecond();
+    long p99AtRest = percentile(99);
+    millisAboveFloor.clear();
+
+    for (int i = 0; i < 9; i++) {
+      cluster.add(REGIONS.get(i % 3), List.of(Role.STORE, Role.HOST)).node.start();
+    }
+    int seconds = 0;
+    for (; seconds < 120 && !isLevel(small); seconds++) {
+      runOneSecond();
+    }
+    world.runFor(11_000);
+
+    System.out.printf(
+        "Level after %d s. Above the floor: p99 %d ms (%d at rest), p99.9 %d, longest %d.%n",
+        seconds, percentile(99), p99AtRest, percentile(99.9), percentile(100));
+    assertThat(seconds).isLessThan(60);
+    assertThat(percentile(99)).isLessThan(50);
+    assertThat(percentile(100)).isLessThan(1000);
+  }
+
+  private void foundAndFill() {
+    cluster.processes.forEach(process -> process.node.start());
+    cluster.initUntilFounded();
+    world.runFor(15_000);
+    for (int object = 0; object < OBJECTS; object++) {
+      call(object, /* isRead= */ false, BYTES_PER_OBJECT);
+      world.runFor(2);
+    }
+    world.runFor(2000);
+    millisAboveFloor.clear();
+  }
+
+  private void runOneSecond() {
+    for (int i = 0; i < CALLS_PER_SECOND; i++) {
+      world.after(
+          world.nanosBetween(0, 1000),
+          () -> call(world.random.nextInt(OBJECTS), world.chance(0.4), 0));
+    }
+    world.runFor(1000);
+  }
+
+  private void call(int object, boolean isRead, int padBytes) {
+    // A write replaces the padding that has the same mark.
+    int mark = padBytes > 0 ? 0 : 1;
+    String arguments =
+        isRead ? "" : "{\"mark\":%d,\"padBytes\":%d,\"refuse\":false}".formatted(mark, padBytes);
+    var invocation =
+        new Invocation(
+            "tape/" + object,
+            isRead ? "read" : "append",
+            ByteString.copyFromUtf8(arguments),
+            isRead,
+            "",
+            REGIONS.get(object % 3),
+            false);
+    long startNanos = world.nowNanos();
+    int floorMillis = isRead ? 0 : COMMIT_MILLIS.get(object % 3);
+    founders
+        .get(object % 3)
+        .lane()
+        .call(
+            new Client(),
+            invocation,
+            result -> {
+              assertThat(result.code()).isEqualTo(Code.OK);
+              millisAboveFloor.add((world.nowNanos() - startNanos) / 1_000_000 - floorMillis);
+            });
+  }
+
+  private boolean isLevel(Layout small) {
+    Layout layout = cluster.newest();
+    Map<String, Integer> copies = new HashMap<>();
+    for (int object = 0; object < OBJECTS; object++) {
+      String name = "tape/" + object;
+      Group shard =
+          layout.group(layout.shardOf(small.shardForNew(name, REGIONS.get(object % 3)), name));
+      shard.getMembersList().forEach(store -> copies.merge(store, 1, Integer::sum));
+    }
+    double mean = 3.0 * OBJECTS / 12;
+    return copies.size() == 12
+        && copies.values().stream().allMatch(it -> Math.abs(it / mean - 1) <= 0.25);
+  }
+
+  private long percentile(double percent) {
+    List<Long> sorted = millisAboveFloor.stream().sorted().toList();
+    return sorted.get((int) ((sorted.size() - 1) * percent / 100));
+  }
+}
