@@ -23,6 +23,7 @@ import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.Formats;
 import io.tenure.yjs.Yjs;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -40,9 +41,9 @@ final class Routes {
   private static final String GENERATION = "/v1/generation";
   private static final String YJS = "/yjs/";
   private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
-  private static final AsciiString KEY = AsciiString.cached("idempotency-key");
-  private static final AsciiString HOME = AsciiString.cached("tenure-home");
-  private static final AsciiString READ = AsciiString.cached("tenure-read");
+  static final AsciiString KEY = AsciiString.cached("idempotency-key");
+  static final AsciiString HOME = AsciiString.cached("tenure-home");
+  static final AsciiString READ = AsciiString.cached("tenure-read");
   private static final AsciiString STRINGS = AsciiString.cached("tenure-strings");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
@@ -87,6 +88,10 @@ final class Routes {
   }
 
   void serve(FullHttpRequest request, HttpConnection client) throws Refusal {
+    if (request.uri().startsWith(WebRoute.PREFIX)) {
+      new WebRoute(edge(), access, origins, client).serve(request);
+      return;
+    }
     origins.check(request, access.asksForTokens());
     if (OriginPolicy.isPreflight(request)) {
       client.respond(Responses.PREFLIGHT);
@@ -273,11 +278,7 @@ final class Routes {
           "the path is /v1/objects/{type}/{name}/{method}; write a slash in a name as %2F");
     }
     HttpHeaders headers = request.headers();
-    String object = Inputs.object(segments[0], segments[1]);
-    if (object.startsWith(".")) {
-      // Such built-in types are for operators, and a client's scope for any type must not do.
-      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
-    }
+    String object = clientsObject(segments[0], segments[1]);
     String home = Inputs.home(headers.get(HOME, ""));
     Lane edge = edge();
     if (segments.length == 2) {
@@ -298,22 +299,50 @@ final class Routes {
     allow(request, POST, GET, HEAD);
     boolean isPost = request.method().equals(POST);
     String key = Inputs.key(headers.get(KEY));
+    String bodyName = isPost ? headers.get(RawBytes.BODY) : null;
+    if (bodyName != null && !edge.hasFormat(Formats.THIRD)) {
+      throw Refusal.badRequest(
+          "Tenure-Body works only once every node runs release 0.3.0 or later");
+    }
     var invocation =
         new Invocation(
             object,
             Inputs.method(Inputs.decode(segments[2])),
-            isPost ? bodyOf(request) : Inputs.argumentsIn(query),
+            isPost ? argumentsOfPost(request, query, bodyName) : Inputs.argumentsIn(query),
             !isPost,
             isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)),
             caller,
             spanFor(headers, edge.tracing()),
-            isPost ? List.of() : Inputs.strings(headers.get(STRINGS)));
-    edge.call(client.share, invocation, client.expectAnswer());
+            Inputs.strings(isPost ? stringsOfPost(headers, bodyName) : headers.get(STRINGS)));
+    edge.call(client.share, invocation, RawBytes.expectAnswer(headers, client));
   }
 
-  private static Span spanFor(HttpHeaders headers, Tracing tracing) {
+  private static ByteString argumentsOfPost(FullHttpRequest request, String query, String bodyName)
+      throws Refusal {
+    return bodyName == null
+        ? bodyOf(request)
+        : RawBytes.arguments(query, Inputs.decode(bodyName), bodyOf(request));
+  }
+
+  /** Naming a string tells the host that a POST's arguments are to be read as a query's. */
+  private static String stringsOfPost(HttpHeaders headers, String bodyName) {
+    return bodyName == null || !headers.contains(STRINGS)
+        ? bodyName
+        : bodyName + "," + headers.get(STRINGS);
+  }
+
+  static String clientsObject(String rawType, String rawName) throws Refusal {
+    String object = Inputs.object(rawType, rawName);
+    if (object.startsWith(".")) {
+      // Such built-in types are for operators, and a client's scope for any type must not do.
+      throw new Refusal(Code.UNKNOWN_TYPE, "there is no such type");
+    }
+    return object;
+  }
+
+  static Span spanFor(HttpHeaders headers, Tracing tracing) {
     return tracing.isOn()
         ? tracing.startAtEdge(headers.get(TRACEPARENT), Inputs.traceState(headers.get(TRACESTATE)))
         : Tracing.UNTRACED;

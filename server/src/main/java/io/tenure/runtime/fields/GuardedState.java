@@ -25,6 +25,7 @@ public final class GuardedState implements TurnState {
   private final Thread thread = Thread.currentThread();
   private final TurnState state;
   private boolean writable;
+  private String whoMayNotWrite = "a constructor or a @ReadOnly method";
   private boolean hasWritten;
   private long writtenBytes;
   private long writtenBytesAtDeletion;
@@ -68,6 +69,11 @@ public final class GuardedState implements TurnState {
   @Override
   public Error demandUpkeep(Consumer<TurnState> work) {
     return remember(state.demandUpkeep(work));
+  }
+
+  /** For an HTTP handler, whose author has marked nothing as read-only. */
+  public void noteGet() {
+    whoMayNotWrite = "the turn of a GET";
   }
 
   public void allowWrites() {
@@ -249,6 +255,24 @@ public final class GuardedState implements TurnState {
     }
   }
 
+  /** Returns whether the effect was unfinished, and not yet cancelled. */
+  public boolean cancelEffect(String key) {
+    admitWrite(0);
+    try {
+      return state.cancelEffect(key, this::admitWrite);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  /**
+   * Not every run of a turn constructs the object, so a constructor takes none of the turn's ids.
+   */
+  @Override
+  public String randomId() {
+    return isConstructing() ? TurnState.super.randomId() : state.randomId();
+  }
+
   @Override
   public CallJournal callJournal() {
     return state.callJournal();
@@ -275,7 +299,7 @@ public final class GuardedState implements TurnState {
 
   private void admitWrite(int bytes) {
     if (!writable) {
-      throw remember(new Violation("a constructor or a @ReadOnly method may not write or emit"));
+      throw remember(new Violation(whoMayNotWrite + " may not write or emit"));
     }
     hasWritten = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
