@@ -13,6 +13,7 @@ import io.tenure.wire.GroupOrBuilder;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import io.tenure.wire.ShareTables;
 import io.tenure.wire.Shares;
 import io.tenure.wire.Timeouts;
 import java.util.ArrayList;
@@ -67,13 +68,11 @@ public final class Layout {
     }
     for (Group retired : map.getRetiredShardsList()) {
       retiredShards.put(retired.getId(), retired);
-      if (openShards.containsKey(retired.getHome())) {
+      // A retired shard stays a home if it ever was one, so edges still guess old names right.
+      if (retired.getFounded() && openShards.containsKey(retired.getHome())) {
         openShards.get(retired.getHome()).add(retired);
       }
     }
-    // A retired shard stays a home if it ever was one, so edges still guess old names right.
-    openShards.values().forEach(shards -> shards.removeIf(Group::getIsExtension));
-    openShards.values().removeIf(List::isEmpty);
     for (Distance distance : map.getDistancesList()) {
       // Regions on one machine measure 0, and a region must still be nearest to itself.
       int millis = Math.max(1, distance.getRoundTripMillis());
@@ -150,7 +149,7 @@ public final class Layout {
   /** The shards, retired ones too, that names may have been given as their first home. */
   public List<Group> homes() {
     return Stream.concat(groups(Group.Kind.SHARD).stream(), map.getRetiredShardsList().stream())
-        .filter(shard -> shard.getFounded() && !shard.getIsExtension())
+        .filter(Group::getFounded)
         .toList();
   }
 
@@ -164,6 +163,13 @@ public final class Layout {
 
   public int shardOfShare(int start, int share) {
     return shareRoutes.follow(start, share);
+  }
+
+  /** Whether the shard has given this share away, or has been ordered to. */
+  public boolean isLeavingOrGone(int shard, int share) {
+    Group group = group(shard);
+    return shardOfShare(shard, share) != shard
+        || (group.hasTransfer() && ShareTables.bits(group.getTransfer().getShares()).get(share));
   }
 
   public Crew crew(int shard) {
