@@ -1,11 +1,11 @@
 package io.tenure.runtime;
 
-import io.tenure.runtime.values.ByteSpan;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Caller;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.binding.ArgumentText;
 import io.tenure.runtime.outgoing.Report;
+import io.tenure.runtime.values.ByteSpan;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -103,6 +103,7 @@ public record Arguments(
   /** Whoever reads arguments needs the same limits, or would take sound ones for malformed. */
   public JsonParser parser() {
     var text = new ByteSpan(ArgumentText.withoutByteOrderMark(json));
-    return JsonMapping.ARGUMENTS.createParser(text.array(), text.start(), text.end() - text.start());
+    return JsonMapping.ARGUMENTS.createParser(
+        text.array(), text.start(), text.end() - text.start());
   }
 }
