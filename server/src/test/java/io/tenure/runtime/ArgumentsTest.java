@@ -144,6 +144,7 @@ class ArgumentsTest {
       whole   | {'v':'1'}                   | 'v' must be an integer of at most 64 bits
       whole   | {'v':''}                    | 'v' must be an integer
       whole   | {'v':1.5}                   | 'v' must be an integer
+      whole   | {'v':1e66229135073}         | 'v' must be an integer
       whole   | {'v':true}                  | 'v' must be an integer
       whole   | {'v':[1]}                   | 'v' must be an integer
       whole   | {'v':9223372036854775808}   | 'v' must be an integer
