@@ -7,11 +7,21 @@ A tester of the core suspected it, and it was then shown on ten free cores.
 Four objects each put 370,000 small entries in one turn, which is within the limit of 16 MiB. Tenancies ended nine times in 25 s, and then a turn was stopped for its memory.
 Writes to other objects waited for up to 2.4 s, and every answer was right. One such turn alone took 3.3 s, and ended no tenancy.
 
+## A cause at the host
+
+The host's loop built such a commit, worked out its size and put each write into the cache, all in one task of about 0.8 s. Under a light load all loops share a thread, so four of them kept it from its renewals for longer than a tenancy lasts.
+
+A turn with over 4,096 writes now has them put into a copy of the cache, a slice at a time (`StagedWrites`). The commit then only swaps the caches. We did not do this on the turn's own thread, since it would count towards the turn's time limit.
+A limit on the number of writes would have refused turns that work.
+
+With four such turns on one loop and a stub of a shard, a task waited for the loop for at most 3.7, 2.2 and 2.5 s before, and 0.4, 0.4 and 0.7 s after. The runs were made in turn, on three cores of an overloaded machine.
+
 ## What is open
 
-The cause has not been traced, and no fix has been tried. A host puts each write of a turn into its cache on its event loop, and a shard applies a commit in one step. Either may keep a renewal waiting.
-A limit on the number of a turn's writes would refuse turns that work today.
+- The check has not been run at its full size on free cores since. On three busy cores its turns pass their time limit, and commit nothing.
+- A shard still applies a commit in one step, and renewals wait behind it.
+- A turn that calls other objects, or is called in a transaction, is still committed in one task.
 
 ## Tests
 
-`checks/defects/turn-with-many-small-writes-ends-a-tenancy.js` is expected to fail.
+`StagedWritesTest` compares staged turns with ordinary ones, and `ColdTurnTest` fills its objects with such turns. `checks/defects/turn-with-many-small-writes-ends-a-tenancy.js` is the check on real processes.
