@@ -1,6 +1,7 @@
 package io.tenure.dev;
 
 import io.tenure.code.local.JarBundles;
+import io.tenure.code.local.ScriptProject;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,10 +14,10 @@ import picocli.CommandLine.Option;
 final class DevApp {
   @Option(
       names = "--app",
-      paramLabel = "JAR",
+      paramLabel = "PATH",
       description =
-          "Your own object types, instead of Quillroom's. Their output is shown, and the jar is"
-              + " loaded again whenever it changes.")
+          "Your own object types, instead of Quillroom's: a jar, or a TypeScript project's folder."
+              + " Their output is shown, and they are loaded again whenever they change.")
   List<Path> jars = new ArrayList<>();
 
   @Option(
@@ -31,6 +32,13 @@ final class DevApp {
       description = "A file of NAME=VALUE lines, or a folder of files. Secrets belong here.")
   List<Path> configFiles = new ArrayList<>();
 
+  /** Null until the hosts' flags have been asked for. */
+  private DevBuilds builds;
+
+  DevBuilds builds() {
+    return builds;
+  }
+
   boolean isUsersOwn() {
     return !jars.isEmpty();
   }
@@ -40,18 +48,23 @@ final class DevApp {
     if (!isUsersOwn()) {
       return root.resolve(".tenure/dev");
     }
-    String name = String.valueOf(jars.getFirst().getFileName()).replaceFirst("\\.jar$", "");
+    String name = String.valueOf(distinctPaths().getFirst().getFileName()).replaceFirst("\\.jar$", "");
     return root.resolve(".tenure/apps").resolve(name);
   }
 
   List<Path> distinctJars() {
+    return distinctPaths().stream().map(ScriptProject::outputOf).distinct().toList();
+  }
+
+  private List<Path> distinctPaths() {
     return jars.stream().map(jar -> jar.toAbsolutePath().normalize()).distinct().toList();
   }
 
   List<String> hostFlags(Path root, DevFolder folder) throws CannotStart {
     var flags = new ArrayList<String>();
+    builds = new DevBuilds(distinctPaths());
     for (Path jar : jars) {
-      Preflight.checkJar(jar);
+      Preflight.checkJar(ScriptProject.outputOf(jar));
     }
     DevDeploys.copiesOf(JarBundles.withLibraries(distinctJars()), folder)
         .forEach(jar -> Collections.addAll(flags, "--app", jar.toString()));
@@ -80,9 +93,9 @@ final class DevApp {
 
         curl %s/v1/objects/TYPE/NAME/METHOD -d '{"argument": 1}'
 
-      What they print appears below. Rebuild the jar, and it is loaded again.
+      What they print appears below. %s, and it is loaded again.
       """
-          .formatted(edge.url());
+          .formatted(edge.url(), ScriptProject.isOne(jars.getFirst()) ? "Save a source file" : "Rebuild the jar");
     }
     return """
     %s

@@ -193,7 +193,7 @@ public final class DevCommand implements Callable<Integer> {
     }
     out.println(announcement.text(Duration.ofNanos(System.nanoTime() - startNanos), advice));
     processes.reportDeaths();
-    deploys.watch();
+    deploys.watch(app.builds());
   }
 
   /** Runs as the process exits, whether on a signal or because the start failed. */

@@ -109,10 +109,11 @@ final class DevDeploys {
   /**
    * Never returns. It deploys once the jars have changed, and then stayed the same for a moment.
    */
-  void watch() throws InterruptedException {
+  void watch(DevBuilds builds) throws InterruptedException {
     List<String> polled = handledStamps;
     while (true) {
       Thread.sleep(POLL_INTERVAL);
+      builds.poll(out);
       List<String> stamps = stamps();
       if (!stamps.isEmpty() && stamps.equals(polled) && !stamps.equals(handledStamps)) {
         try (EdgeClient edge = connect()) {

@@ -9,6 +9,7 @@ import io.tenure.runtime.loading.JarDigest;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.JarScan;
 import io.tenure.runtime.sandbox.OwnThreads;
+import io.tenure.runtime.script.ScriptBundle;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
 import java.lang.ref.WeakReference;
@@ -29,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
-/** The object types that a host serves. Loading runs none of their code. Any thread may use it. */
+/** The object types that a host serves. Loading runs none of their Java code. Any thread may use it. */
 public final class Application {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
@@ -40,6 +41,9 @@ public final class Application {
   private static final Duration SPARING_TIME = Duration.ofMinutes(31);
 
   private final Map<String, ReloadableType> types = new HashMap<>();
+
+  private final List<ScriptBundle> scripts;
+  private final Map<String, ObjectType> scriptTypes = new HashMap<>();
 
   private final Environment environment;
 
@@ -54,7 +58,8 @@ public final class Application {
 
   private volatile String digest = "";
 
-  private Application(List<Class<?>> classes, JarLoader loader, Environment environment) {
+  private Application(List<Class<?>> classes, List<ScriptBundle> scripts, JarLoader loader, Environment environment) {
+    this.scripts = scripts;
     this.loader = loader;
     this.environment = environment;
     Map<String, Class<?>> byName = new HashMap<>();
@@ -68,11 +73,29 @@ public final class Application {
                 .formatted(other.className(), type.getName(), name));
       }
     }
+    scripts.forEach(script -> script.types().forEach(this::addScriptType));
+  }
+
+  private void addScriptType(String name, ObjectType type) {
+    if (types.containsKey(name) || scriptTypes.put(name, type) != null) {
+      throw new ApplicationException(
+          "a TypeScript class and another class would both be the type '%s'; rename one"
+              .formatted(name));
+    }
+  }
+
+  private void startScripts() {
+    try {
+      scripts.forEach(ScriptBundle::start);
+    } catch (ApplicationException e) {
+      retireScripts();
+      throw e;
+    }
   }
 
   /**
    * Finds the public, concrete subclasses of {@link DurableObject}. The jars share a class loader,
-   * so some may be libraries of the others. No jars give no types.
+   * so some may be libraries of the others. Some may be {@link ScriptBundle}s instead. No jars give no types.
    *
    * @throws ApplicationException if they cannot be served
    */
@@ -82,15 +105,18 @@ public final class Application {
     for (String name : JarScan.objectClasses(jars)) {
       classes.add(classNamed(name, loader));
     }
-    if (classes.isEmpty() && !jars.isEmpty()) {
+    List<ScriptBundle> scripts =
+        jars.stream().flatMap(jar -> ScriptBundle.open(jar, environment).stream()).toList();
+    if (classes.isEmpty() && scripts.isEmpty() && !jars.isEmpty()) {
       throw new ApplicationException("no public class in " + jars + " extends DurableObject");
     }
     JsonEncoder.warmUp();
     ValueCodec.warmUp();
     BrokenClasses.initialiseAllBeside(DurableObject.class);
     BrokenClasses.initialiseAllBeside(Application.class);
-    var application = new Application(classes, loader, environment);
+    var application = new Application(classes, scripts, loader, environment);
     application.digest = JarDigest.of(jars);
+    application.startScripts();
     return application;
   }
 
@@ -100,7 +126,7 @@ public final class Application {
 
   /** Serves classes that are loaded already, and whose loops therefore cannot be stopped. */
   public static Application of(Environment environment, Class<?>... classes) {
-    return new Application(List.of(classes), null, environment);
+    return new Application(List.of(classes), List.of(), null, environment);
   }
 
   public static Application of(Class<?>... classes) {
@@ -114,11 +140,14 @@ public final class Application {
 
   /** The type as the present jars have it. It keeps to those jars when they are replaced. */
   public Optional<ObjectType> type(String name) {
-    return Optional.ofNullable(types.get(name));
+    ObjectType type = types.get(name);
+    return Optional.ofNullable(type != null ? type : scriptTypes.get(name));
   }
 
   public Set<String> typeNames() {
-    return Collections.unmodifiableSet(new TreeSet<>(types.keySet()));
+    var names = new TreeSet<>(types.keySet());
+    names.addAll(scriptTypes.keySet());
+    return Collections.unmodifiableSet(names);
   }
 
   /**
@@ -186,8 +215,14 @@ public final class Application {
     }
   }
 
-  /** Stops the threads that its classes have started. Call it once it has been replaced. */
+  /** Ends the Node processes of its scripts. They come back if those run again. */
+  public void retireScripts() {
+    scripts.forEach(ScriptBundle::retire);
+  }
+
+  /** Stops the threads and processes of its code. Call it once it has been replaced. */
   public synchronized void retire() {
+    retireScripts();
     spared.add(loader);
     stopOldest(spared.size());
   }

@@ -5,6 +5,7 @@ import io.tenure.code.CodeRefused;
 import io.tenure.code.Deployments;
 import io.tenure.code.Signer;
 import io.tenure.code.local.JarBundles;
+import io.tenure.code.local.ScriptProject;
 import io.tenure.runtime.loading.ClassPath;
 import io.tenure.security.Reloading;
 import io.tenure.security.certificates.DeployKeys;
@@ -31,10 +32,10 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "deploy",
     sortOptions = false,
-    description = "Makes a jar the code of a running cluster, without a restart.",
+    description = "Makes a jar or a TypeScript project the code of a running cluster, without a restart.",
     footer = "Exits with 0 once every later call runs on that code.")
 public final class DeployCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "PATH", description = "The jar, and any further jars that it needs.")
+  @Parameters(paramLabel = "PATH", description = "The jar or the project's folder, and any further ones.")
   List<Path> jars = List.of();
 
   @Option(
@@ -133,6 +134,7 @@ public final class DeployCommand implements Callable<Integer> {
   }
 
   private Deployment run(PrintWriter out) throws IOException, GeneralSecurityException {
+    jars = ScriptProject.buildAll(jars);
     for (Path jar : jars) {
       requireLibrariesOf(jar);
     }

@@ -223,6 +223,7 @@ public final class LoadedCode implements CodeLoader {
   private void resetOwnUnlessRunning() {
     if (!running().contains(own)) {
       own.reload();
+      own.retireScripts();
     }
   }
 

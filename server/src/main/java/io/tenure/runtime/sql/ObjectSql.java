@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
-/** The {@link Sql} of one Java object. Between turns it holds nothing but the migrations. */
+/** The {@link Sql} of one object. Between turns it holds nothing but the migrations. */
 public final class ObjectSql implements Sql {
   private final UserObject object;
   private final TypeSql type;
@@ -79,7 +79,8 @@ public final class ObjectSql implements Sql {
     }
   }
 
-  private SqlResult run(String statement, Object[] values, int mostRows) {
+  /** Runs a statement, and gives its rows as SQLite has them. */
+  public SqlResult run(String statement, Object[] values, int mostRows) {
     Objects.requireNonNull(statement, "statement");
     GuardedState state = object.state();
     // Java passes a lone null as the array itself.

@@ -8,7 +8,7 @@ import io.tenure.runtime.loading.BrokenClasses;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** What the databases of one Java type share. It goes when the type's classes do. */
+/** What the databases of one type share. It goes when the type's classes do. */
 public final class TypeSql {
   final Migrations noMigrations = Migrations.none();
 
@@ -20,11 +20,16 @@ public final class TypeSql {
    * @throws ApplicationException if it does, and the library is missing or unfit
    */
   public TypeSql(Class<?> objectClass) {
-    if (!callsSql(objectClass)) {
+    this(objectClass.getName(), callsSql(objectClass));
+  }
+
+  /** The same for code that is not a Java class. */
+  public TypeSql(String codeName, boolean usesSql) {
+    if (!usesSql) {
       return;
     } else if (SqliteLibrary.problem().isPresent()) {
       throw new ApplicationException(
-          objectClass.getName() + " uses SQL, but " + SqliteLibrary.problem().orElseThrow());
+          codeName + " uses SQL, but " + SqliteLibrary.problem().orElseThrow());
     }
     BrokenClasses.initialiseAllBeside(TypeSql.class);
   }

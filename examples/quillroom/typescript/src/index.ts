@@ -1,0 +1,4 @@
+export { Board } from "./board.js";
+export { Chat } from "./chat.js";
+export { Counter } from "./counter.js";
+export { Register } from "./register.js";

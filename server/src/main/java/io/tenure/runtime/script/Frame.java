@@ -1,0 +1,141 @@
+package io.tenure.runtime.script;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.Json;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.Violation;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One message between a host and a worker: its length, and then fields of UTF-8, each after its own
+ * length. A length has four bytes, the highest first. A worker's frame holds further frames, one for each request.
+ */
+final class Frame {
+  /** Room for a turn's largest result, and for a large write before it. */
+  private static final int MOST_BYTES_READ = 2 * Limits.RESULT_BYTES;
+
+  private final ByteBuffer bytes;
+
+  private Frame(ByteBuffer bytes) {
+    this.bytes = bytes;
+  }
+
+  static Frame readFrom(DataInputStream in) throws IOException {
+    int length = in.readInt();
+    if (length < 0 || length > MOST_BYTES_READ) {
+      throw new Violation("a value is larger than " + (Limits.RESULT_BYTES >> 20) + " MiB");
+    }
+    var content = new byte[length];
+    in.readFully(content);
+    return new Frame(ByteBuffer.wrap(content));
+  }
+
+  boolean hasMore() {
+    return bytes.hasRemaining();
+  }
+
+  String text() {
+    int length = bytes.getInt();
+    return new String(bytes.array(), skip(length), length, UTF_8);
+  }
+
+  ByteString utf8() {
+    int length = bytes.getInt();
+    return ByteString.copyFrom(bytes.array(), skip(length), length);
+  }
+
+  long number() {
+    return Long.parseLong(text());
+  }
+
+  /** A number, or the largest {@code int} if it is larger. */
+  int count() {
+    return (int) Math.min(number(), Integer.MAX_VALUE);
+  }
+
+  /** A count, and then so many fields. */
+  List<String> texts() {
+    List<String> texts = new ArrayList<>();
+    for (int left = count(); left > 0; left--) {
+      texts.add(text());
+    }
+    return texts;
+  }
+
+  Json json() {
+    try {
+      return Json.parse(text());
+    } catch (IllegalArgumentException e) {
+      throw new Violation(Limits.shorten("a value cannot be kept as JSON: " + e.getMessage()));
+    }
+  }
+
+  Frame nested() {
+    int length = bytes.getInt();
+    return new Frame(ByteBuffer.wrap(bytes.array(), skip(length), length));
+  }
+
+  boolean flag() {
+    return !text().isEmpty();
+  }
+
+  private int skip(int length) {
+    int start = bytes.position();
+    bytes.position(start + length);
+    return start;
+  }
+
+  /** A frame that is being written. */
+  static final class Builder {
+    private ByteBuffer bytes = ByteBuffer.allocate(160).position(Integer.BYTES);
+
+    Builder(String first) {
+      add(first);
+    }
+
+    Builder add(String text) {
+      byte[] field = text.getBytes(UTF_8);
+      beginField(field.length).put(field);
+      return this;
+    }
+
+    Builder add(ByteString utf8) {
+      utf8.copyTo(beginField(utf8.size()));
+      return this;
+    }
+
+    Builder add(long number) {
+      return add(Long.toString(number));
+    }
+
+    Builder add(boolean flag) {
+      return add(flag ? "1" : "");
+    }
+
+    /** Adds the value's text, or an empty field for null. */
+    Builder addNullable(Object value) {
+      return add(value == null ? "" : value.toString());
+    }
+
+    void writeTo(OutputStream out) throws IOException {
+      bytes.putInt(0, bytes.position() - Integer.BYTES);
+      out.write(bytes.array(), 0, bytes.position());
+      out.flush();
+    }
+
+    private ByteBuffer beginField(int length) {
+      int needed = bytes.position() + Integer.BYTES + length;
+      if (needed > bytes.capacity()) {
+        bytes = ByteBuffer.allocate(Math.max(needed, 2 * bytes.capacity())).put(bytes.flip());
+      }
+      return bytes.putInt(length);
+    }
+  }
+}

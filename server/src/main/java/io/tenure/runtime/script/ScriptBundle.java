@@ -1,0 +1,98 @@
+package io.tenure.runtime.script;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.Environment;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.sql.TypeSql;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The types of one built TypeScript project. That is a zip file, and so is stored, signed and
+ * deployed as a jar is, alone or together with jars. Any thread may use this.
+ */
+public final class ScriptBundle {
+  private static final String MANIFEST = "META-INF/tenure/objects.json";
+  private static final String CODE = "META-INF/tenure/objects.js";
+
+  /** Clusters store bundles, so every later release must go on speaking this version. */
+  private static final int PROTOCOL = 1;
+
+  private final JsonNode manifest;
+  private final Workers workers;
+  private final EffectWorkers effects;
+  private final Map<String, ObjectType> types = new TreeMap<>();
+
+  private ScriptBundle(Path file, JsonNode manifest, ByteString code, Environment environment) {
+    if (manifest.path("protocol").asInt(0) != PROTOCOL) {
+      throw new ApplicationException(file + " was built for a later release of Tenure");
+    }
+    var sql = new TypeSql(file.toString(), manifest.path("usesSql").asBoolean(false));
+    var program = NodeProgram.find(code);
+    this.manifest = manifest;
+    this.workers = new Workers(program);
+    this.effects = new EffectWorkers(program, environment);
+    for (var type : manifest.path("types").properties()) {
+      types.put(
+          type.getKey(),
+          new ScriptType(type.getKey(), type.getValue(), environment, sql, workers, effects));
+    }
+  }
+
+  /**
+   * Empty if the file is an ordinary jar. No process is left running until {@link #start}.
+   *
+   * @throws ApplicationException if it cannot be served
+   */
+  public static Optional<ScriptBundle> open(Path file, Environment environment) {
+    try (var zip = new ZipFile(file.toFile())) {
+      ZipEntry manifest = zip.getEntry(MANIFEST);
+      ZipEntry code = zip.getEntry(CODE);
+      if (manifest == null || code == null) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          new ScriptBundle(
+              file,
+              JsonMapping.VALUES.readTree(zip.getInputStream(manifest)),
+              ByteString.readFrom(zip.getInputStream(code)),
+              environment));
+    } catch (IOException | JacksonException e) {
+      throw new ApplicationException("cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Starts the first worker, which runs the top level of the project's modules.
+   *
+   * @throws ApplicationException if that fails
+   */
+  public void start() {
+    workers.startFirst();
+  }
+
+  /** Ends each process once it is idle. A later turn or effect still gets one. */
+  public void retire() {
+    workers.retire();
+    effects.retire();
+  }
+
+  public Map<String, ObjectType> types() {
+    return Collections.unmodifiableMap(types);
+  }
+
+  /** What the build found out: each type's methods, and JSON schemas of their values. */
+  public JsonNode manifest() {
+    return manifest;
+  }
+}

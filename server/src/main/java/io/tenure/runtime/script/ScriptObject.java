@@ -1,0 +1,99 @@
+package io.tenure.runtime.script;
+
+import io.tenure.api.Effect;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.UserObject;
+import io.tenure.runtime.Violation;
+import io.tenure.runtime.fields.GuardedState;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * An object whose code runs in a worker. Any worker can run its next turn, by constructing the class
+ * afresh. The one that ran the last turn may still have the instance, with its plain fields.
+ */
+final class ScriptObject extends UserObject {
+  private static final AtomicLong INSTANCE_NUMBERS = new AtomicLong();
+
+  private final ScriptType type;
+  private final ScriptFields fields;
+
+  /** Has run every turn since the instance got its number. Null if a run has failed since. */
+  private Worker keeper;
+
+  /** A worker uses the instance that it has only if that has this number. */
+  private long instanceNumber;
+
+  ScriptObject(ScriptType type, String object) {
+    super(type, object);
+    this.type = type;
+    this.fields = new ScriptFields(this, type.fields());
+  }
+
+  @Override
+  public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
+    ScriptType.Method method = type.method(methodName);
+    Worker worker = type.workers.take(method.title(), type.mayHavePlainFields() ? keeper : null);
+    if (worker == null) {
+      return unavailable(method.title() + " did not run: no Node process is free");
+    } else if (!worker.equals(keeper)) {
+      instanceNumber = INSTANCE_NUMBERS.incrementAndGet();
+    }
+    keeper = null;
+    var guarded = new GuardedState(turnState);
+    Throwable thrown = null;
+    try {
+      beginRun(guarded, arguments);
+      var start = new Frame.Builder("turn").add(type.name).add(method.name());
+      ScriptArguments.addTo(start, arguments).add(name()).add(instanceNumber).add(lastEvent());
+      fields.addSmallCellsTo(start);
+      var returned = new ScriptRun(this, method, arguments).runOn(worker, start);
+      if (guarded.fault() == null) {
+        saveSql();
+        keeper = worker;
+        return returned;
+      }
+    } catch (IOException _) {
+      return outcomeOfDeath(worker, method);
+    } catch (Throwable e) {
+      thrown = e;
+    } finally {
+      type.workers.giveBack(method.title(), worker);
+      if (keeper == null) {
+        fields.forget();
+      }
+      endRun();
+    }
+    return failedRun(method.failures(), arguments, guarded, thrown);
+  }
+
+  private Outcome outcomeOfDeath(Worker worker, ScriptType.Method method) {
+    Worker.Death death = worker.death();
+    if (death == Worker.Death.KILLED) {
+      return unavailable(method.title() + " was cut short: its Node process was killed");
+    }
+    String harm =
+        death == Worker.Death.OUT_OF_MEMORY ? "it ran out of memory" : "it ended its Node process";
+    var _ = method.failures().outcomeOf(ScriptRun.withoutTrace(new Violation(harm)), name());
+    return new Outcome.Harmed(method.title() + " failed: " + harm, /* stillRuns= */ false);
+  }
+
+  private static Outcome unavailable(String detail) {
+    return new Outcome.Unavailable(detail, /* hasCalledOut= */ false);
+  }
+
+  ScriptFields fields() {
+    return fields;
+  }
+
+  void constructionBegins() {
+    beginConstruction();
+  }
+
+  @Override
+  public String startEffect(Effect effect) {
+    throw new UnsupportedOperationException("a script's effects are not Java classes");
+  }
+}

@@ -1,0 +1,191 @@
+package io.tenure.runtime.script;
+
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Environment;
+import io.tenure.runtime.Failures;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TypeServices;
+import io.tenure.runtime.binding.ArgumentMismatch;
+import io.tenure.runtime.fields.Fields;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Invocations;
+import io.tenure.runtime.sql.TypeSql;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+
+/** One of the user's TypeScript classes, as its bundle's manifest describes it. */
+final class ScriptType implements TypeServices {
+  private static final List<String> HOOKS =
+      List.of(PRESENCE_HOOK, ALARM_HOOK, CONNECT_HOOK, UNDELIVERED_HOOK, EFFECT_HOOK);
+
+  /**
+   * A method or a hook.
+   *
+   * @param name as the class has it
+   * @param title such as "counter.add"
+   */
+  record Method(String name, String title, boolean isReadOnly, Failures failures) {}
+
+  final String name;
+  final Workers workers;
+
+  private final Environment environment;
+  private final TypeSql sql;
+  private final EffectWorkers effects;
+  private final Failures effectFailures;
+  private final Fields fields = new Fields(ScriptType.class);
+  private final Invocations invocations = new Invocations(Map.of());
+  private final Map<String, Method> methods = new HashMap<>();
+  private final Set<String> methodNames;
+  private final Set<String> readOnlyNames;
+  private final boolean hasPlainFields;
+
+  ScriptType(
+      String name,
+      JsonNode description,
+      Environment environment,
+      TypeSql sql,
+      Workers workers,
+      EffectWorkers effects) {
+    this.name = name;
+    this.environment = environment;
+    this.sql = sql;
+    this.workers = workers;
+    this.effects = effects;
+    this.effectFailures = new Failures("an effect of " + name, System::nanoTime);
+    this.hasPlainFields = description.path("hasPlainFields").asBoolean(true);
+    this.methodNames = Set.copyOf(description.path("methods").propertyNames());
+    this.readOnlyNames = methodsMarked("isReadOnly", description);
+    methodNames.forEach(method -> add(method, method, readOnlyNames.contains(method)));
+    for (String hook : HOOKS) {
+      String method = hook.substring(0, hook.indexOf('('));
+      if (description.path("hooks").has(method)) {
+        add(hook, method, /* isReadOnly= */ false);
+      }
+    }
+  }
+
+  private static Set<String> methodsMarked(String mark, JsonNode description) {
+    Set<String> marked = new HashSet<>();
+    for (var method : description.path("methods").properties()) {
+      if (method.getValue().path(mark).asBoolean(false)) {
+        marked.add(method.getKey());
+      }
+    }
+    return Set.copyOf(marked);
+  }
+
+  private void add(String key, String method, boolean isReadOnly) {
+    String title = name + "." + method;
+    methods.put(key, new Method(method, title, isReadOnly, new Failures(title, System::nanoTime)));
+  }
+
+  Method method(String key) {
+    Method method = methods.get(key);
+    if (method == null) {
+      throw new IllegalArgumentException(name + " has no method " + key);
+    }
+    return method;
+  }
+
+  @Override
+  public Set<String> methods() {
+    return methodNames;
+  }
+
+  @Override
+  public Set<String> readOnlyMethods() {
+    return readOnlyNames;
+  }
+
+  @Override
+  public boolean mayHavePlainFields() {
+    return hasPlainFields;
+  }
+
+  @Override
+  public boolean hasPresenceHook() {
+    return methods.containsKey(PRESENCE_HOOK);
+  }
+
+  @Override
+  public boolean hasConnectHook() {
+    return methods.containsKey(CONNECT_HOOK);
+  }
+
+  @Override
+  public boolean hasAlarmHook() {
+    return methods.containsKey(ALARM_HOOK);
+  }
+
+  @Override
+  public boolean hasUndeliveredHook() {
+    return methods.containsKey(UNDELIVERED_HOOK);
+  }
+
+  @Override
+  public boolean hasEffectHook() {
+    return methods.containsKey(EFFECT_HOOK);
+  }
+
+  @Override
+  public Outcome runEffect(EffectRun run) {
+    return effects.run(run, effectFailures);
+  }
+
+  /** If no worker gives an answer, the turn itself will find out what is wrong. */
+  @Override
+  public Optional<Outcome.BadArguments> check(String key, Arguments arguments) {
+    Method method = method(key);
+    Worker worker = methodNames.contains(key) ? workers.take(method.title, null) : null;
+    if (worker == null) {
+      return Optional.empty();
+    }
+    try {
+      var question = new Frame.Builder("check").add(name).add(method.name);
+      worker.send(ScriptArguments.addTo(question, arguments));
+      Frame answer = worker.receive().nested();
+      if (answer.text().equals("mismatch")) {
+        throw ScriptArguments.mismatchIn(answer, arguments);
+      }
+    } catch (ArgumentMismatch mismatch) {
+      return Optional.of(new Outcome.BadArguments(mismatch.getMessage()));
+    } catch (IOException | RuntimeException | Error _) {
+      worker.markSpent();
+    } finally {
+      workers.giveBack(method.title, worker);
+    }
+    return Optional.empty();
+  }
+
+  @Override
+  public Instance newInstance(String object) {
+    return new ScriptObject(this, object);
+  }
+
+  @Override
+  public Environment environment() {
+    return environment;
+  }
+
+  @Override
+  public Fields fields() {
+    return fields;
+  }
+
+  @Override
+  public TypeSql sql() {
+    return sql;
+  }
+
+  @Override
+  public Invocations invocations() {
+    return invocations;
+  }
+}

@@ -1,0 +1,122 @@
+package io.tenure.runtime.script;
+
+import io.tenure.loop.Niceness;
+import io.tenure.runtime.scheduling.TurnThread;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** One Node process, and the pipes to it. */
+final class Worker implements TurnThread.Deputy {
+  static final int LOWEST_PRIORITY = 19;
+
+  private static final long NOT_ASKED = -1;
+
+  /** A process that a signal has ended has the status 128 plus that signal's number. */
+  private static final int TRAPPED = 128 + 5;
+
+  private static final int ABORTED = 128 + 6;
+  private static final int KILLED = 128 + 9;
+
+  /** Why a process has ended. */
+  enum Death {
+    OUT_OF_MEMORY,
+    /** By its host, an operator or the kernel. That says nothing about the code that it ran. */
+    KILLED,
+    OTHER
+  }
+
+  private final Process process;
+  private final DataInputStream in;
+
+  private volatile long cpuAtFirstAskNanos = NOT_ASKED;
+  private volatile long cpuNanos;
+  private volatile boolean isSpent;
+
+  /** Guarded by its {@link Workers}. */
+  long idleSinceNanos;
+
+  Worker(Process process) {
+    this.process = process;
+    this.in = new DataInputStream(process.getInputStream());
+  }
+
+  void send(Frame.Builder frame) throws IOException {
+    frame.writeTo(process.getOutputStream());
+  }
+
+  /** Waits for the next frame. Only the end of the process interrupts that. */
+  Frame receive() throws IOException {
+    return Frame.readFrom(in);
+  }
+
+  void beginTurn() {
+    cpuAtFirstAskNanos = NOT_ASKED;
+  }
+
+  /** It gets no further turn. */
+  void markSpent() {
+    isSpent = true;
+  }
+
+  boolean isUsable() {
+    return !isSpent && process.isAlive();
+  }
+
+  /** All that the process has used, as far as that was seen while it lived. */
+  long totalCpuNanos() {
+    cpuNanos = process.info().totalCpuDuration().map(Duration::toNanos).orElse(cpuNanos);
+    return cpuNanos;
+  }
+
+  @Override
+  public long cpuNanos() {
+    long totalNanos = totalCpuNanos();
+    long firstNanos = cpuAtFirstAskNanos;
+    if (firstNanos == NOT_ASKED) {
+      cpuAtFirstAskNanos = totalNanos;
+      return 0;
+    }
+    return totalNanos - firstNanos;
+  }
+
+  /** A priority cannot be raised again, and a new worker is dear, so only the last step is taken. */
+  @Override
+  public void lowerPriority(int niceness) {
+    if (niceness == LOWEST_PRIORITY && process.isAlive()) {
+      markSpent();
+      Niceness.set((int) process.pid(), niceness);
+    }
+  }
+
+  /** Kills the process, and waits for nothing. */
+  @Override
+  public void stop() {
+    markSpent();
+    process.toHandle().destroyForcibly();
+  }
+
+  /** Kills the process, and closes the pipes. */
+  void close() {
+    stop();
+    process.destroyForcibly();
+  }
+
+  /** For a worker whose pipe has broken. */
+  Death death() {
+    try {
+      if (!process.waitFor(2, TimeUnit.SECONDS)) {
+        return Death.OTHER;
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Death.KILLED;
+    }
+    return switch (process.exitValue()) {
+      case TRAPPED, ABORTED -> Death.OUT_OF_MEMORY;
+      case KILLED -> Death.KILLED;
+      default -> Death.OTHER;
+    };
+  }
+}

@@ -1,0 +1,195 @@
+package io.tenure.runtime.script;
+
+import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.scheduling.TurnThread;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The processes that run one bundle's turns. A turn has one to itself, and a spare is kept ready,
+ * so that a turn which never ends holds up no other. Any thread may use this.
+ */
+final class Workers {
+  private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
+
+  /** Each of a host's loops may be in a turn, and these many more may be slow. */
+  static final int MOST_FOR_A_METHOD = Runtime.getRuntime().availableProcessors() + 12;
+
+  private static final int MOST = 2 * MOST_FOR_A_METHOD;
+  private static final int KEPT_IDLE = 2;
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
+
+  /** Well below a turn's time limit, so that nobody gets a strike for this wait. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
+  /**
+   * A process inherits the priority of the thread that starts it, as a thread does, and that of a
+   * slow turn's thread has been lowered. So all starts descend from this thread.
+   */
+  private static final Executor STARTER =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("node-starter").daemon().factory());
+
+  private final NodeProgram program;
+
+  /** The first has run the latest turn, and so has the warmest caches. */
+  private final ArrayDeque<Worker> idle = new ArrayDeque<>();
+
+  private final Map<String, int[]> usersByMethod = new HashMap<>();
+  private int busy;
+  private int starting;
+  private int waiting;
+  private boolean isRetired;
+  private boolean isTrimDue;
+
+  Workers(NodeProgram program) {
+    this.program = program;
+  }
+
+  void startFirst() {
+    STARTER.execute(() -> {});
+    addIdle(program.start("turns"));
+  }
+
+  /**
+   * Takes a worker for this thread's turn, whose limits then apply to it. Returns null if none is to
+   * be had just now.
+   *
+   * @param preferred is taken if it is idle. It may be null
+   */
+  synchronized Worker take(String method, Worker preferred) {
+    int[] users = usersByMethod.computeIfAbsent(method, _ -> new int[1]);
+    if (users[0] >= MOST_FOR_A_METHOD) {
+      return null;
+    }
+    users[0]++;
+    Worker worker =
+        preferred != null && preferred.isUsable() && idle.remove(preferred)
+            ? preferred
+            : awaitIdle();
+    if (worker == null) {
+      users[0]--;
+      return null;
+    }
+    busy++;
+    startSpares();
+    worker.beginTurn();
+    if (Thread.currentThread() instanceof TurnThread thread) {
+      thread.setDeputy(worker);
+    }
+    return worker;
+  }
+
+  synchronized void giveBack(String method, Worker worker) {
+    if (Thread.currentThread() instanceof TurnThread thread) {
+      thread.setDeputy(null);
+    }
+    usersByMethod.get(method)[0]--;
+    busy--;
+    if (worker.isUsable()) {
+      addIdle(worker);
+    } else {
+      worker.close();
+      startSpares();
+    }
+  }
+
+  synchronized void retire() {
+    isRetired = true;
+    idle.forEach(Worker::close);
+    idle.clear();
+  }
+
+  private Worker awaitIdle() {
+    Worker worker = pollUsable();
+    long endNanos = worker == null ? System.nanoTime() + LONGEST_WAIT.toNanos() : 0;
+    waiting++;
+    try {
+      while (worker == null && endNanos - System.nanoTime() > 0) {
+        startSpares();
+        TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
+        worker = pollUsable();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      waiting--;
+    }
+    return worker;
+  }
+
+  private Worker pollUsable() {
+    while (!idle.isEmpty() && !idle.getFirst().isUsable()) {
+      idle.removeFirst().close();
+    }
+    return idle.pollFirst();
+  }
+
+  private void startSpares() {
+    while (idle.size() + starting <= waiting && busy + idle.size() + starting < MOST) {
+      starting++;
+      STARTER.execute(() -> Thread.ofPlatform().name("node-start").daemon().start(this::startOne));
+    }
+  }
+
+  private void startOne() {
+    Worker worker = null;
+    try {
+      worker = program.start("turns");
+    } catch (ApplicationException e) {
+      LOG.warn("Cannot start a further worker: {}", e.getMessage());
+    } finally {
+      started(worker);
+    }
+  }
+
+  private synchronized void started(Worker worker) {
+    starting--;
+    if (worker != null) {
+      // It goes last, since its code has not been compiled yet.
+      idle.addLast(worker);
+      becameIdle(worker);
+    }
+  }
+
+  private synchronized void addIdle(Worker worker) {
+    idle.addFirst(worker);
+    becameIdle(worker);
+  }
+
+  private void becameIdle(Worker worker) {
+    worker.idleSinceNanos = System.nanoTime();
+    if (waiting > 0) {
+      notifyAll();
+    }
+    scheduleTrim();
+  }
+
+  private boolean hasSurplus() {
+    return idle.size() > (isRetired ? 0 : KEPT_IDLE);
+  }
+
+  private void scheduleTrim() {
+    if (!isTrimDue && hasSurplus()) {
+      isTrimDue = true;
+      CompletableFuture.delayedExecutor(IDLE_LIMIT.toMillis(), TimeUnit.MILLISECONDS, STARTER)
+          .execute(this::trim);
+    }
+  }
+
+  private synchronized void trim() {
+    isTrimDue = false;
+    while (hasSurplus()
+        && System.nanoTime() - idle.getLast().idleSinceNanos >= IDLE_LIMIT.toNanos()) {
+      idle.removeLast().close();
+    }
+    scheduleTrim();
+  }
+}

@@ -1,0 +1,69 @@
+import { isBuiltin } from "node:module";
+import path from "node:path";
+import { fileURLToPath } from "node:url";
+import * as esbuild from "esbuild";
+import type { Manifest } from "../manifest.js";
+import { BuildProblem } from "./problem.js";
+
+const ourFile = (name: string) => fileURLToPath(new URL(`../${name}`, import.meta.url));
+
+/**
+ * The host runs the bundle as a script, which cannot import, while only a module may await at its top
+ * level. So the bundle is made as a module without imports, and is then wrapped in a function.
+ */
+const builtInsByRequire: esbuild.Plugin = {
+  name: "built-ins-by-require",
+  setup(build) {
+    build.onResolve({ filter: /^[\w:/]+$/ }, ({ path: name, kind }) => {
+      if (!isBuiltin(name)) {
+        return undefined;
+      }
+      return kind === "require-call"
+        ? { path: name, external: true }
+        : { path: name, namespace: "built-in" };
+    });
+    build.onLoad({ filter: /./, namespace: "built-in" }, ({ path: name }) => ({
+      contents: `module.exports = require(${JSON.stringify(name)});`,
+    }));
+  },
+};
+
+/** One script with the project's code, its packages, the worker and a source map. */
+export async function bundle(folder: string, entry: string, manifest: Manifest): Promise<string> {
+  const start = `
+    import { serve } from ${JSON.stringify(ourFile("worker/main.js"))};
+    await serve(JSON.parse(${JSON.stringify(JSON.stringify(manifest))}), () => import(${JSON.stringify(entry)}));`;
+  try {
+    const { outputFiles, warnings } = await esbuild.build({
+      stdin: { contents: start, resolveDir: folder },
+      absWorkingDir: folder,
+      outfile: path.join(folder, "objects.js"),
+      write: false,
+      bundle: true,
+      platform: "node",
+      target: "node20",
+      format: "esm",
+      // A package with a copy of its own would have other classes, and no turn.
+      alias: { "tenure-objects": ourFile("index.js") },
+      plugins: [builtInsByRequire],
+      define: { "import.meta": '{"url":"file:///app/objects.js"}' },
+      banner: { js: '(async () => { "use strict";' },
+      footer: { js: "})();" },
+      loader: { ".sql": "text", ".wasm": "binary" },
+      keepNames: true,
+      sourcemap: "inline",
+      sourcesContent: false,
+      logLevel: "silent",
+    });
+    for (const warning of await esbuild.formatMessages(warnings, { kind: "warning" })) {
+      console.warn(warning);
+    }
+    return outputFiles[0]!.text;
+  } catch (error) {
+    const { errors } = error as Partial<esbuild.BuildFailure>;
+    if (errors === undefined) {
+      throw error;
+    }
+    throw new BuildProblem((await esbuild.formatMessages(errors, { kind: "error" })).join(""));
+  }
+}

@@ -1,0 +1,225 @@
+import ts from "typescript";
+import type { Manifest, MethodDescription, TypeDescription } from "../manifest.js";
+import { type Schema, Schemas } from "../values/schema.js";
+import { BuildProblem } from "./problem.js";
+import { NotJson, TypeSchemas } from "./type-schemas.js";
+
+const WORD_BOUNDARY = /(?<=[\p{Ll}\d])(?=\p{Lu})|(?<=\p{Lu})(?=\p{Lu}\p{Ll})/gu;
+const TYPE_OR_METHOD = /^[\p{L}\p{N}_$-]{1,128}$/u;
+const HOOK = /^on\p{Lu}/u;
+const DURABLE_FIELDS = ["Cell", "DurableMap", "DurableLog", "Sql"];
+
+const NO_ARGUMENTS: Schema = { type: "object", properties: {}, additionalProperties: false };
+
+/** Finds the object types that a module exports, and all that a host must know of them. */
+export class Describer {
+  readonly #checker: ts.TypeChecker;
+  readonly #schemas: TypeSchemas;
+
+  /** What this package exports, by name. */
+  readonly #ours: Map<string, ts.Symbol>;
+  readonly #base: ts.Type;
+
+  constructor(
+    private readonly program: ts.Program,
+    library: ts.SourceFile,
+  ) {
+    this.#checker = program.getTypeChecker();
+    this.#ours = this.#exportsOf(library);
+    this.#base = this.#checker.getDeclaredTypeOfSymbol(this.#ours.get("DurableObject")!);
+    const anyJson = this.#checker.getDeclaredTypeOfSymbol(this.#ours.get("Json")!);
+    this.#schemas = new TypeSchemas(this.#checker, anyJson);
+  }
+
+  manifestOf(entry: ts.SourceFile): Manifest {
+    const types = new Map<string, TypeDescription>();
+    const seen = new Set<ts.Symbol>();
+    for (const [exportedAs, symbol] of this.#exportsOf(entry)) {
+      const instance = this.#instanceTypeOf(symbol);
+      if (instance === undefined || seen.has(symbol)) {
+        continue;
+      }
+      seen.add(symbol);
+      const name = this.#typeNameOf(symbol.valueDeclaration!);
+      if (types.has(name)) {
+        throw BuildProblem.at(symbol.valueDeclaration!, `two classes would be the type '${name}'`);
+      }
+      types.set(name, this.#describeType(exportedAs, instance));
+    }
+    if (types.size === 0) {
+      throw BuildProblem.at(entry, "this exports no class that extends DurableObject");
+    }
+    const { definitions } = this.#schemas;
+    return { protocol: 1, usesSql: this.#usesSql(), types: Object.fromEntries(types), definitions };
+  }
+
+  #exportsOf(file: ts.SourceFile): Map<string, ts.Symbol> {
+    const module = this.#checker.getSymbolAtLocation(file);
+    const exported = module ? this.#checker.getExportsOfModule(module) : [];
+    const isEntry = !file.isDeclarationFile;
+    return new Map(
+      exported
+        .filter((each) => !(isEntry && each.declarations?.some(ts.isTypeOnlyExportDeclaration)))
+        .map((each) => [each.name, this.#original(each)]),
+    );
+  }
+
+  #original(symbol: ts.Symbol): ts.Symbol {
+    return symbol.flags & ts.SymbolFlags.Alias ? this.#checker.getAliasedSymbol(symbol) : symbol;
+  }
+
+  /** Undefined unless this is a concrete subclass of DurableObject. */
+  #instanceTypeOf(symbol: ts.Symbol): ts.Type | undefined {
+    const declaration = symbol.valueDeclaration;
+    if (!declaration || ts.getCombinedModifierFlags(declaration) & ts.ModifierFlags.Abstract) {
+      return undefined;
+    }
+    const [constructor] = this.#checker.getTypeOfSymbol(symbol).getConstructSignatures();
+    if (!constructor?.getReturnType().getProperty("~event")) {
+      return undefined;
+    }
+    const needed = constructor.declaration?.parameters.find(
+      (each) =>
+        ts.isParameter(each) && !each.dotDotDotToken && !this.#checker.isOptionalParameter(each),
+    );
+    if (needed) {
+      throw BuildProblem.at(needed, "an object's constructor takes no parameters");
+    }
+    return constructor.getReturnType();
+  }
+
+  /** ChatRoom is chat-room, and HTTPCache is http-cache, as in Java. */
+  #typeNameOf(declaration: ts.Declaration): string {
+    const [given] = this.#decoratorArguments(declaration, "typeName") ?? [];
+    const own = ts.getNameOfDeclaration(declaration)?.getText() ?? "";
+    const name = given ? this.#constantIn(given) : own.replace(WORD_BOUNDARY, "-").toLowerCase();
+    if (!TYPE_OR_METHOD.test(name)) {
+      throw BuildProblem.at(declaration, "a type's name has 1 to 128 letters, digits, -, _ and $");
+    } else if (name === "yjs") {
+      throw BuildProblem.at(declaration, "the type 'yjs' is built in, so rename this class");
+    }
+    return name;
+  }
+
+  #constantIn(expression: ts.Expression): string {
+    const type = this.#checker.getTypeAtLocation(expression);
+    if (!type.isStringLiteral()) {
+      throw BuildProblem.at(expression, "this must be a constant string");
+    }
+    return type.value;
+  }
+
+  /** Undefined unless the declaration has this decorator of ours. */
+  #decoratorArguments(declaration: ts.Node, name: string): readonly ts.Expression[] | undefined {
+    const decorators = ts.canHaveDecorators(declaration) ? ts.getDecorators(declaration) : [];
+    for (const { expression } of decorators ?? []) {
+      const call = ts.isCallExpression(expression) ? expression : undefined;
+      const symbol = this.#checker.getTypeAtLocation(call?.expression ?? expression).getSymbol();
+      if (symbol === this.#ours.get(name)) {
+        return call?.arguments ?? [];
+      }
+    }
+    return undefined;
+  }
+
+  #describeType(exportedAs: string, instance: ts.Type): TypeDescription {
+    const type: TypeDescription = { exportedAs, hasPlainFields: false, methods: {}, hooks: {} };
+    for (const member of instance.getProperties()) {
+      const declaration = member.valueDeclaration ?? member.declarations?.[0];
+      const inherited = this.#base.getProperties().find((it) => it.escapedName === member.escapedName);
+      if (!declaration || declaration === inherited?.valueDeclaration) {
+        continue;
+      } else if (inherited && HOOK.test(member.name)) {
+        type.hooks[member.name] = true;
+      } else if (inherited) {
+        throw BuildProblem.at(declaration, `DurableObject has '${member.name}'; use another name`);
+      } else if (member.flags & ts.SymbolFlags.Method) {
+        if (isPublic(declaration)) {
+          type.methods[member.name] = this.#describeMethod(member, declaration);
+        }
+      } else if (isPublic(declaration) && this.#signaturesOf(member).length > 0) {
+        throw BuildProblem.at(declaration, "a property cannot be called; make it a method or private");
+      } else if (!ts.isAccessor(declaration) && !this.#isDurable(member)) {
+        type.hasPlainFields = true;
+      }
+    }
+    return type;
+  }
+
+  #signaturesOf(member: ts.Symbol): readonly ts.Signature[] {
+    return this.#checker.getTypeOfSymbol(member).getCallSignatures();
+  }
+
+  #isDurable(member: ts.Symbol): boolean {
+    const symbol = this.#checker.getTypeOfSymbol(member).getSymbol();
+    return DURABLE_FIELDS.some((name) => this.#ours.get(name) === symbol);
+  }
+
+  #describeMethod(member: ts.Symbol, declaration: ts.Declaration): MethodDescription {
+    const problem = (what: string) =>
+      BuildProblem.at(declaration, `${member.name} is public, so clients can call it, but ${what}`);
+    const [signature, overload] = this.#signaturesOf(member);
+    if (!signature || overload) {
+      throw problem("it is overloaded or optional");
+    } else if (!TYPE_OR_METHOD.test(member.name)) {
+      throw problem("its name is not made of letters, digits, -, _ and $");
+    }
+    let part = "its arguments";
+    try {
+      this.#schemas.hasMetBytes = false;
+      const args = this.#argumentsOf(signature);
+      if (args === undefined) {
+        throw problem("it must take one object of named arguments, as in ({ by }: { by: number })");
+      }
+      const takesBytes = this.#schemas.hasMetBytes;
+      part = "its result";
+      return {
+        isReadOnly: this.#decoratorArguments(declaration, "readOnly") !== undefined,
+        takesBytes,
+        arguments: args,
+        result: this.#resultOf(signature),
+      };
+    } catch (error) {
+      throw error instanceof NotJson ? problem(`${part} cannot be sent: ${error.message}`) : error;
+    }
+  }
+
+  /** Undefined unless the parameters are one object, or none. */
+  #argumentsOf({ parameters }: ts.Signature): Schema | undefined {
+    if (parameters.length !== 1) {
+      return parameters.length === 0 ? NO_ARGUMENTS : undefined;
+    }
+    const type = this.#checker.getTypeOfSymbol(parameters[0]!);
+    const schema = this.#schemas.of(type.isUnion() ? type.getNonNullableType() : type);
+    const variants = new Schemas(this.#schemas.definitions).variantsOf(schema);
+    return variants.every((each) => (each.type ?? "object") === "object") ? schema : undefined;
+  }
+
+  #resultOf(signature: ts.Signature): Schema {
+    const type = signature.getReturnType();
+    this.#schemas.hasMetBytes = false;
+    const schema = this.#schemas.of(this.#checker.getAwaitedType(type) ?? type);
+    if (this.#schemas.hasMetBytes) {
+      throw new NotJson("a Uint8Array would arrive as a string; return it in base64");
+    }
+    return schema;
+  }
+
+  #usesSql(): boolean {
+    const getter = this.#base.getProperty("sql")?.valueDeclaration;
+    const visit = (node: ts.Node): boolean =>
+      (ts.isPropertyAccessExpression(node) &&
+        node.name.text === "sql" &&
+        this.#checker.getSymbolAtLocation(node)?.valueDeclaration === getter) ||
+      (ts.forEachChild(node, visit) ?? false);
+    return this.program.getSourceFiles().some((file) => !file.isDeclarationFile && visit(file));
+  }
+}
+
+function isPublic(declaration: ts.Declaration): boolean {
+  const name = ts.getNameOfDeclaration(declaration);
+  const hidden = ts.ModifierFlags.NonPublicAccessibilityModifier;
+  return (
+    !(ts.getCombinedModifierFlags(declaration) & hidden) && !(name && ts.isPrivateIdentifier(name))
+  );
+}

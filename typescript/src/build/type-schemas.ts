@@ -1,0 +1,170 @@
+import ts from "typescript";
+import { REFERENCE_PREFIX, type Schema } from "../values/schema.js";
+
+/** A type has no form in JSON. */
+export class NotJson extends Error {}
+
+/** A generic type may expand for ever, into a new type at each level. */
+const MOST_NESTED_TYPES = 100;
+
+const ABSENT = ts.TypeFlags.Undefined | ts.TypeFlags.Void;
+const PRIMITIVE =
+  ts.TypeFlags.StringLike |
+  ts.TypeFlags.NumberLike |
+  ts.TypeFlags.BigIntLike |
+  ts.TypeFlags.BooleanLike;
+
+/** Makes the schemas against which arguments are checked, from the types that the source declares. */
+export class TypeSchemas {
+  readonly definitions: Record<string, Schema> = {};
+
+  /** Is set whenever a `Uint8Array` is met. */
+  hasMetBytes = false;
+
+  /** The types that are being described, and the names of those that contain themselves. */
+  readonly #open = new Set<ts.Type>();
+  readonly #names = new Map<ts.Type, string>();
+
+  constructor(
+    private readonly checker: ts.TypeChecker,
+    private readonly anyJson: ts.Type,
+  ) {}
+
+  of(type: ts.Type): Schema {
+    if (this.#open.has(type)) {
+      this.#names.set(type, this.#names.get(type) ?? `Recursive${this.#names.size + 1}`);
+      return { $ref: REFERENCE_PREFIX + this.#names.get(type) };
+    } else if (this.#open.size > MOST_NESTED_TYPES) {
+      throw new NotJson("its type is nested without end");
+    }
+    this.#open.add(type);
+    const schema = this.#describe(type);
+    this.#open.delete(type);
+    const name = this.#names.get(type);
+    if (name === undefined) {
+      return schema;
+    }
+    this.definitions[name] = schema.$ref ? { anyOf: [schema] } : schema;
+    return { $ref: REFERENCE_PREFIX + name };
+  }
+
+  #describe(type: ts.Type): Schema {
+    const { flags } = type;
+    if (flags & (ts.TypeFlags.Any | ts.TypeFlags.Unknown) || type === this.anyJson) {
+      return {};
+    } else if (flags & ts.TypeFlags.Never) {
+      return { anyOf: [] };
+    } else if (flags & ts.TypeFlags.Null) {
+      return { type: "null" };
+    } else if (flags & ABSENT) {
+      return { type: "null", format: "undefined" };
+    } else if (type.isUnion()) {
+      return this.#ofUnion(type.types);
+    } else if (flags & PRIMITIVE) {
+      return this.#ofPrimitive(type);
+    } else if (type.isIntersection() && type.types.some((part) => part.flags & PRIMITIVE)) {
+      const primitive = this.of(type.types.find((part) => part.flags & PRIMITIVE)!);
+      return type.getProperty("~integer") ? { ...primitive, type: "integer" } : primitive;
+    } else if (flags & ts.TypeFlags.Instantiable) {
+      const constraint = this.checker.getBaseConstraintOfType(type);
+      return constraint && constraint !== type ? this.of(constraint) : {};
+    } else if (flags & ts.TypeFlags.NonPrimitive) {
+      return { type: "object" };
+    } else if (flags & (ts.TypeFlags.Object | ts.TypeFlags.Intersection)) {
+      return this.#ofObject(type);
+    }
+    throw this.#notJson(type);
+  }
+
+  #ofPrimitive(type: ts.Type): Schema {
+    if (type.isStringLiteral() || type.isNumberLiteral()) {
+      return { type: type.isStringLiteral() ? "string" : "number", enum: [type.value] };
+    } else if (type.flags & ts.TypeFlags.BooleanLiteral) {
+      return { type: "boolean", enum: [this.checker.typeToString(type) === "true"] };
+    } else if (type.flags & ts.TypeFlags.BigIntLike) {
+      return { type: "integer", format: "bigint" };
+    }
+    return { type: type.flags & ts.TypeFlags.StringLike ? "string" : "number" };
+  }
+
+  #ofUnion(members: readonly ts.Type[]): Schema {
+    const variants: Schema[] = [];
+    for (const schema of members.map((member) => this.of(member))) {
+      const sibling = variants.find((each) => each.enum && schema.enum && each.type === schema.type);
+      if (sibling === undefined) {
+        variants.push(schema);
+      } else if (schema.type === "boolean") {
+        delete sibling.enum;
+      } else {
+        sibling.enum!.push(...schema.enum!);
+      }
+    }
+    // The first that fits is taken, so those that convert the JSON go last.
+    variants.sort((a, b) => Number("format" in a) - Number("format" in b));
+    return variants.length === 1 ? variants[0]! : { anyOf: variants };
+  }
+
+  #ofObject(type: ts.Type): Schema {
+    if (type.getSymbol()?.name === "Uint8Array") {
+      this.hasMetBytes = true;
+      return { type: "string", format: "byte" };
+    } else if (this.checker.isTupleType(type)) {
+      return this.#ofTuple(type as ts.TupleTypeReference);
+    } else if (this.checker.isArrayLikeType(type)) {
+      return { type: "array", items: this.of(type.getNumberIndexType()!) };
+    } else if (this.#hasBehaviour(type)) {
+      throw this.#notJson(type);
+    }
+    const members = type.getProperties().map((symbol) => this.#ofMember(symbol));
+    // Constants come first, so that a union finds its variant before it checks anything else.
+    members.sort((a, b) => Number(b.schema.enum?.length === 1) - Number(a.schema.enum?.length === 1));
+    const others = this.checker.getIndexInfosOfType(type)[0]?.type;
+    return {
+      type: "object",
+      properties: Object.fromEntries(members.map(({ name, schema }) => [name, schema])),
+      required: members.filter((member) => member.isRequired).map((member) => member.name),
+      additionalProperties: others !== undefined && this.of(others),
+    };
+  }
+
+  #ofMember(symbol: ts.Symbol): { name: string; schema: Schema; isRequired: boolean } {
+    const type = this.checker.getTypeOfSymbol(symbol);
+    const parts = type.isUnion() ? type.types : [type];
+    const present = parts.filter((part) => !(part.flags & ABSENT));
+    try {
+      return {
+        name: symbol.name,
+        schema: present.length < parts.length ? this.#ofUnion(present) : this.of(type),
+        isRequired: present.length === parts.length && !(symbol.flags & ts.SymbolFlags.Optional),
+      };
+    } catch (error) {
+      throw error instanceof NotJson ? new NotJson(`in '${symbol.name}', ${error.message}`) : error;
+    }
+  }
+
+  #ofTuple(type: ts.TupleTypeReference): Schema {
+    const { fixedLength, minLength } = type.target;
+    const elements = this.checker.getTypeArguments(type);
+    const rest = elements.slice(fixedLength, type.target.elementFlags.length);
+    return {
+      type: "array",
+      prefixItems: elements.slice(0, fixedLength).map((element) => this.of(element)),
+      minItems: minLength,
+      items: rest.length > 0 && this.#ofUnion(rest),
+    };
+  }
+
+  #hasBehaviour(type: ts.Type): boolean {
+    const isCallable = (each: ts.Type) =>
+      each.getCallSignatures().length + each.getConstructSignatures().length > 0;
+    return (
+      Boolean((type.getSymbol()?.flags ?? 0) & ts.SymbolFlags.Class) ||
+      isCallable(type) ||
+      type.getProperties().some((member) => member.flags & ts.SymbolFlags.Method)
+    );
+  }
+
+  #notJson(type: ts.Type): NotJson {
+    return new NotJson(`JSON has no ${this.checker.typeToString(type)}`);
+  }
+}

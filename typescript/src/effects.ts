@@ -1,0 +1,38 @@
+import { effects } from "./worker/registry.js";
+
+/** What one run of an effect may use. */
+export interface EffectContext {
+  /** A UUID that is the same in every run of this effect. Use it as an idempotency key. */
+  readonly key: string;
+  /** The epoch of the object's present owner. A later owner has a higher one. */
+  readonly epoch: number;
+  /** Aborts when the run no longer counts, as when the object moves. Pass it to `fetch`. */
+  readonly signal: AbortSignal;
+  /** As `config` of an object. */
+  config(name: string, fallback?: string): string;
+  /** Tells the object's subscribers of progress. It resolves late if many events are unsaved. */
+  emit(data: unknown): Promise<void>;
+}
+
+/** Work in the outside world, such as a payment. */
+export interface Effect<Input, Value> {
+  readonly name: string;
+  readonly run: (input: Input, context: EffectContext) => Value | Promise<Value>;
+}
+
+/**
+ * Declares an effect, at the top level of a module. Pass it to `startEffect`.
+ *
+ * It runs once the turn that started it has been saved, may take 30 minutes, and cannot touch the
+ * object's state. **It may run more than once:** again after a failover, and up to five times if it
+ * throws anything but `Rejected`. Exactly one outcome reaches `onEffect`.
+ *
+ * @param name is saved with the input, so keep it for as long as any may be unfinished
+ */
+export function effect<Input, Value>(
+  name: string,
+  run: (input: Input, context: EffectContext) => Value | Promise<Value>,
+): Effect<Input, Value> {
+  effects.declare(name, run);
+  return { name, run };
+}

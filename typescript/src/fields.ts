@@ -1,0 +1,240 @@
+import { Violation } from "./errors.js";
+import { fromStored } from "./values/decode.js";
+import { toStored } from "./values/encode.js";
+import { type Owner, turnOf } from "./worker/turn.js";
+
+/** One durable value. It is read and written whole, so keep it small. */
+export interface Cell<T> {
+  /** A copy of the value last set, or of the initial one. */
+  get(): T;
+  set(value: T): void;
+  /** Replaces the value with what `change` makes of it, and returns the new one. */
+  update(change: (value: T) => T): T;
+}
+
+/** A stretch of a map. Narrowing it reads nothing. What is read is a copy, in ascending order. */
+export interface Range<V> {
+  /** Only this key and those above it. */
+  from(key: string): Range<V>;
+  /** Only the keys above this one. */
+  after(key: string): Range<V>;
+  /** Only the keys below this one. */
+  before(key: string): Range<V>;
+  withPrefix(prefix: string): Range<V>;
+  /** The entries with the lowest keys, at most `limit` of them. */
+  first(limit: number): Map<string, V>;
+  /** The entries with the highest keys, at most `limit` of them. */
+  last(limit: number): Map<string, V>;
+  all(): Map<string, V>;
+}
+
+/** A durable map, ordered by its keys' UTF-8 bytes. A write costs the same however large it is. */
+export interface DurableMap<V> extends Range<V> {
+  /** A copy of the key's value. */
+  get(key: string): V | undefined;
+  /** Those of these keys that have values. They are fetched together, which is much quicker. */
+  getAll(keys: Iterable<string>): Map<string, V>;
+  has(key: string): boolean;
+  set(key: string, value: V): void;
+  delete(key: string): void;
+  /** Storage counts the entries, until this has once been called in a turn that may write. */
+  size(): number;
+  /** Removes every entry, without reading any. */
+  clear(): void;
+}
+
+/** A durable list that grows at its end. Indexes count from 0, and never shift. */
+export interface DurableLog<E> {
+  /** Adds an entry, and returns its index. */
+  append(entry: E): number;
+  /** How many entries were ever appended, dropped ones included. */
+  size(): number;
+  /** A copy of the entry, unless it was dropped or is yet to come. */
+  get(index: number): E | undefined;
+  /** The entries kept from index `from` up to but not including `to`, oldest first. */
+  range(from: number, to: number): E[];
+  /** The newest entries, at most `count` of them, oldest first. */
+  last(count: number): E[];
+}
+
+/** The host's maps and logs take no null. */
+const NULL_ENTRY = '{"$":"null"}';
+
+function entryText(value: unknown, what: string): string {
+  return value === null ? NULL_ENTRY : toStored(value, what);
+}
+
+/** Infinity stands for the largest number. */
+function whole(value: number, what: string): number {
+  if (!Number.isSafeInteger(value) && value !== Infinity) {
+    throw new Violation(`${what} must be a whole number`);
+  }
+  return Math.min(value, Number.MAX_SAFE_INTEGER);
+}
+
+function count(value: number, what: string): number {
+  if (value < 0) {
+    throw new Violation(`${what} is negative`);
+  }
+  return whole(value, what);
+}
+
+/** Code without types may pass anything, and two different keys must not become one. */
+function key(value: string): string {
+  if (typeof value !== "string") {
+    throw new Violation("a map's key must be a string");
+  }
+  return value;
+}
+
+export class StoredCell<T> implements Cell<T> {
+  readonly #owner: Owner;
+  readonly #field: string;
+  readonly #initial: string;
+
+  constructor(owner: Owner, name: string, initial: T) {
+    this.#owner = owner;
+    this.#field = `c${name}`;
+    this.#initial = toStored(initial, "a cell's initial value");
+  }
+
+  get(): T {
+    return fromStored(turnOf(this.#owner).readCell(this.#field) || this.#initial) as T;
+  }
+
+  set(value: T): void {
+    turnOf(this.#owner).writeCell(this.#field, toStored(value, "a cell's value"));
+  }
+
+  update(change: (value: T) => T): T {
+    const value = change(this.get());
+    this.set(value);
+    return value;
+  }
+}
+
+class StoredRange<V> implements Range<V> {
+  readonly #bounds: readonly string[];
+
+  /** The bounds are pairs of a way to narrow the map and a key. */
+  constructor(
+    protected readonly owner: Owner,
+    protected readonly field: string,
+    bounds: readonly string[],
+  ) {
+    this.#bounds = bounds;
+  }
+
+  from(bound: string): Range<V> {
+    return this.#narrowed("from", bound);
+  }
+
+  after(bound: string): Range<V> {
+    return this.#narrowed("after", bound);
+  }
+
+  before(bound: string): Range<V> {
+    return this.#narrowed("before", bound);
+  }
+
+  withPrefix(prefix: string): Range<V> {
+    return this.#narrowed("prefix", prefix);
+  }
+
+  first(limit: number): Map<string, V> {
+    return this.entries("map.first", this.#bounds, count(limit, "the limit"));
+  }
+
+  last(limit: number): Map<string, V> {
+    return this.entries("map.last", this.#bounds, count(limit, "the limit"));
+  }
+
+  all(): Map<string, V> {
+    return this.first(Infinity);
+  }
+
+  protected entries(request: string, keys: readonly string[], limit: number): Map<string, V> {
+    const answer = turnOf(this.owner).ask(request, this.field, keys, limit);
+    const entries = new Map<string, V>();
+    for (let i = 0; i < answer.length; i += 2) {
+      entries.set(answer[i]!, fromStored(answer[i + 1]!) as V);
+    }
+    return entries;
+  }
+
+  #narrowed(way: string, bound: string): Range<V> {
+    return new StoredRange(this.owner, this.field, [...this.#bounds, way, key(bound)]);
+  }
+}
+
+export class StoredMap<V> extends StoredRange<V> implements DurableMap<V> {
+  constructor(owner: Owner, name: string) {
+    super(owner, `m${name}`, []);
+  }
+
+  get(wanted: string): V | undefined {
+    const [text] = turnOf(this.owner).ask("map.get", this.field, key(wanted));
+    return text ? (fromStored(text) as V) : undefined;
+  }
+
+  getAll(keys: Iterable<string>): Map<string, V> {
+    return this.entries("map.getAll", Array.from(keys, key), 0);
+  }
+
+  has(wanted: string): boolean {
+    return turnOf(this.owner).ask("map.has", this.field, key(wanted))[0] !== "";
+  }
+
+  set(written: string, value: V): void {
+    turnOf(this.owner).tell("map.set", this.field, key(written), entryText(value, "a map's value"));
+  }
+
+  delete(unwanted: string): void {
+    turnOf(this.owner).tell("map.delete", this.field, key(unwanted));
+  }
+
+  size(): number {
+    return Number(turnOf(this.owner).ask("map.size", this.field)[0]);
+  }
+
+  clear(): void {
+    turnOf(this.owner).tell("map.clear", this.field);
+  }
+}
+
+export class StoredLog<E> implements DurableLog<E> {
+  readonly #owner: Owner;
+  readonly #field: string;
+  readonly #keep: number;
+
+  constructor(owner: Owner, name: string, keep: number) {
+    this.#owner = owner;
+    this.#field = `l${name}`;
+    this.#keep = whole(keep, "how many entries a log keeps");
+  }
+
+  append(entry: E): number {
+    return Number(this.#ask("log.append", entryText(entry, "a log's entry"))[0]);
+  }
+
+  size(): number {
+    return Number(this.#ask("log.size")[0]);
+  }
+
+  get(index: number): E | undefined {
+    return this.range(index, index + 1)[0];
+  }
+
+  range(from: number, to: number): E[] {
+    const texts = this.#ask("log.range", whole(from, "an index"), whole(to, "an index"));
+    return texts.map(fromStored) as E[];
+  }
+
+  last(most: number): E[] {
+    return this.#ask("log.last", count(most, "the count")).map(fromStored) as E[];
+  }
+
+  #ask(request: string, ...fields: (string | number)[]): string[] {
+    return turnOf(this.#owner).ask(request, this.#field, this.#keep, ...fields);
+  }
+}

@@ -1,0 +1,17 @@
+export { DurableObject } from "./object.js";
+export { readOnly, typeName } from "./decorators.js";
+export { effect, type Effect, type EffectContext } from "./effects.js";
+export { CallFailed, Rejected, SqlError } from "./errors.js";
+export type { Cell, DurableLog, DurableMap, Range } from "./fields.js";
+export type {
+  Alarm,
+  Caller,
+  Connection,
+  EffectResult,
+  Failure,
+  Presence,
+  Undelivered,
+} from "./hooks.js";
+export type { ObjectRef } from "./refs.js";
+export type { Sql, SqlValue } from "./sql.js";
+export type { EventOf, Integer, Json } from "./types.js";

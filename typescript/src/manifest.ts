@@ -1,0 +1,30 @@
+import type { Schema } from "./values/schema.js";
+
+/** What the build has found out from a project's types. Both the host and the worker read it. */
+export interface Manifest {
+  /** The version of what host and worker say to each other. */
+  protocol: 1;
+  /** A host without SQLite refuses such a bundle. */
+  usesSql: boolean;
+  /** By the names that clients use. */
+  types: Record<string, TypeDescription>;
+  /** The schemas of recursive types, by the last part of their `$ref`. */
+  definitions: Record<string, Schema>;
+}
+
+export interface TypeDescription {
+  /** The name under which the entry module exports the class. */
+  exportedAs: string;
+  /** If not, constructing an object afresh loses nothing. */
+  hasPlainFields: boolean;
+  methods: Record<string, MethodDescription>;
+  /** The hooks that the class overrides. */
+  hooks: Record<string, true>;
+}
+
+export interface MethodDescription {
+  isReadOnly: boolean;
+  takesBytes: boolean;
+  arguments: Schema;
+  result: Schema;
+}

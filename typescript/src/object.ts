@@ -1,0 +1,179 @@
+import type { Effect } from "./effects.js";
+import { Rejected, Violation } from "./errors.js";
+import type { Cell, DurableLog, DurableMap } from "./fields.js";
+import { StoredCell, StoredLog, StoredMap } from "./fields.js";
+import type { Alarm, Caller, Connection, EffectResult, Presence, Undelivered } from "./hooks.js";
+import { type ObjectRef, Reference } from "./refs.js";
+import { ObjectSql, type Sql } from "./sql.js";
+import type { AnyMethods } from "./types.js";
+import { parseJson } from "./values/decode.js";
+import { toSent, toStored } from "./values/encode.js";
+import { types } from "./worker/registry.js";
+import { claimOwner, turnOf } from "./worker/turn.js";
+
+/**
+ * A named object with durable state, of which exactly one copy is live.
+ *
+ * ```ts
+ * export class Counter extends DurableObject {
+ *   #total = this.cell("total", 0);
+ *
+ *   add({ by }: { by: number }) {
+ *     return this.#total.update((n) => n + by);
+ *   }
+ * }
+ * ```
+ *
+ * Each public method can be called from outside. It takes one object of named arguments, which are
+ * checked against its declared type. One call is one **turn**. An object's turns run one at a time,
+ * also while one awaits. If the method returns, all its writes and events are saved before anybody
+ * hears of them, and if it throws, none are.
+ *
+ * - **Only cells, maps, logs and the database last.** A plain field is at most a cache.
+ * - **A turn may be run more than once.** Only one run counts, so leave the outside world to effects.
+ * - **Each read gives a new copy.** Changing it changes nothing until it is written back.
+ *
+ * @typeParam Event what the object emits
+ */
+export abstract class DurableObject<Event = unknown> {
+  /** This has no value. It only tells clients the type of the events. */
+  declare readonly "~event": Event;
+
+  readonly #owner = claimOwner();
+
+  /** This object's name, as callers give it. */
+  protected get name(): string {
+    return this.#owner.name;
+  }
+
+  /** This object's SQL database. It is empty at first, and costs nothing unless it is used. */
+  protected get sql(): Sql {
+    return new ObjectSql(this.#owner);
+  }
+
+  /** Declares a cell. The name, and not the field's, is what finds the data again. */
+  protected cell<T>(name: string, initial: T): Cell<T>;
+  protected cell<T>(name: string): Cell<T | undefined>;
+  protected cell(name: string, initial?: unknown): Cell<unknown> {
+    return new StoredCell(this.#owner, this.#turn.declare(name), initial);
+  }
+
+  /** Declares a map, which is ordered by its keys. */
+  protected map<V>(name: string): DurableMap<V> {
+    return new StoredMap(this.#owner, this.#turn.declare(name));
+  }
+
+  /** Declares a log, which keeps only its last `keep` entries. */
+  protected log<E>(name: string, keep = Infinity): DurableLog<E> {
+    return new StoredLog(this.#owner, this.#turn.declare(name), keep);
+  }
+
+  /** Sends an event to the subscribers once the turn is saved, and returns its number. */
+  protected emit(event: Event): number {
+    const turn = this.#turn;
+    turn.tell("emit", toSent(event, "the event"));
+    return ++turn.lastEvent;
+  }
+
+  /** The number of the latest event, or 0. Return it with a snapshot, for callers who subscribe. */
+  protected lastEvent(): number {
+    return this.#turn.lastEvent;
+  }
+
+  /** The time by the owner's clock. It is the same in each run of a turn, and tests control it. */
+  protected now(): Date {
+    return new Date(Number(this.#turn.ask("now")[0]));
+  }
+
+  /** A value that the host was given. Without a fallback, the turn fails if there is none. */
+  protected config(name: string, fallback?: string): string {
+    return this.#turn.ask("config", name, fallback !== undefined, fallback ?? "")[0]!;
+  }
+
+  /** Who made the present call. There is nobody if edges ask for no tokens, or an object calls. */
+  protected caller(): Caller | undefined {
+    const [subject, claims] = this.#turn.ask("caller");
+    return subject === undefined
+      ? undefined
+      : { subject, claims: parseJson(claims!) as Caller["claims"] };
+  }
+
+  /** Another object, to call or to send messages to. It exists from its first use. */
+  protected object<T extends DurableObject>(type: new () => T, name: string): ObjectRef<T>;
+  /** The same by the name that clients use for the type, as for one that is written in Java. */
+  protected object<Methods = AnyMethods>(type: string, name: string): ObjectRef<Methods>;
+  protected object(type: string | (new () => DurableObject), name: string): unknown {
+    return new Reference(this.#owner, typeof type === "string" ? type : types.nameOf(type), name);
+  }
+
+  /** The object whose message or call this turn is running, if any. No client can forge it. */
+  protected callingObject(): ObjectRef | undefined {
+    const [object] = this.#turn.ask("callingObject");
+    const slash = object?.indexOf("/") ?? 0;
+    return object ? this.object(object.slice(0, slash), object.slice(slash + 1)) : undefined;
+  }
+
+  /** Runs the effect once this turn is saved. Returns its key, by which `onEffect` can know it. */
+  protected startEffect<Input>(effect: Effect<Input, unknown>, input: NoInfer<Input>): string {
+    return this.#turn.ask("startEffect", effect.name, toStored(input, "the effect's input"))[0]!;
+  }
+
+  /** Has `onAlarm` called at this time, in place of any alarm of the same name. */
+  protected setAlarm(name: string, time: Date | number): void {
+    const millis = Math.ceil(Number(time));
+    if (!Number.isSafeInteger(millis)) {
+      throw new Violation("an alarm's time must be a valid Date, or milliseconds since 1970");
+    }
+    this.#turn.tell("setAlarm", name, millis);
+  }
+
+  protected clearAlarm(name: string): void {
+    this.#turn.tell("clearAlarm", name);
+  }
+
+  /** The time for which the alarm is set, unless it has run or been cleared. */
+  protected alarmTime(name: string): Date | undefined {
+    const [millis] = this.#turn.ask("alarmTime", name);
+    return millis === undefined ? undefined : new Date(Number(millis));
+  }
+
+  /** Deletes this object's state, its alarms, and the events of earlier turns. */
+  protected deleteObject(): void {
+    this.#turn.deleteObject();
+  }
+
+  /** The id of the socket on which the present call came. A read-only method may not ask. */
+  protected callingSocket(): string | undefined {
+    return this.#turn.ask("callingSocket")[0];
+  }
+
+  /** Sends JSON to some sockets once the turn is saved. Unlike an event it may be lost. */
+  protected sendTo(sockets: string | Iterable<string>, data: unknown): void {
+    const all = typeof sockets === "string" ? [sockets] : [...sockets];
+    this.#turn.tell("sendTo", all, toSent(data, "the message"));
+  }
+
+  /** Closes a socket once the turn is saved. Its client is told the code and the reason. */
+  protected closeSocket(socket: string, code: string, reason: string): void {
+    this.#turn.tell("closeSocket", socket, code, new Rejected(code, reason).message.toWellFormed());
+  }
+
+  /** Runs as a turn once an alarm is due, and removes it. If it throws, it is tried again later. */
+  protected onAlarm(_alarm: Alarm): void | Promise<void> {}
+
+  /** Runs as a turn before a socket gets any event. Throw `Rejected` to refuse the socket. */
+  protected onConnect(_connection: Connection): void | Promise<void> {}
+
+  /** Runs as a turn shortly after sockets have opened or closed. */
+  protected onPresence(_change: Presence): void | Promise<void> {}
+
+  /** Runs as a turn for a message that was not applied. Without it, that becomes a dead letter. */
+  protected onUndelivered(_message: Undelivered): void | Promise<void> {}
+
+  /** Runs as a turn, and takes effect exactly once, for each effect that has ended. */
+  protected onEffect(_result: EffectResult): void | Promise<void> {}
+
+  get #turn() {
+    return turnOf(this.#owner);
+  }
+}

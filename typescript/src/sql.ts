@@ -1,0 +1,121 @@
+import { Violation } from "./errors.js";
+import { describeValue } from "./values/encode.js";
+import { type Owner, turnOf } from "./worker/turn.js";
+
+/** What a column holds. An integer is a `bigint` only if a `number` could not hold it exactly. */
+export type SqlValue = null | number | bigint | string | Uint8Array;
+
+/** A boolean is bound as 1 or 0. */
+type Bound = SqlValue | boolean;
+
+type AnyRow = Record<string, SqlValue>;
+
+/** An object's own SQLite database. The turn is the transaction. */
+export interface Sql {
+  /**
+   * Runs a statement, with a value for each `?`. Without values, the text may have several.
+   *
+   * @returns how many rows the last statement inserted, updated or deleted
+   * @throws {SqlError} if a statement fails. The turn may catch this and go on
+   */
+  execute(statement: string, ...values: Bound[]): number;
+  /** Runs a statement, and gives its rows by their columns' names. `Row` is not checked. */
+  query<Row = AnyRow>(statement: string, ...values: Bound[]): Row[];
+  /** The same, for the first row. */
+  queryFirst<Row = AnyRow>(statement: string, ...values: Bound[]): Row | undefined;
+  /**
+   * Declares a script that each object's database gets once, before its next use. Call this in the
+   * constructor, with versions that count up from 1, and never change a script that has run.
+   */
+  migrate(version: number, script: string): Sql;
+  /** The same, but code that lacks this migration fails instead of using the changed database. */
+  migrateBreaking(version: number, script: string): Sql;
+}
+
+export class ObjectSql implements Sql {
+  readonly #owner: Owner;
+
+  constructor(owner: Owner) {
+    this.#owner = owner;
+  }
+
+  execute(statement: string, ...values: Bound[]): number {
+    return Number(this.#run(statement, values, 0)[0]);
+  }
+
+  query<Row>(statement: string, ...values: Bound[]): Row[] {
+    return this.#rows(this.#run(statement, values, Number.MAX_SAFE_INTEGER)) as Row[];
+  }
+
+  queryFirst<Row>(statement: string, ...values: Bound[]): Row | undefined {
+    return this.#rows(this.#run(statement, values, 1))[0] as Row | undefined;
+  }
+
+  migrate(version: number, script: string): Sql {
+    turnOf(this.#owner).tell("migrate", false, version, script);
+    return this;
+  }
+
+  migrateBreaking(version: number, script: string): Sql {
+    turnOf(this.#owner).tell("migrate", true, version, script);
+    return this;
+  }
+
+  #run(statement: string, values: Bound[], mostRows: number): string[] {
+    return turnOf(this.#owner).ask("sql", statement, values.map(fieldOf), mostRows);
+  }
+
+  /** The answer has the changed rows, the number of columns, their names, and then all values. */
+  #rows(answer: string[]): AnyRow[] {
+    const columns = answer.slice(2, 2 + Number(answer[1]));
+    const twice = columns.find((column, index) => columns.indexOf(column) !== index);
+    if (twice !== undefined) {
+      // The statement may have written, and code that catches this would take it for undone.
+      throw turnOf(this.#owner).fail(new Violation(`two columns are named '${twice}'; use AS`));
+    }
+    const emptyRow: AnyRow = Object.fromEntries(columns.map((column) => [column, null]));
+    const rows: AnyRow[] = [];
+    for (let at = 2 + columns.length; at < answer.length; ) {
+      const row = { ...emptyRow };
+      for (const column of columns) {
+        row[column] = valueIn(answer[at++]!);
+      }
+      rows.push(row);
+    }
+    return rows;
+  }
+}
+
+function fieldOf(value: Bound, index: number): string {
+  if (value === null) {
+    return "n";
+  } else if (typeof value === "string") {
+    return `s${value}`;
+  } else if (typeof value === "boolean" || Number.isSafeInteger(value)) {
+    return `i${Number(value)}`;
+  } else if (typeof value === "number" && !Number.isNaN(value)) {
+    return `d${value}`;
+  } else if (typeof value === "bigint" && BigInt.asIntN(64, value) === value) {
+    return `i${value}`;
+  } else if (value instanceof Uint8Array) {
+    return `b${Buffer.from(value).toString("base64")}`;
+  }
+  const kind = typeof value === "bigint" ? "larger than 64 bits" : describeValue(value);
+  throw new Violation(`SQL cannot take the statement's value ${index + 1}: it is ${kind}`);
+}
+
+function valueIn(field: string): SqlValue {
+  const text = field.slice(1);
+  switch (field[0]) {
+    case "i":
+      return Number.isSafeInteger(Number(text)) ? Number(text) : BigInt(text);
+    case "d":
+      return Number(text);
+    case "s":
+      return text;
+    case "b":
+      return new Uint8Array(Buffer.from(text, "base64"));
+    default:
+      return null;
+  }
+}

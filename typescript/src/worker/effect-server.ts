@@ -1,0 +1,137 @@
+// Runs any number of effects at once. Each frame to the host begins with the id of an effect's run.
+// The host has to know whose code is running, should the process block or die, so it is told
+// whenever that changes.
+
+import { AsyncLocalStorage, createHook } from "node:async_hooks";
+import { Socket } from "node:net";
+import type { EffectContext } from "../effects.js";
+import { Violation } from "../errors.js";
+import { fromStored } from "../values/decode.js";
+import { toSent, toStored } from "../values/encode.js";
+import { endingFor, traceOf } from "./failures.js";
+import { type Field, FROM_HOST, fromHost, quit, toHost } from "./frames.js";
+import { effects } from "./registry.js";
+
+/** An effect that does not await its events must not fill the host's heap with them. */
+const MOST_UNSAVED_EVENT_CHARS = 16 * 1024 * 1024;
+const EVENT_OVERHEAD_CHARS = 128;
+
+const present = new AsyncLocalStorage<EffectRun>();
+const runs = new Map<string, EffectRun>();
+let announcedId = "0";
+
+function report(id: string, ...fields: Field[]): void {
+  announcedId = id;
+  toHost.add([id, ...fields]);
+  toHost.send();
+}
+
+class EffectRun {
+  readonly #stop = new AbortController();
+  readonly #unsaved: { chars: number; resolve: () => void }[] = [];
+  #unsavedChars = 0;
+
+  constructor(readonly id: string) {}
+
+  async start([name = "", input = "", key = "", epoch, ...settings]: string[]): Promise<void> {
+    const code = effects.named(name);
+    if (code === undefined) {
+      return this.end(["unknown"]);
+    }
+    const context: EffectContext = {
+      key,
+      epoch: Number(epoch),
+      signal: this.#stop.signal,
+      config: (wanted, fallback) => settingIn(settings, wanted, fallback),
+      emit: (data) => this.#emit(toSent(data, "the event")),
+    };
+    try {
+      report(this.id);
+      const value = await code(fromStored(input), context);
+      this.end(["returned", toStored(value, "the effect's result")]);
+    } catch (error) {
+      this.end(endingFor(error));
+    }
+  }
+
+  /** The host answers this with an abort, which ends whatever the effect has left running. */
+  end(ending: Field[]): void {
+    report(this.id, ...ending);
+  }
+
+  eventSaved(): void {
+    const event = this.#unsaved.shift();
+    this.#unsavedChars -= event?.chars ?? 0;
+    event?.resolve();
+  }
+
+  abort(): void {
+    runs.delete(this.id);
+    report(this.id);
+    this.#stop.abort();
+    this.#unsaved.splice(0).forEach((event) => event.resolve());
+  }
+
+  #emit(json: string): Promise<void> {
+    this.#stop.signal.throwIfAborted();
+    const chars = json.length + EVENT_OVERHEAD_CHARS;
+    if (this.#unsavedChars + chars > MOST_UNSAVED_EVENT_CHARS) {
+      throw new Violation("too many of the effect's events are unsaved; await each emit");
+    }
+    this.#unsavedChars += chars;
+    report(this.id, "emit", json);
+    return new Promise((resolve) => this.#unsaved.push({ chars, resolve }));
+  }
+}
+
+/** The settings are pairs of a name and a value. */
+function settingIn(settings: string[], name: string, fallback: string | undefined): string {
+  const index = settings.findIndex((field, at) => at % 2 === 0 && field === name);
+  const value = index < 0 ? fallback : settings[index + 1];
+  if (value === undefined) {
+    throw new Violation(`nothing is configured under the name '${name}'`);
+  }
+  return value;
+}
+
+export function serveEffects(): void {
+  createHook({
+    before() {
+      const id = present.getStore()?.id ?? announcedId;
+      if (id !== announcedId) {
+        report(id);
+      }
+    },
+  }).enable();
+  process.on("uncaughtException", strayError);
+  process.on("unhandledRejection", strayError);
+  new Socket({ fd: FROM_HOST, writable: false }).on("close", quit).on("data", (chunk: Buffer) => {
+    fromHost.append(chunk);
+    for (let frame = fromHost.take(); frame !== undefined; frame = fromHost.take()) {
+      obey(frame);
+    }
+  });
+}
+
+function obey([order, id = "", ...fields]: string[]): void {
+  if (order === "start") {
+    const run = new EffectRun(id);
+    runs.set(id, run);
+    void present.run(run, () => run.start(fields));
+  } else if (order === "emitted") {
+    runs.get(id)?.eventSaved();
+  } else if (order === "abort") {
+    runs.get(id)?.abort();
+  } else {
+    report(announcedId);
+  }
+}
+
+function strayError(error: unknown): void {
+  const run = present.getStore();
+  if (run && runs.has(run.id)) {
+    run.end(endingFor(error));
+  } else {
+    console.error(`Code that belongs to no running effect threw ${traceOf(error)}`);
+  }
+}

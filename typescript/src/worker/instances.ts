@@ -1,0 +1,40 @@
+import type { Owner } from "./turn.js";
+
+export interface Kept {
+  readonly instance: Record<string, (args: unknown) => unknown>;
+  readonly owner: Owner;
+  /** The host gives an object a new number whenever its plain fields may be out of date. */
+  readonly number: string;
+}
+
+const MOST_FOR_A_TYPE = 4_096;
+
+/** The instances that have had turns most recently, for the sake of their plain fields. */
+export class KeptInstances {
+  readonly #byType = new Map<string, Map<string, Kept>>();
+
+  find(type: string, name: string, number: string): Kept | undefined {
+    const kept = this.#byType.get(type)?.get(name);
+    this.drop(type, name);
+    if (kept?.number !== number) {
+      return undefined;
+    }
+    this.keep(type, kept);
+    return kept;
+  }
+
+  keep(type: string, kept: Kept): void {
+    const byName = this.#byType.get(type) ?? new Map<string, Kept>();
+    this.#byType.set(type, byName.set(kept.owner.name, kept));
+    if (byName.size > MOST_FOR_A_TYPE) {
+      // Finding a Map's first key passes over all deleted ones, so many go at once.
+      for (const name of [...byName.keys()].slice(0, MOST_FOR_A_TYPE / 8)) {
+        byName.delete(name);
+      }
+    }
+  }
+
+  drop(type: string, name: string): void {
+    this.#byType.get(type)?.delete(name);
+  }
+}

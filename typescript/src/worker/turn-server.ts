@@ -1,0 +1,156 @@
+// Runs the host's turns, one at a time. Between two turns the process blocks on its pipe, so no code
+// runs then.
+
+import { Violation } from "../errors.js";
+import { toSent } from "../values/encode.js";
+import { argumentOfHook, argumentsOf } from "./arguments.js";
+import { endingFor, traceOf } from "./failures.js";
+import { type Field, fromHost, toHost } from "./frames.js";
+import { isBloated } from "./guard.js";
+import { type Kept, KeptInstances } from "./instances.js";
+import * as leftovers from "./leftovers.js";
+import { types } from "./registry.js";
+import { Turn, turns } from "./turn.js";
+
+interface Run {
+  readonly turn: Turn;
+  readonly type: string;
+  readonly method: string;
+  result: string;
+}
+
+const instances = new KeptInstances();
+const warnedMethods = new Set<string>();
+let running: Run | undefined;
+
+export function serveTurns(): void {
+  leftovers.trackLeftovers();
+  process.on("uncaughtException", strayError);
+  process.on("unhandledRejection", strayError);
+  process.on("beforeExit", () =>
+    fail(running!, new Violation("the method awaits something that can never happen")),
+  );
+  setImmediate(startNext);
+}
+
+/** A turn may run more than once, and before earlier turns are saved. */
+export function forbidFetch(): void {
+  globalThis.fetch = () => Promise.reject(new Violation("only an effect may use fetch"));
+}
+
+function startNext(): void {
+  let request = fromHost.receive();
+  while (request[0] !== "turn") {
+    if (request[0] === "check") {
+      toHost.add(check(request));
+      toHost.send();
+    }
+    request = fromHost.receive();
+  }
+  start(request);
+}
+
+function check([, type, method, reading, json]: string[]): Field[] {
+  try {
+    argumentsOf(types.method(type!, method!)!.arguments, reading!, json!);
+    return ["fits"];
+  } catch (error) {
+    return endingFor(error);
+  }
+}
+
+function start(request: string[]): void {
+  const [, type = "", method = "", reading = "", json = "", name = "", number = "", lastEvent] =
+    request;
+  const cells = new Map<string, string>();
+  for (let at = 8; at < request.length; at += 2) {
+    cells.set(request[at]!, request[at + 1]!);
+  }
+  const kept = instances.find(type, name, number);
+  const turn = new Turn(kept?.owner ?? { name }, Number(lastEvent), cells);
+  const run: Run = { turn, type, method, result: "null" };
+  running = run;
+  leftovers.watchForLeftovers(true);
+  turns.run(turn, () => {
+    try {
+      const schema = types.method(type, method)?.arguments;
+      const args = schema ? argumentsOf(schema, reading, json) : argumentOfHook(method, json);
+      const { instance } = kept ?? construct(run, number);
+      turn.tell("method");
+      settle(run, instance[method]!(args));
+    } catch (error) {
+      fail(run, error);
+    }
+  });
+}
+
+function construct({ turn, type }: Run, number: string): Kept {
+  const { objectClass, description } = types.named(type)!;
+  const [instance, hasUsedHost] = turn.construct(objectClass);
+  const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
+  if (description.hasPlainFields || hasUsedHost) {
+    instances.keep(type, kept);
+  }
+  return kept;
+}
+
+function settle(run: Run, result: unknown): void {
+  if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function") {
+    Promise.resolve(result)
+      .then((value) => settle(run, value))
+      .catch((error: unknown) => fail(run, error));
+    return;
+  }
+  if (types.method(run.type, run.method)) {
+    run.result = toSent(result ?? null, "the result");
+  }
+  close(run);
+}
+
+function fail(run: Run, error: unknown): void {
+  run.turn.fail(error);
+  close(run);
+}
+
+/** The host hears of the end only after the promises that are due, so their time is the turn's. */
+function close(run: Run): void {
+  if (run.turn.isOpen) {
+    run.turn.isOpen = false;
+    leftovers.watchForLeftovers(false);
+    setImmediate(finish, run);
+    leftovers.watchForLeftovers(true);
+  }
+}
+
+function finish({ turn, type, method, result }: Run): void {
+  leftovers.watchForLeftovers(false);
+  if (leftovers.cancelTimers() && !turn.failure) {
+    warnOfTimer(`${type}.${method}`);
+  }
+  const ending = turn.failure
+    ? endingFor(turn.failure.error, turn.hostErrors)
+    : ["returned", result];
+  if (turn.failure) {
+    instances.drop(type, turn.owner.name);
+  }
+  const isSpent = leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated();
+  toHost.add(["end", isSpent, ...ending]);
+  toHost.send();
+  startNext();
+}
+
+function warnOfTimer(method: string): void {
+  if (!warnedMethods.has(method)) {
+    warnedMethods.add(method);
+    console.warn(`${method} left a timer, which ended with its turn. Use an alarm for later work.`);
+  }
+}
+
+/** An error that nothing has caught fails its own turn, and no other. */
+function strayError(error: unknown): void {
+  if (running && turns.getStore() === running.turn) {
+    fail(running, error);
+  } else {
+    console.error(`Code that belongs to no running turn threw ${traceOf(error)}`);
+  }
+}

@@ -1,0 +1,162 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+import { CallFailed, Rejected, SqlError, Violation } from "../errors.js";
+import type { Json } from "../types.js";
+import { parseJson } from "../values/decode.js";
+import { type Field, fromHost, toHost } from "./frames.js";
+
+/** Stands for one instance of a class. Its cells, maps and references work only in its turns. */
+export interface Owner {
+  readonly name: string;
+}
+
+/** Beyond this the host gets a turn's writes, so that it can stop one that writes too much. */
+const MOST_HELD_BYTES = 256 * 1024;
+
+/** Follows a turn through its promises and timers, so that what it leaves behind is recognised. */
+export const turns = new AsyncLocalStorage<Turn>();
+
+/** One run of a turn, through which alone its code reaches the host. */
+export class Turn {
+  /** False once the method has returned or thrown. */
+  isOpen = true;
+
+  /** Is set if the run has failed, whatever its code goes on to catch or to return. */
+  failure: { error: unknown } | undefined;
+
+  /** The errors that the host has sent, in its order. */
+  readonly hostErrors: Error[] = [];
+
+  /** The names of the fields so far, while the class is being constructed. */
+  #declared: string[] | undefined;
+  #isOwnerOffered = false;
+  #requests = 0;
+
+  /** @param cells the texts of the cells that are known, and "" for one that was never set */
+  constructor(
+    readonly owner: Owner,
+    public lastEvent: number,
+    private readonly cells: Map<string, string>,
+  ) {}
+
+  /** Also says whether the constructor has needed the host. */
+  construct<T>(objectClass: new () => T): [instance: T, hasUsedHost: boolean] {
+    this.tell("construct");
+    const requestsBefore = this.#requests;
+    this.#declared = [];
+    this.#isOwnerOffered = true;
+    try {
+      return [new objectClass(), this.#requests > requestsBefore];
+    } finally {
+      this.#declared = undefined;
+    }
+  }
+
+  /** True only once, so that an object which a constructor makes with `new` gets nothing. */
+  takeOffer(): boolean {
+    const isOffered = this.#isOwnerOffered;
+    this.#isOwnerOffered = false;
+    return isOffered;
+  }
+
+  declare(name: string): string {
+    if (this.#declared === undefined) {
+      throw new Violation("cells, maps and logs must be declared while the object is constructed");
+    } else if (typeof name !== "string") {
+      throw new Violation("a cell, a map or a log needs a name");
+    } else if (this.#declared.includes(name)) {
+      throw new Violation(`two fields are named '${name}'`);
+    }
+    this.#declared.push(name);
+    return name;
+  }
+
+  /** Makes a request that has no answer. If the host refuses it, the turn fails. */
+  tell(...request: Field[]): void {
+    this.#requests++;
+    toHost.add(request);
+    if (toHost.size > MOST_HELD_BYTES) {
+      this.ask("flush");
+    }
+  }
+
+  /** Makes a request, and blocks until the host has answered. */
+  ask(...request: Field[]): string[] {
+    this.#requests++;
+    toHost.add(request);
+    let answer: string[];
+    try {
+      toHost.send();
+      answer = fromHost.receive();
+    } catch (error) {
+      // The stack has overflowed, and it is not known what the host has seen.
+      this.failure ??= { error };
+      this.isTorn = true;
+      throw error;
+    }
+    const status = answer.shift();
+    if (status === "over") {
+      throw this.fail(new Error("the host has ended this run of the turn"));
+    } else if (status !== "ok") {
+      const error = hostErrorOf(status, answer);
+      this.hostErrors.push(error);
+      throw error;
+    }
+    return answer;
+  }
+
+  /** Whether an exchange with the host was left half done. */
+  isTorn = false;
+
+  readCell(field: string): string {
+    const text = this.cells.get(field) ?? this.ask("cell.get", field)[0]!;
+    this.cells.set(field, text);
+    return text;
+  }
+
+  writeCell(field: string, text: string): void {
+    this.tell("cell.set", field, text);
+    this.cells.set(field, text);
+  }
+
+  deleteObject(): void {
+    this.cells.clear();
+    this.tell("deleteObject");
+  }
+
+  /** Returns the error, for the caller to throw. */
+  fail<E>(error: E): E {
+    this.failure ??= { error };
+    return error;
+  }
+}
+
+function hostErrorOf(status: string | undefined, [code = "", message = "", more = ""]: string[]) {
+  if (status === "sqlError") {
+    return new SqlError(Number(code), message, more);
+  } else if (status === "callFailed") {
+    return new CallFailed(code, message);
+  }
+  const data = more ? (parseJson(more) as Json) : undefined;
+  return code ? new Rejected(code, message, data) : new Rejected(message);
+}
+
+/** The turn in which the calling code runs, if that is a turn of this instance, and is not over. */
+export function turnOf(owner: Owner): Turn {
+  const turn = turns.getStore();
+  if (turn?.owner !== owner) {
+    throw new Violation("an object's state may be used only in its own turn");
+  } else if (!turn.isOpen) {
+    throw turn.fail(new Violation("the object was used after its turn ended; is an await missing?"));
+  } else if (turn.failure) {
+    throw turn.failure.error;
+  }
+  return turn;
+}
+
+export function claimOwner(): Owner {
+  const turn = turns.getStore();
+  if (!turn?.takeOffer()) {
+    throw new Violation("only Tenure constructs a DurableObject, when it is called");
+  }
+  return turn.owner;
+}
