@@ -15,6 +15,7 @@ export interface Manifest {
 export interface TypeDescription {
   /** The name under which the entry module exports the class. */
   exportedAs: string;
+  className: string;
   /** If not, constructing an object afresh loses nothing. */
   hasPlainFields: boolean;
   methods: Record<string, MethodDescription>;

@@ -44,7 +44,7 @@ export class Describer {
       if (types.has(name)) {
         throw BuildProblem.at(symbol.valueDeclaration!, `two classes would be the type '${name}'`);
       }
-      types.set(name, this.#describeType(exportedAs, instance));
+      types.set(name, this.#describeType(exportedAs, classNameIn(symbol.valueDeclaration!), instance));
     }
     if (types.size === 0) {
       throw BuildProblem.at(entry, "this exports no class that extends DurableObject");
@@ -91,7 +91,7 @@ export class Describer {
   /** ChatRoom is chat-room, and HTTPCache is http-cache, as in Java. */
   #typeNameOf(declaration: ts.Declaration): string {
     const [given] = this.#decoratorArguments(declaration, "typeName") ?? [];
-    const own = ts.getNameOfDeclaration(declaration)?.getText() ?? "";
+    const own = classNameIn(declaration);
     const name = given ? this.#constantIn(given) : own.replace(WORD_BOUNDARY, "-").toLowerCase();
     if (!TYPE_OR_METHOD.test(name)) {
       throw BuildProblem.at(declaration, "a type's name has 1 to 128 letters, digits, -, _ and $");
@@ -122,8 +122,8 @@ export class Describer {
     return undefined;
   }
 
-  #describeType(exportedAs: string, instance: ts.Type): TypeDescription {
-    const type: TypeDescription = { exportedAs, hasPlainFields: false, methods: {}, hooks: {} };
+  #describeType(exportedAs: string, className: string, instance: ts.Type): TypeDescription {
+    const type: TypeDescription = { exportedAs, className, hasPlainFields: false, methods: {}, hooks: {} };
     for (const member of instance.getProperties()) {
       const declaration = member.valueDeclaration ?? member.declarations?.[0];
       const inherited = this.#base.getProperties().find((it) => it.escapedName === member.escapedName);
@@ -214,6 +214,10 @@ export class Describer {
       (ts.forEachChild(node, visit) ?? false);
     return this.program.getSourceFiles().some((file) => !file.isDeclarationFile && visit(file));
   }
+}
+
+function classNameIn(declaration: ts.Declaration): string {
+  return ts.getNameOfDeclaration(declaration)?.getText() ?? "";
 }
 
 function isPublic(declaration: ts.Declaration): boolean {

@@ -116,17 +116,17 @@ function fail(run: Run, error: unknown): void {
 function close(run: Run): void {
   if (run.turn.isOpen) {
     run.turn.isOpen = false;
+    cancelTimers(run);
     leftovers.watchForLeftovers(false);
     setImmediate(finish, run);
     leftovers.watchForLeftovers(true);
   }
 }
 
-function finish({ turn, type, method, result }: Run): void {
+function finish(run: Run): void {
+  const { turn, type, result } = run;
   leftovers.watchForLeftovers(false);
-  if (leftovers.cancelTimers() && !turn.failure) {
-    warnOfTimer(`${type}.${method}`);
-  }
+  cancelTimers(run);
   const ending = turn.failure
     ? endingFor(turn.failure.error, turn.hostErrors)
     : ["returned", result];
@@ -139,10 +139,10 @@ function finish({ turn, type, method, result }: Run): void {
   startNext();
 }
 
-function warnOfTimer(method: string): void {
-  if (!warnedMethods.has(method)) {
-    warnedMethods.add(method);
-    console.warn(`${method} left a timer, which ended with its turn. Use an alarm for later work.`);
+function cancelTimers({ turn, type, method }: Run): void {
+  if (leftovers.cancelTimers() && !turn.failure && !warnedMethods.has(`${type}.${method}`)) {
+    warnedMethods.add(`${type}.${method}`);
+    console.warn(`${type}.${method} left a timer, which ended with its turn. Use an alarm instead.`);
   }
 }
 

@@ -6,18 +6,23 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import javax.lang.model.SourceVersion;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "new",
     description =
-        "Makes a Maven project with one object type and its test, ready to build and run.")
+        "Makes a project with one object type and its test, ready to build and run.")
 final class NewCommand implements Callable<Integer> {
+  private static final List<String> TYPESCRIPT_FILES =
+      List.of("package.json", "tsconfig.json", "README.md", "src/index.ts", "src/counter.ts", "test/counter.test.ts");
+
   @Parameters(paramLabel = "FOLDER", description = "A new or empty folder. It names the project.")
   Path given;
 
@@ -27,16 +32,23 @@ final class NewCommand implements Callable<Integer> {
       description = "The Java package. Default: made from the project's name.")
   String javaPackage;
 
+  // The gain is the author's choice of language; journal/typescript.md has what it costs.
+  @Option(names = "--typescript", description = "Make an npm project instead of a Maven one.")
+  boolean isTypeScript;
+
   private final Path root = Path.of(System.getProperty("tenure.root", "")).toAbsolutePath();
   private Path folder;
   private String name;
-  private String version;
-  private String jacksonVersion;
+  private String version = "";
+  private String jacksonVersion = "";
 
   @Override
   public Integer call() {
     folder = given.toAbsolutePath().normalize();
     name = String.valueOf(folder.getFileName()).replaceAll("[^A-Za-z0-9._-]+", "-");
+    if (isTypeScript && javaPackage != null) {
+      return fail("--package is for Java, and does not go with --typescript");
+    }
     javaPackage = javaPackage == null ? packageFor(name) : javaPackage;
     try {
       if (!SourceVersion.isName(javaPackage)) {
@@ -44,6 +56,9 @@ final class NewCommand implements Callable<Integer> {
       }
       if (!isNewOrEmpty(folder)) {
         return fail(given + " exists already, and is not an empty folder");
+      }
+      if (isTypeScript) {
+        return makeTypeScriptProject();
       }
       var artifacts = new MavenArtifacts(root);
       version =
@@ -63,6 +78,24 @@ final class NewCommand implements Callable<Integer> {
           %s dev --app target/%s.jar
         """,
         name, forShell(given), forShell(root.resolve("tenure")), name);
+    return 0;
+  }
+
+  private int makeTypeScriptProject() throws IOException {
+    NpmPackages.writeTo(folder.resolve(".tenure-npm"), root);
+    write("typescript/gitignore", ".gitignore");
+    for (String file : TYPESCRIPT_FILES) {
+      write("typescript/" + Path.of(file).getFileName(), file);
+    }
+    System.out.printf(
+        """
+        Made the project %s. Install its packages and run it:
+
+          cd %s
+          npm install
+          %s dev --app .
+        """,
+        name, forShell(given), forShell(root.resolve("tenure")));
     return 0;
   }
 
@@ -98,6 +131,7 @@ final class NewCommand implements Callable<Integer> {
       Files.writeString(
           file,
           text.replace("{{name}}", name)
+              .replace("{{command}}", JsonMapper.shared().writeValueAsString(root.resolve("tenure").toString()))
               .replace("{{package}}", javaPackage)
               .replace("{{version}}", version)
               .replace("{{jackson}}", jacksonVersion));

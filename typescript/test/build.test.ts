@@ -1,0 +1,65 @@
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import { expect, onTestFinished, test } from "vitest";
+import { build } from "../dist/build/build.js";
+
+async function buildFrom(source: string) {
+  const folder = mkdtempSync(path.join(tmpdir(), "my project "));
+  onTestFinished(() => rmSync(folder, { recursive: true }));
+  const settings = {
+    extends: path.resolve("tsconfig.project.json"),
+    compilerOptions: { types: [] },
+    include: ["src"],
+  };
+  mkdirSync(path.join(folder, "src"));
+  writeFileSync(path.join(folder, "package.json"), "\ufeff{}");
+  writeFileSync(path.join(folder, "tsconfig.json"), JSON.stringify(settings));
+  writeFileSync(path.join(folder, "src/index.ts"), `import * as t from "tenure-objects";\n${source}`);
+  const output = path.join(folder, "objects.zip");
+  return { manifest: await build(folder, output), bytes: readFileSync(output) };
+}
+
+const typeWith = (members: string) => `export class A extends t.DurableObject { ${members} }`;
+
+test.for([
+  [typeWith("add(by: number) { return by }"), "index.ts:2:42: add is public"],
+  [typeWith("add(a: {}, b: {}) {}"), "it must take one object of named arguments"],
+  [typeWith("at(args: { time: Date }) {}"), "in 'time', JSON has no Date"],
+  [typeWith("all() { return new Map<string, 1>() }"), "its result cannot be sent: JSON has no Map"],
+  [typeWith("add = () => 1"), "a property cannot be called"],
+  [typeWith("override now() { return new Date() }"), "DurableObject has 'now'"],
+  [typeWith("constructor(size: number) { super() }"), "constructor takes no parameters"],
+  [typeWith("get(): string { return 1 }"), "error TS2322"],
+  [`${typeWith("")} @t.typeName("a") export class B extends A {}`, "would be the type 'a'"],
+  ["export class Yjs extends t.DurableObject {}", "built in"],
+  ["export const one = 1", "exports no class that extends DurableObject"],
+] as const)("%s is refused", async ([source, why]) => {
+  await expect(buildFrom(source)).rejects.toThrow(why);
+});
+
+test("a type has its inherited methods and hooks, and the same source gives the same file", async () => {
+  const source = `
+    export abstract class Box<T> extends t.DurableObject {
+      #content = this.cell<T>("content");
+      put({ value }: { value: T }) { this.#content.set(value) }
+      @t.readOnly get() { return this.#content.get() }
+      override onAlarm() {}
+    }
+    export class HTTPCache extends Box<string> {}
+    export default class Cached extends Box<number> { #copy?: number }`;
+  const { manifest, bytes } = await buildFrom(source);
+
+  expect(Object.keys(manifest.types).sort()).toEqual(["cached", "http-cache"]);
+  expect(manifest.types["cached"]!.hasPlainFields).toBe(true);
+  expect(Object.keys(manifest.types["cached"]!.methods)).toEqual(["put", "get"]);
+  expect(manifest.types["http-cache"]).toMatchObject({
+    hasPlainFields: false,
+    hooks: { onAlarm: true },
+    methods: {
+      put: { isReadOnly: false, arguments: { properties: { value: { type: "string" } } } },
+      get: { isReadOnly: true },
+    },
+  });
+  expect((await buildFrom(source)).bytes.equals(bytes)).toBe(true);
+});

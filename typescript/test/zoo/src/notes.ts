@@ -1,0 +1,37 @@
+import { DurableObject, readOnly, Rejected, SqlError } from "tenure-objects";
+
+/** SQL. */
+export class Notes extends DurableObject {
+  constructor() {
+    super();
+    this.sql.migrate(1, "CREATE TABLE notes (id INTEGER PRIMARY KEY, text TEXT NOT NULL UNIQUE)");
+  }
+
+  add({ text, regrets }: { text: string; regrets?: boolean }) {
+    try {
+      const changed = this.sql.execute("INSERT INTO notes (text) VALUES (?)", text);
+      if (regrets) {
+        throw new Rejected("on second thought, no");
+      }
+      return changed;
+    } catch (error) {
+      if (error instanceof SqlError && error.isConstraintViolation) {
+        return error.reason;
+      }
+      throw error;
+    }
+  }
+
+  @readOnly
+  query({ statement }: { statement: string }) {
+    return this.sql.query<unknown>(statement);
+  }
+
+  roundTrip() {
+    const values = [null, true, 7, 0.5, 2n ** 62n, "hé", new Uint8Array([1, 255]), Infinity];
+    return values.map((value) => {
+      const { copy } = this.sql.queryFirst("SELECT ? AS copy", value)!;
+      return `${typeof copy} ${copy}`;
+    });
+  }
+}

@@ -1,0 +1,112 @@
+import { writeSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { DurableObject, readOnly } from "tenure-objects";
+
+function hoard(make: () => unknown): never {
+  for (const heap = []; ; ) {
+    heap.push(make());
+  }
+}
+
+function loop(): never {
+  for (;;);
+}
+
+const chain = (): unknown => void Promise.resolve().then(chain);
+const recurse = (): number => recurse() + 1;
+
+export const HARMS: Record<string, () => unknown> = {
+  loop,
+  chain,
+  recurse,
+  regex: () => /(a+)+$/.test(`${"a".repeat(60)}b`),
+  objects: () => hoard(() => Array.from({ length: 10_000 }).fill(0.5)),
+  buffers: () => hoard(() => new Uint8Array(16 << 20).fill(1)),
+  split: () => "x".repeat(2e8).split("").length,
+  exit: () => process.exit(1),
+  abort: () => process.abort(),
+};
+
+let wakeSleeper = () => {};
+
+/** Code that goes wrong in the ways that a host has to survive. */
+export class Rogue extends DurableObject {
+  #count = this.cell("count", 0);
+
+  /** It makes the worker keep the instance between turns. */
+  #lateErrors: string[] = [];
+
+  harm({ name }: { name: string }) {
+    this.add();
+    HARMS[name]!();
+  }
+
+  add() {
+    return this.#count.update((n) => n + 1);
+  }
+
+  @readOnly
+  get() {
+    return this.#count.get();
+  }
+
+  print() {
+    console.log("through the console");
+    writeSync(1, "straight to standard output\n");
+    return process.pid;
+  }
+
+  forgetAwait() {
+    void Promise.resolve().then(() => this.add());
+  }
+
+  leaveTimers() {
+    setTimeout(() => this.add(), 1);
+    setInterval(loop, 50);
+    void sleep(50).then(loop);
+  }
+
+  leaveSleeper() {
+    void new Promise<void>((wake) => (wakeSleeper = wake))
+      .then(() => this.add())
+      .catch((error: Error) => this.#lateErrors.push(error.message));
+  }
+
+  async wakeAndWait() {
+    wakeSleeper();
+    await sleep(120);
+    return this.#lateErrors;
+  }
+
+  async dropRejection() {
+    this.add();
+    void Promise.reject(new SyntaxError("nobody handles this"));
+  }
+
+  async waitForEver() {
+    await new Promise(() => {});
+  }
+
+  async fetchInTurn() {
+    await fetch("data:,text");
+  }
+
+  overflowWhileAsking() {
+    const dive = (): void => {
+      this.add();
+      this.now();
+      dive();
+    };
+    try {
+      dive();
+    } catch {
+      throw new RangeError("the stack has overflowed");
+    }
+  }
+
+  writeForEver() {
+    for (;;) {
+      this.emit("x".repeat(10_000));
+    }
+  }
+}
