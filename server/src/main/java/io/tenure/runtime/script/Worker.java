@@ -33,6 +33,7 @@ final class Worker implements TurnThread.Deputy {
   private volatile long cpuAtFirstAskNanos = NOT_ASKED;
   private volatile long cpuNanos;
   private volatile boolean isSpent;
+  private volatile int core = SharedCore.ANY;
 
   /** Guarded by its {@link Workers}. */
   long idleSinceNanos;
@@ -40,6 +41,7 @@ final class Worker implements TurnThread.Deputy {
   Worker(Process process) {
     this.process = process;
     this.in = new DataInputStream(process.getInputStream());
+    SharedCore.shortenSlices((int) process.pid());
   }
 
   void send(Frame.Builder frame) throws IOException {
@@ -51,8 +53,27 @@ final class Worker implements TurnThread.Deputy {
     return Frame.readFrom(in);
   }
 
+  /** From now on it runs this thread's turn, whose limits apply to it. */
   void beginTurn() {
     cpuAtFirstAskNanos = NOT_ASKED;
+    moveTo(SharedCore.stayHere());
+    if (Thread.currentThread() instanceof TurnThread thread) {
+      thread.setDeputy(this);
+    }
+  }
+
+  void endTurn() {
+    if (Thread.currentThread() instanceof TurnThread thread) {
+      thread.setDeputy(null);
+    }
+    SharedCore.moveFreely();
+  }
+
+  private void moveTo(int wanted) {
+    if (core != wanted && process.isAlive()) {
+      core = wanted;
+      SharedCore.confine((int) process.pid(), wanted);
+    }
   }
 
   /** It gets no further turn. */
@@ -78,6 +99,8 @@ final class Worker implements TurnThread.Deputy {
       cpuAtFirstAskNanos = totalNanos;
       return 0;
     }
+    // The watchdog asks twice only about a slow turn, which should have any core that is free.
+    moveTo(SharedCore.ANY);
     return totalNanos - firstNanos;
   }
 

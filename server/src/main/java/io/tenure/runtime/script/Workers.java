@@ -1,7 +1,6 @@
 package io.tenure.runtime.script;
 
 import io.tenure.runtime.ApplicationException;
-import io.tenure.runtime.scheduling.TurnThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -64,7 +63,20 @@ final class Workers {
    *
    * @param preferred is taken if it is idle. It may be null
    */
-  synchronized Worker take(String method, Worker preferred) {
+  Worker take(String method, Worker preferred) {
+    Worker worker = reserve(method, preferred);
+    if (worker != null) {
+      worker.beginTurn();
+    }
+    return worker;
+  }
+
+  void giveBack(String method, Worker worker) {
+    worker.endTurn();
+    release(method, worker);
+  }
+
+  private synchronized Worker reserve(String method, Worker preferred) {
     int[] users = usersByMethod.computeIfAbsent(method, _ -> new int[1]);
     if (users[0] >= MOST_FOR_A_METHOD) {
       return null;
@@ -80,17 +92,10 @@ final class Workers {
     }
     busy++;
     startSpares();
-    worker.beginTurn();
-    if (Thread.currentThread() instanceof TurnThread thread) {
-      thread.setDeputy(worker);
-    }
     return worker;
   }
 
-  synchronized void giveBack(String method, Worker worker) {
-    if (Thread.currentThread() instanceof TurnThread thread) {
-      thread.setDeputy(null);
-    }
+  private synchronized void release(String method, Worker worker) {
     usersByMethod.get(method)[0]--;
     busy--;
     if (worker.isUsable()) {
