@@ -75,7 +75,7 @@ export class ObjectSql implements Sql {
     }
     const emptyRow: AnyRow = Object.fromEntries(columns.map((column) => [column, null]));
     const rows: AnyRow[] = [];
-    for (let at = 2 + columns.length; at < answer.length; ) {
+    for (let at = 2 + columns.length; at < answer.length;) {
       const row = { ...emptyRow };
       for (const column of columns) {
         row[column] = valueIn(answer[at++]!);

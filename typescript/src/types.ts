@@ -12,7 +12,9 @@ export type Json =
 export type Integer = number & { readonly "~integer"?: never };
 
 /** What the objects of a class emit. */
-export type EventOf<Instance> = Instance extends { readonly "~event": infer Event } ? Event : unknown;
+export type EventOf<Instance> = Instance extends { readonly "~event": infer Event }
+  ? Event
+  : unknown;
 
 /** The methods of an object whose type is not described. */
 export type AnyMethods = Record<string, (args?: Record<string, unknown>) => any>;

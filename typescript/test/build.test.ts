@@ -15,7 +15,10 @@ async function buildFrom(source: string) {
   mkdirSync(path.join(folder, "src"));
   writeFileSync(path.join(folder, "package.json"), "\ufeff{}");
   writeFileSync(path.join(folder, "tsconfig.json"), JSON.stringify(settings));
-  writeFileSync(path.join(folder, "src/index.ts"), `import * as t from "tenure-objects";\n${source}`);
+  writeFileSync(
+    path.join(folder, "src/index.ts"),
+    `import * as t from "tenure-objects";\n${source}`,
+  );
   const output = path.join(folder, "objects.zip");
   return { manifest: await build(folder, output), bytes: readFileSync(output) };
 }

@@ -74,7 +74,9 @@ describe("state", () => {
     await shelf.call("add");
     expect(await shelf.call("add")).toEqual([2, 2]);
 
-    await expect(shelf.call("add", { fails: true })).rejects.toThrow(/^shelf.add threw RangeError$/);
+    await expect(shelf.call("add", { fails: true })).rejects.toThrow(
+      /^shelf.add threw RangeError$/,
+    );
     expect(await shelf.call("add")).toEqual([3, 1]);
     expect(await shelf.crashOwnerDuring("add")).toEqual([4, 1]);
   });
@@ -125,9 +127,12 @@ describe("arguments", () => {
     await expect(untyped.call("echo", args)).rejects.toThrow(why);
   });
 
-  test.for(["hidden", "secret", "emit", "constructor", "onAlarm"])("%s is no method", async (name) => {
-    await expect(untyped.call(name)).rejects.toThrow("there is no method");
-  });
+  test.for(["hidden", "secret", "emit", "constructor", "onAlarm"])(
+    "%s is no method",
+    async (name) => {
+      await expect(untyped.call(name)).rejects.toThrow("there is no method");
+    },
+  );
 
   test("npm packages and the web's APIs work", async () => {
     expect(await form.call("useLibraries", { email: "a@example.com" })).toEqual({

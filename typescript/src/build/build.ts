@@ -43,10 +43,14 @@ function describe(folder: string, entry: string): Manifest {
 }
 
 function configurationIn(folder: string): ts.ParsedCommandLine {
-  const parsed = ts.getParsedCommandLineOfConfigFile(path.join(folder, "tsconfig.json"), undefined, {
-    ...ts.sys,
-    onUnRecoverableConfigFileDiagnostic: (diagnostic) => report([diagnostic]),
-  })!;
+  const parsed = ts.getParsedCommandLineOfConfigFile(
+    path.join(folder, "tsconfig.json"),
+    undefined,
+    {
+      ...ts.sys,
+      onUnRecoverableConfigFileDiagnostic: (diagnostic) => report([diagnostic]),
+    },
+  )!;
   report(parsed.errors);
   return parsed;
 }

@@ -44,7 +44,10 @@ export class Describer {
       if (types.has(name)) {
         throw BuildProblem.at(symbol.valueDeclaration!, `two classes would be the type '${name}'`);
       }
-      types.set(name, this.#describeType(exportedAs, classNameIn(symbol.valueDeclaration!), instance));
+      types.set(
+        name,
+        this.#describeType(exportedAs, classNameIn(symbol.valueDeclaration!), instance),
+      );
     }
     if (types.size === 0) {
       throw BuildProblem.at(entry, "this exports no class that extends DurableObject");
@@ -123,10 +126,18 @@ export class Describer {
   }
 
   #describeType(exportedAs: string, className: string, instance: ts.Type): TypeDescription {
-    const type: TypeDescription = { exportedAs, className, hasPlainFields: false, methods: {}, hooks: {} };
+    const type: TypeDescription = {
+      exportedAs,
+      className,
+      hasPlainFields: false,
+      methods: {},
+      hooks: {},
+    };
     for (const member of instance.getProperties()) {
       const declaration = member.valueDeclaration ?? member.declarations?.[0];
-      const inherited = this.#base.getProperties().find((it) => it.escapedName === member.escapedName);
+      const inherited = this.#base
+        .getProperties()
+        .find((it) => it.escapedName === member.escapedName);
       if (!declaration || declaration === inherited?.valueDeclaration) {
         continue;
       } else if (inherited && HOOK.test(member.name)) {
@@ -138,7 +149,10 @@ export class Describer {
           type.methods[member.name] = this.#describeMethod(member, declaration);
         }
       } else if (isPublic(declaration) && this.#signaturesOf(member).length > 0) {
-        throw BuildProblem.at(declaration, "a property cannot be called; make it a method or private");
+        throw BuildProblem.at(
+          declaration,
+          "a property cannot be called; make it a method or private",
+        );
       } else if (!ts.isAccessor(declaration) && !this.#isDurable(member)) {
         type.hasPlainFields = true;
       }

@@ -90,7 +90,9 @@ export class TypeSchemas {
   #ofUnion(members: readonly ts.Type[]): Schema {
     const variants: Schema[] = [];
     for (const schema of members.map((member) => this.of(member))) {
-      const sibling = variants.find((each) => each.enum && schema.enum && each.type === schema.type);
+      const sibling = variants.find(
+        (each) => each.enum && schema.enum && each.type === schema.type,
+      );
       if (sibling === undefined) {
         variants.push(schema);
       } else if (schema.type === "boolean") {
@@ -117,7 +119,9 @@ export class TypeSchemas {
     }
     const members = type.getProperties().map((symbol) => this.#ofMember(symbol));
     // Constants come first, so that a union finds its variant before it checks anything else.
-    members.sort((a, b) => Number(b.schema.enum?.length === 1) - Number(a.schema.enum?.length === 1));
+    members.sort(
+      (a, b) => Number(b.schema.enum?.length === 1) - Number(a.schema.enum?.length === 1),
+    );
     const others = this.checker.getIndexInfosOfType(type)[0]?.type;
     return {
       type: "object",

@@ -33,7 +33,11 @@ export interface TestOptions {
  * does that only now and then. It exposes code that keeps its state in plain fields, or that acts on
  * the outside world from inside a turn.
  */
-export function setUpTenure({ config = {}, jars = [], folder = "." }: TestOptions = {}): TestTenure {
+export function setUpTenure({
+  config = {},
+  jars = [],
+  folder = ".",
+}: TestOptions = {}): TestTenure {
   const project = path.resolve(folder);
   let host: TestHost | undefined;
   let started: Started | undefined;

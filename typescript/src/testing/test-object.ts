@@ -70,7 +70,8 @@ export class TestObject<Methods> {
     return {
       id: socket,
       call: (method, ...[args]) => this.#call(method, args, { socket }),
-      messages: async () => (await this.#order<string[]>({ do: "messages", socket })).map(parseJson),
+      messages: async () =>
+        (await this.#order<string[]>({ do: "messages", socket })).map(parseJson),
       isOpen: () => this.#order({ do: "isOpen", socket }),
       close: async () => void (await this.#order({ do: "disconnect", socket })),
     };

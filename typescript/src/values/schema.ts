@@ -143,7 +143,9 @@ export class Schemas {
   }
 
   #takesNull(schema: Schema): boolean {
-    return this.variantsOf(schema).some((each) => each.type === "null" || !(each.type ?? each.enum));
+    return this.variantsOf(schema).some(
+      (each) => each.type === "null" || !(each.type ?? each.enum),
+    );
   }
 
   #readPart(
@@ -223,7 +225,9 @@ function closestOf(misfits: Misfit[]): Misfit {
   if (nearest) {
     return nearest;
   }
-  const merged = expected([...new Set(deepest.map((each) => each.expected))].join(" or ") || "absent");
+  const merged = expected(
+    [...new Set(deepest.map((each) => each.expected))].join(" or ") || "absent",
+  );
   merged.path.push(...(deepest[0]?.path ?? []));
   return merged;
 }

@@ -23,7 +23,9 @@ export function argumentsOf(schema: Schema, reading: string, json: string): unkn
     const named = reading[0] === "[" ? fromQuery(schema, given, JSON.parse(reading)) : given;
     return types.schemas.read(schema, named, reading === "stored" ? "dropIfNull" : "refuse");
   } catch (error) {
-    throw error instanceof Misfit ? new Mismatch(error.describe("the arguments", "argument")) : error;
+    throw error instanceof Misfit
+      ? new Mismatch(error.describe("the arguments", "argument"))
+      : error;
   }
 }
 
@@ -61,7 +63,9 @@ function fromQuery(schema: Schema, given: Record<string, unknown>, strings: stri
 
 function kindsOfMember(schema: Schema, name: string): Schema[] {
   return types.schemas.variantsOf(schema).flatMap(({ properties = {}, additionalProperties }) => {
-    const member = Object.hasOwn(properties, name) ? properties[name] : (additionalProperties ?? {});
+    const member = Object.hasOwn(properties, name)
+      ? properties[name]
+      : (additionalProperties ?? {});
     return member ? types.schemas.variantsOf(member) : [];
   });
 }

@@ -113,6 +113,15 @@ export function serveEffects(): void {
   });
 }
 
+export function printInEffect(text: string): boolean {
+  const run = present.getStore();
+  if (run === undefined || !runs.has(run.id)) {
+    return false;
+  }
+  report(run.id, "print", text);
+  return true;
+}
+
 function obey([order, id = "", ...fields]: string[]): void {
   if (order === "start") {
     const run = new EffectRun(id);

@@ -23,7 +23,11 @@ export function endingFor(error: unknown, hostErrors: readonly unknown[] = []): 
 
 function describe(error: unknown, hostErrors: readonly unknown[]): Field[] {
   if (error instanceof Mismatch) {
-    return ["mismatch", error.detail.slice(0, MOST_TRACE_CHARS).toWellFormed(), error.isNoJsonObject];
+    return [
+      "mismatch",
+      error.detail.slice(0, MOST_TRACE_CHARS).toWellFormed(),
+      error.isNoJsonObject,
+    ];
   } else if (hostErrors.includes(error)) {
     const trace = error instanceof Rejected ? "" : traceOf(error);
     return ["rethrew", "", trace, hostErrors.indexOf(error)];

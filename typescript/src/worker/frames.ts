@@ -53,7 +53,7 @@ export class Outbox {
   send(): void {
     const end = this.#end;
     this.#bytes.writeUInt32BE(end - LENGTH_BYTES, 0);
-    for (let at = 0; at < end; ) {
+    for (let at = 0; at < end;) {
       at += writeSync(TO_HOST, this.#bytes, at, end - at);
     }
     this.#end = LENGTH_BYTES;

@@ -48,8 +48,11 @@ export function isBloated(): boolean {
   return Atomics.load(bloated, 0) !== 0;
 }
 
-export function guardProcess(hostPid: number): void {
-  printToHostsLog();
+/** Passes text to the host, and returns false if the calling code belongs to no running turn or effect. */
+type Printer = (text: string) => boolean;
+
+export function guardProcess(hostPid: number, print: Printer): void {
+  printToHostsLog(print);
   // A signal to the host's whole group must not end the turns that the host is still finishing.
   for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) {
     process.on(signal, () => {});
@@ -62,11 +65,12 @@ export function guardProcess(hostPid: number): void {
 }
 
 /** Node's own streams would make the descriptor non-blocking, and the host shares it. */
-function printToHostsLog(): void {
+function printToHostsLog(print: Printer): void {
   const log = new Writable({
     write(chunk: Buffer, _encoding, done) {
       try {
-        for (let at = 0; at < chunk.length; ) {
+        const isPrinted = chunk.length <= MIB && print(chunk.toString());
+        for (let at = 0; !isPrinted && at < chunk.length;) {
           at += writeSync(2, chunk, at);
         }
       } catch {

@@ -1,10 +1,10 @@
 import type { Manifest } from "../manifest.js";
-import { serveEffects } from "./effect-server.js";
+import { printInEffect, serveEffects } from "./effect-server.js";
 import { traceOf } from "./failures.js";
 import { quit, toHost } from "./frames.js";
 import { guardProcess } from "./guard.js";
 import { types } from "./registry.js";
-import { forbidFetch, serveTurns } from "./turn-server.js";
+import { forbidFetch, printInTurn, serveTurns } from "./turn-server.js";
 
 /** Where a bundle begins. The host gives the process its role and the host's process id. */
 export async function serve(
@@ -12,7 +12,7 @@ export async function serve(
   loadModules: () => Promise<Record<string, unknown>>,
 ): Promise<void> {
   const [role, hostPid] = process.argv.slice(-2);
-  guardProcess(Number(hostPid));
+  guardProcess(Number(hostPid), role === "turns" ? printInTurn : printInEffect);
   Error.stackTraceLimit = 30;
   if (role === "turns") {
     forbidFetch();

@@ -53,7 +53,9 @@ class Effects {
 
   declare(name: string, code: EffectCode): void {
     if (types.isLoaded) {
-      throw new Violation("declare an effect at the top level of a module, so that any host has it");
+      throw new Violation(
+        "declare an effect at the top level of a module, so that any host has it",
+      );
     } else if (this.#byName.has(name)) {
       throw new Violation(`two effects are named '${name}'`);
     }

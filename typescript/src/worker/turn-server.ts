@@ -38,6 +38,15 @@ export function forbidFetch(): void {
   globalThis.fetch = () => Promise.reject(new Violation("only an effect may use fetch"));
 }
 
+export function printInTurn(text: string): boolean {
+  const turn = turns.getStore();
+  if (!turn?.isOpen || turn.isTorn) {
+    return false;
+  }
+  turn.print(text);
+  return true;
+}
+
 function startNext(): void {
   let request = fromHost.receive();
   while (request[0] !== "turn") {
@@ -142,7 +151,9 @@ function finish(run: Run): void {
 function cancelTimers({ turn, type, method }: Run): void {
   if (leftovers.cancelTimers() && !turn.failure && !warnedMethods.has(`${type}.${method}`)) {
     warnedMethods.add(`${type}.${method}`);
-    console.warn(`${type}.${method} left a timer, which ended with its turn. Use an alarm instead.`);
+    console.warn(
+      `${type}.${method} left a timer, which ended with its turn. Use an alarm instead.`,
+    );
   }
 }
 

@@ -23,6 +23,9 @@ export class Turn {
   /** Is set if the run has failed, whatever its code goes on to catch or to return. */
   failure: { error: unknown } | undefined;
 
+  /** Whether an exchange with the host was left half done. */
+  isTorn = false;
+
   /** The errors that the host has sent, in its order. */
   readonly hostErrors: Error[] = [];
 
@@ -82,17 +85,7 @@ export class Turn {
   /** Makes a request, and blocks until the host has answered. */
   ask(...request: Field[]): string[] {
     this.#requests++;
-    toHost.add(request);
-    let answer: string[];
-    try {
-      toHost.send();
-      answer = fromHost.receive();
-    } catch (error) {
-      // The stack has overflowed, and it is not known what the host has seen.
-      this.failure ??= { error };
-      this.isTorn = true;
-      throw error;
-    }
+    const answer = this.#exchange(request);
     const status = answer.shift();
     if (status === "over") {
       throw this.fail(new Error("the host has ended this run of the turn"));
@@ -104,8 +97,23 @@ export class Turn {
     return answer;
   }
 
-  /** Whether an exchange with the host was left half done. */
-  isTorn = false;
+  /** Has the host log this under the object's name, at once, since the turn may never end. */
+  print(text: string): void {
+    this.#exchange(["print", text]);
+  }
+
+  #exchange(request: Field[]): string[] {
+    toHost.add(request);
+    try {
+      toHost.send();
+      return fromHost.receive();
+    } catch (error) {
+      // The stack has overflowed, and it is not known what the host has seen.
+      this.failure ??= { error };
+      this.isTorn = true;
+      throw error;
+    }
+  }
 
   readCell(field: string): string {
     const text = this.cells.get(field) ?? this.ask("cell.get", field)[0]!;
@@ -146,7 +154,9 @@ export function turnOf(owner: Owner): Turn {
   if (turn?.owner !== owner) {
     throw new Violation("an object's state may be used only in its own turn");
   } else if (!turn.isOpen) {
-    throw turn.fail(new Violation("the object was used after its turn ended; is an await missing?"));
+    throw turn.fail(
+      new Violation("the object was used after its turn ended; is an await missing?"),
+    );
   } else if (turn.failure) {
     throw turn.failure.error;
   }

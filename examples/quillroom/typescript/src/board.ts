@@ -25,6 +25,9 @@ export class Board extends DurableObject<Change> {
 
   @readOnly
   snapshot() {
-    return { seq: this.lastEvent(), shapes: Object.fromEntries(this.#shapes.all()) };
+    return {
+      seq: this.lastEvent(),
+      shapes: Object.fromEntries(this.#shapes.all()),
+    };
   }
 }

@@ -1,4 +1,9 @@
-import { DurableObject, type Integer, readOnly, Rejected } from "tenure-objects";
+import {
+  DurableObject,
+  type Integer,
+  readOnly,
+  Rejected,
+} from "tenure-objects";
 
 interface Post {
   text: string;

@@ -39,6 +39,8 @@ export class Errand extends DurableObject {
   protected override onEffect(result: EffectResult) {
     const fetched = result.of(fetchText)?.value;
     const success = fetched ? `${fetched.text} at ${fetched.at.getTime()}` : "done";
-    this.#outcome.set(result.failure ? `${result.failure.code}: ${result.failure.detail}` : success);
+    this.#outcome.set(
+      result.failure ? `${result.failure.code}: ${result.failure.detail}` : success,
+    );
   }
 }

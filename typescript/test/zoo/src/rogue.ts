@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { DurableObject, readOnly } from "tenure-objects";
 
 function hoard(make: () => unknown): never {
-  for (const heap = []; ; ) {
+  for (const heap = []; ;) {
     heap.push(make());
   }
 }

@@ -17,7 +17,8 @@ const SAMPLES: Record<string, () => unknown> = {
   Map: () => new Map<unknown, unknown>([[{ key: 1 }, new Set([new Date(5)])]]),
   Date: () => new Date(1e12),
   bytes: () => [new Uint8Array([0, 255, 7]).subarray(1), Buffer.from("hé")],
-  marks: () => JSON.parse('{"$": "Date", "v": {"__proto__": {"$": "unset"}}, "\\ud83d": "\\ude00"}'),
+  marks: () =>
+    JSON.parse('{"$": "Date", "v": {"__proto__": {"$": "unset"}}, "\\ud83d": "\\ude00"}'),
   null: () => null,
   instance: () => ({ at: [new Point()] }),
   subclass: () => new (class extends Map {})(),

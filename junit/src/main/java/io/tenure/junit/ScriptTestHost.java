@@ -167,7 +167,9 @@ final class ScriptTestHost {
     if (answer.has("rejection")) {
       String code = text(answer, "code");
       throw new Rejected(
-          code.isEmpty() ? null : code, text(answer, "rejection"), Json.parse(text(answer, "data")));
+          code.isEmpty() ? null : code,
+          text(answer, "rejection"),
+          Json.parse(text(answer, "data")));
     } else if (answer.has("failure")) {
       throw new IllegalStateException(text(answer, "failure"));
     }

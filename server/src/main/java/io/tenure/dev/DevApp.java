@@ -48,7 +48,8 @@ final class DevApp {
     if (!isUsersOwn()) {
       return root.resolve(".tenure/dev");
     }
-    String name = String.valueOf(distinctPaths().getFirst().getFileName()).replaceFirst("\\.jar$", "");
+    String name =
+        String.valueOf(distinctPaths().getFirst().getFileName()).replaceFirst("\\.jar$", "");
     return root.resolve(".tenure/apps").resolve(name);
   }
 
@@ -95,7 +96,9 @@ final class DevApp {
 
       What they print appears below. %s, and it is loaded again.
       """
-          .formatted(edge.url(), ScriptProject.isOne(jars.getFirst()) ? "Save a source file" : "Rebuild the jar");
+          .formatted(
+              edge.url(),
+              ScriptProject.isOne(jars.getFirst()) ? "Save a source file" : "Rebuild the jar");
     }
     return """
     %s

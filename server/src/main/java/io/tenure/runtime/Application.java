@@ -30,7 +30,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
-/** The object types that a host serves. Loading runs none of their Java code. Any thread may use it. */
+/**
+ * The object types that a host serves. Loading runs none of their Java code. Any thread may use it.
+ */
 public final class Application {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})");
@@ -58,7 +60,11 @@ public final class Application {
 
   private volatile String digest = "";
 
-  private Application(List<Class<?>> classes, List<ScriptBundle> scripts, JarLoader loader, Environment environment) {
+  private Application(
+      List<Class<?>> classes,
+      List<ScriptBundle> scripts,
+      JarLoader loader,
+      Environment environment) {
     this.scripts = scripts;
     this.loader = loader;
     this.environment = environment;
@@ -95,7 +101,8 @@ public final class Application {
 
   /**
    * Finds the public, concrete subclasses of {@link DurableObject}. The jars share a class loader,
-   * so some may be libraries of the others. Some may be {@link ScriptBundle}s instead. No jars give no types.
+   * so some may be libraries of the others. Some may be {@link ScriptBundle}s instead. No jars give
+   * no types.
    *
    * @throws ApplicationException if they cannot be served
    */

@@ -17,11 +17,16 @@ import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "new",
-    description =
-        "Makes a project with one object type and its test, ready to build and run.")
+    description = "Makes a project with one object type and its test, ready to build and run.")
 final class NewCommand implements Callable<Integer> {
   private static final List<String> TYPESCRIPT_FILES =
-      List.of("package.json", "tsconfig.json", "README.md", "src/index.ts", "src/counter.ts", "test/counter.test.ts");
+      List.of(
+          "package.json",
+          "tsconfig.json",
+          "README.md",
+          "src/index.ts",
+          "src/counter.ts",
+          "test/counter.test.ts");
 
   @Parameters(paramLabel = "FOLDER", description = "A new or empty folder. It names the project.")
   Path given;
@@ -131,7 +136,9 @@ final class NewCommand implements Callable<Integer> {
       Files.writeString(
           file,
           text.replace("{{name}}", name)
-              .replace("{{command}}", JsonMapper.shared().writeValueAsString(root.resolve("tenure").toString()))
+              .replace(
+                  "{{command}}",
+                  JsonMapper.shared().writeValueAsString(root.resolve("tenure").toString()))
               .replace("{{package}}", javaPackage)
               .replace("{{version}}", version)
               .replace("{{jackson}}", jacksonVersion));

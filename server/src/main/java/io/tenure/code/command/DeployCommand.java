@@ -32,10 +32,13 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "deploy",
     sortOptions = false,
-    description = "Makes a jar or a TypeScript project the code of a running cluster, without a restart.",
+    description =
+        "Makes a jar or a TypeScript project the code of a running cluster, without a restart.",
     footer = "Exits with 0 once every later call runs on that code.")
 public final class DeployCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "PATH", description = "The jar or the project's folder, and any further ones.")
+  @Parameters(
+      paramLabel = "PATH",
+      description = "The jar or the project's folder, and any further ones.")
   List<Path> jars = List.of();
 
   @Option(

@@ -99,7 +99,9 @@ public final class ScriptProject {
 
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            if (file.getFileName().toString().matches("[^.].*\\.([cm]?[jt]sx?|json|sql|wasm|txt)")) {
+            if (file.getFileName()
+                .toString()
+                .matches("[^.].*\\.([cm]?[jt]sx?|json|sql|wasm|txt)")) {
               stamps.add(file + " " + attributes.size() + " " + attributes.lastModifiedTime());
             }
             return FileVisitResult.CONTINUE;

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A worker that runs many effects at once, on its one thread.
@@ -23,10 +24,11 @@ final class EffectProcess {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
   private static final Duration BLOCKING_CPU = Duration.ofMillis(500);
   private static final int MOST_IDLE_INTERVALS = 600;
+  private static final int MOST_UNREAD_NEWS = 64;
 
   /**
-   * What an effect hears: a frame from its code, or the harm by which it has ended the process. With
-   * neither, it has to start again elsewhere.
+   * What an effect hears: a frame from its code, or the harm by which it has ended the process.
+   * With neither, it has to start again elsewhere.
    */
   record News(Frame frame, String harm) {}
 
@@ -44,7 +46,8 @@ final class EffectProcess {
   /** The attempt whose code the worker has last begun to run. */
   private long runningId;
 
-  private volatile long framesHeard;
+  /** Answers to pings, and changes of the running effect. One effect's own news do not count. */
+  private final AtomicLong signsOfLife = new AtomicLong();
 
   private EffectProcess(Worker worker, Semaphore roomForBlocked) {
     this.worker = worker;
@@ -129,18 +132,25 @@ final class EffectProcess {
       }
     } catch (IOException _) {
       harm = worker.death() == Worker.Death.OUT_OF_MEMORY ? "it ran out of memory" : harm;
-    } catch (Violation e) {
+    } catch (Violation | InterruptedException e) {
       harm = e.getMessage();
     } finally {
       ended(harm);
     }
   }
 
-  private synchronized void deliver(Frame frame) {
-    framesHeard++;
-    runningId = frame.number();
-    if (frame.hasMore() && attempts.get(runningId) instanceof Attempt attempt) {
+  /** It waits while the effect has much unread news, so that endless printing fills no heap. */
+  private synchronized void deliver(Frame frame) throws InterruptedException {
+    long id = frame.number();
+    if (id != runningId || !frame.hasMore()) {
+      signsOfLife.incrementAndGet();
+    }
+    runningId = id;
+    if (frame.hasMore() && attempts.get(id) instanceof Attempt attempt) {
       attempt.news.add(new News(frame, null));
+      while (attempt.news.size() > MOST_UNREAD_NEWS && attempts.containsKey(id)) {
+        wait(1);
+      }
     }
   }
 
@@ -186,9 +196,10 @@ final class EffectProcess {
     long heardBefore = -1;
     long cpuWhenHeardNanos = 0;
     for (int idle = 0; worker.isUsable() && idle < MOST_IDLE_INTERVALS; ) {
-      if (framesHeard != heardBefore) {
-        idle = isIdle() && framesHeard == heardBefore + 1 ? idle + 1 : 0;
-        heardBefore = framesHeard;
+      long heard = signsOfLife.get();
+      if (heard != heardBefore) {
+        idle = isIdle() && heard == heardBefore + 1 ? idle + 1 : 0;
+        heardBefore = heard;
         cpuWhenHeardNanos = worker.totalCpuNanos();
         sendLater(new Frame.Builder("ping"));
       } else if (worker.totalCpuNanos() - cpuWhenHeardNanos >= BLOCKING_CPU.toNanos()) {

@@ -90,6 +90,7 @@ final class EffectWorkers {
           run.progress().emit(JsonEncoder.EVENTS.encode(in.json()));
           attempt.send(attempt.frame("emitted"));
         }
+        case "print" -> System.out.print(in.text());
         case "returned" -> {
           return new Outcome.Returned(
               ScriptRun.limited(in.utf8(), "an effect's result", Limits.VALUE_BYTES));

@@ -15,7 +15,8 @@ import java.util.List;
 
 /**
  * One message between a host and a worker: its length, and then fields of UTF-8, each after its own
- * length. A length has four bytes, the highest first. A worker's frame holds further frames, one for each request.
+ * length. A length has four bytes, the highest first. A worker's frame holds further frames, one
+ * for each request.
  */
 final class Frame {
   /** Room for a turn's largest result, and for a large write before it. */

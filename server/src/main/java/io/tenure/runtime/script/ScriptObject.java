@@ -11,8 +11,8 @@ import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * An object whose code runs in a worker. Any worker can run its next turn, by constructing the class
- * afresh. The one that ran the last turn may still have the instance, with its plain fields.
+ * An object whose code runs in a worker. Any worker can run its next turn, by constructing the
+ * class afresh. The one that ran the last turn may still have the instance, with its plain fields.
  */
 final class ScriptObject extends UserObject {
   private static final AtomicLong INSTANCE_NUMBERS = new AtomicLong();

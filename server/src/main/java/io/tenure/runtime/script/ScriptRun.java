@@ -89,7 +89,9 @@ final class ScriptRun {
 
   private Frame.Builder answer(String name, Frame request, Frame.Builder ok) {
     try {
-      if (state.fault() == null) {
+      if (name.equals("print")) {
+        System.out.print(request.text());
+      } else if (state.fault() == null) {
         serve(name, request, ok);
       }
     } catch (RuntimeException e) {

@@ -4,11 +4,11 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.lang.foreign.Arena;
 import java.util.Map;
 
 /**
@@ -61,7 +61,9 @@ final class SharedCore {
     }
   }
 
-  /** From Linux 6.12 on, a thread with short time slices gets its core sooner, but no more often. */
+  /**
+   * From Linux 6.12 on, a thread with short time slices gets its core sooner, but no more often.
+   */
   static void shortenSlices(int threadId) {
     Long call = IS_LINUX ? SCHED_SETATTR.get(System.getProperty("os.arch")) : null;
     try (var arena = Arena.ofConfined()) {
@@ -98,13 +100,17 @@ final class SharedCore {
         SINGLE_CORES[core].setAtIndex(JAVA_LONG, core / Long.SIZE, 1L << (core % Long.SIZE));
       }
       try {
-        int _ = (int) GET_AFFINITY.invokeExact((int) ProcessHandle.current().pid(), MASK_BYTES, HOSTS_CORES);
+        int _ =
+            (int)
+                GET_AFFINITY.invokeExact(
+                    (int) ProcessHandle.current().pid(), MASK_BYTES, HOSTS_CORES);
       } catch (Throwable e) {
         throw new IllegalStateException(e);
       }
     }
 
-    private static MethodHandle link(String name, FunctionDescriptor type, Linker.Option... options) {
+    private static MethodHandle link(
+        String name, FunctionDescriptor type, Linker.Option... options) {
       Linker linker = Linker.nativeLinker();
       return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
     }

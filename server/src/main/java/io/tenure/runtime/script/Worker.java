@@ -104,7 +104,9 @@ final class Worker implements TurnThread.Deputy {
     return totalNanos - firstNanos;
   }
 
-  /** A priority cannot be raised again, and a new worker is dear, so only the last step is taken. */
+  /**
+   * A priority cannot be raised again, and a new worker is dear, so only the last step is taken.
+   */
   @Override
   public void lowerPriority(int niceness) {
     if (niceness == LOWEST_PRIORITY && process.isAlive()) {

@@ -34,7 +34,8 @@ final class Workers {
    * slow turn's thread has been lowered. So all starts descend from this thread.
    */
   private static final Executor STARTER =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("node-starter").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("node-starter").daemon().factory());
 
   private final NodeProgram program;
 
@@ -58,8 +59,8 @@ final class Workers {
   }
 
   /**
-   * Takes a worker for this thread's turn, whose limits then apply to it. Returns null if none is to
-   * be had just now.
+   * Takes a worker for this thread's turn, whose limits then apply to it. Returns null if none is
+   * to be had just now.
    *
    * @param preferred is taken if it is idle. It may be null
    */

@@ -1,0 +1,2 @@
+/** Objects in TypeScript, on real processes. */
+package io.tenure.system.typescript;
