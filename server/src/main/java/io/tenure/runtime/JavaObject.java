@@ -2,6 +2,7 @@ package io.tenure.runtime;
 
 import io.tenure.api.Effect;
 import io.tenure.api.spi.ObjectContext;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.binding.UserMethod;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.loading.JarLoader;
@@ -41,6 +42,8 @@ final class JavaObject extends UserObject {
       }
       if (!method.readOnly()) {
         guarded.allowWrites();
+      } else if (methodName.equals(WebCalls.READ)) {
+        guarded.noteGet();
       }
       var returned = new Outcome.Returned(method.invoke(target, values, arguments));
       if (guarded.fault() == null) {

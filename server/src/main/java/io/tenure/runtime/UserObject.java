@@ -13,6 +13,7 @@ import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.fields.Fields;
 import io.tenure.runtime.fields.GuardedState;
+import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.sql.ObjectSql;
 import java.io.Serializable;
 import java.lang.reflect.Type;
@@ -120,6 +121,11 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   }
 
   @Override
+  public String randomId() {
+    return state().randomId();
+  }
+
+  @Override
   public String config(String name, String fallback) {
     return type.environment().valueOf(name, fallback);
   }
@@ -201,6 +207,16 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
   public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent) {
     requireMethod("call another object");
     return (R) type.invocations().call(state(), callee, call, timeout, isIndependent);
+  }
+
+  @Override
+  public boolean cancelEffect(String key) {
+    GuardedState current = state();
+    boolean isBeingReported =
+        running.report() != null
+            && running.report().item() instanceof Outgoing.Effect effect
+            && effect.key().equals(key);
+    return !isBeingReported && current.cancelEffect(key);
   }
 
   @Override
