@@ -139,7 +139,8 @@ public final class TurnThread extends Thread {
         getState() == State.RUNNABLE ? Unwinding.State.RUNNING : Unwinding.State.INTERRUPTED;
     unwinding = new Unwinding(isHoarding ? Unwinding.State.HOARDING : doing);
     StopCheck.addStopping(1);
-    if (deputy instanceof Deputy process) {
+    Deputy process = deputy;
+    if (process != null) {
       process.stop();
     }
   }
@@ -151,7 +152,8 @@ public final class TurnThread extends Thread {
   void lowerPriority(int niceness) {
     spent = true;
     Niceness.set(systemId, niceness);
-    if (deputy instanceof Deputy process) {
+    Deputy process = deputy;
+    if (process != null) {
       process.lowerPriority(niceness);
     }
   }
@@ -176,7 +178,8 @@ public final class TurnThread extends Thread {
   }
 
   long cpuNanos() {
-    long deputyNanos = deputy instanceof Deputy process ? process.cpuNanos() : 0;
+    Deputy process = deputy;
+    long deputyNanos = process == null ? 0 : process.cpuNanos();
     return THREADS.getThreadCpuTime(threadId()) + deputyNanos;
   }
 
