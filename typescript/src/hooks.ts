@@ -39,7 +39,7 @@ export interface Presence {
 export interface Failure {
   /**
    * The code of a `Rejected`, or `rejected` if it had none. Otherwise it is `object_failed`,
-   * `bad_request`, `unknown_type`, `unknown_method`, `effect_failed` or `timeout`.
+   * `bad_request`, `unknown_type`, `unknown_method`, `effect_failed`, `cancelled` or `timeout`.
    */
   readonly code: string;
   readonly detail: string;

@@ -1,5 +1,5 @@
 export { DurableObject } from "./object.js";
-export { readOnly, typeName } from "./decorators.js";
+export { internal, publicPaths, readOnly, typeName } from "./decorators.js";
 export { effect, type Effect, type EffectContext } from "./effects.js";
 export { CallFailed, Rejected, SqlError } from "./errors.js";
 export type { Cell, DurableLog, DurableMap, Range } from "./fields.js";

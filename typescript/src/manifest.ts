@@ -21,10 +21,14 @@ export interface TypeDescription {
   methods: Record<string, MethodDescription>;
   /** The hooks that the class overrides. */
   hooks: Record<string, true>;
+  /** The paths of `onRequest` that need no token, and whether they reach new objects. */
+  publicPaths?: string[];
+  publicCreates?: boolean;
 }
 
 export interface MethodDescription {
   isReadOnly: boolean;
+  isInternal: boolean;
   takesBytes: boolean;
   arguments: Schema;
   result: Schema;

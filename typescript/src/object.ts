@@ -7,7 +7,7 @@ import { type ObjectRef, Reference } from "./refs.js";
 import { ObjectSql, type Sql } from "./sql.js";
 import type { AnyMethods } from "./types.js";
 import { parseJson } from "./values/decode.js";
-import { toSent, toStored } from "./values/encode.js";
+import { toSentOrBytes, toStored } from "./values/encode.js";
 import { types } from "./worker/registry.js";
 import { claimOwner, turnOf } from "./worker/turn.js";
 
@@ -71,7 +71,7 @@ export abstract class DurableObject<Event = unknown> {
   /** Sends an event to the subscribers once the turn is saved, and returns its number. */
   protected emit(event: Event): number {
     const turn = this.#turn;
-    turn.tell("emit", toSent(event, "the event"));
+    turn.tell("emit", toSentOrBytes(event, "the event"));
     return ++turn.lastEvent;
   }
 
@@ -83,6 +83,11 @@ export abstract class DurableObject<Event = unknown> {
   /** The time by the owner's clock. It is the same in each run of a turn, and tests control it. */
   protected now(): Date {
     return new Date(Number(this.#turn.ask("now")[0]));
+  }
+
+  /** A new random UUID. Each run of a turn gets the same ones, so they may be passed in calls. */
+  protected randomId(): string {
+    return this.#turn.ask("randomId")[0]!;
   }
 
   /** A value that the host was given. Without a fallback, the turn fails if there is none. */
@@ -118,6 +123,14 @@ export abstract class DurableObject<Event = unknown> {
     return this.#turn.ask("startEffect", effect.name, toStored(input, "the effect's input"))[0]!;
   }
 
+  /**
+   * Aborts the effect's signal, and `onEffect` hears of a failure with the code `cancelled`. Returns
+   * false if there is no such effect, or it has been cancelled or reported already.
+   */
+  protected cancelEffect(key: string): boolean {
+    return this.#turn.ask("cancelEffect", key)[0] !== "";
+  }
+
   /** Has `onAlarm` called at this time, in place of any alarm of the same name. */
   protected setAlarm(name: string, time: Date | number): void {
     const millis = Math.ceil(Number(time));
@@ -150,7 +163,7 @@ export abstract class DurableObject<Event = unknown> {
   /** Sends JSON to some sockets once the turn is saved. Unlike an event it may be lost. */
   protected sendTo(sockets: string | Iterable<string>, data: unknown): void {
     const all = typeof sockets === "string" ? [sockets] : [...sockets];
-    this.#turn.tell("sendTo", all, toSent(data, "the message"));
+    this.#turn.tell("sendTo", all, toSentOrBytes(data, "the message"));
   }
 
   /** Closes a socket once the turn is saved. Its client is told the code and the reason. */
@@ -172,6 +185,14 @@ export abstract class DurableObject<Event = unknown> {
 
   /** Runs as a turn, and takes effect exactly once, for each effect that has ended. */
   protected onEffect(_result: EffectResult): void | Promise<void> {}
+
+  /**
+   * Runs as a turn for each HTTP request to `/v1/http/{type}/{name}/…`. The path of the request's URL
+   * is what follows the name. For a `GET` it may not write.
+   */
+  protected onRequest(_request: Request): Response | Promise<Response> {
+    return new Response(null, { status: 404 });
+  }
 
   get #turn() {
     return turnOf(this.#owner);

@@ -4,7 +4,17 @@ import type { AddressInfo } from "node:net";
 import { Rejected } from "tenure-objects";
 import { setUpTenure } from "tenure-objects/testing";
 import { describe, expect, onTestFinished, test } from "vitest";
-import { Errand, fetchText, Form, Lobby, Notes, Rogue, Shelf, Wallet } from "./zoo/src/index.js";
+import {
+  Errand,
+  fetchText,
+  Form,
+  Lobby,
+  Notes,
+  Rogue,
+  Shelf,
+  Vault,
+  Wallet,
+} from "./zoo/src/index.js";
 
 const tenure = setUpTenure({ folder: "test/zoo", config: { colour: "red" } });
 
@@ -279,12 +289,57 @@ describe("effects", () => {
     expect(await errand.call("outcome")).toBe("refused: the server said 404");
   });
 
+  test("one that is cancelled fails", async () => {
+    expect(await errand.call("regret")).toEqual([true, false]);
+    await tenure.settle();
+
+    expect(await errand.call("outcome")).toMatch(/^cancelled: /);
+  });
+
   test("a test can stand in for one", async () => {
     await tenure.replaceEffect(fetchText, ({ url }) => ({ text: url, at: new Date(9) }));
     await errand.call("fetch", { url: "nowhere" });
     await tenure.settle();
 
     expect(await errand.call("outcome")).toBe("nowhere at 9");
+  });
+});
+
+describe("exposure", () => {
+  const vault = tenure.object(Vault, "one");
+
+  test("a handler gets a Request, and returns a Response", async () => {
+    const init = { headers: { "x-note": "hello" }, anonymous: true };
+    const response = await vault.fetch("/open/a%20b?q=1?2", init);
+
+    expect([response.status, response.headers.get("x-answer")]).toEqual([202, "yes"]);
+    expect(await response.json()).toEqual(["/open/a%20b", "1?2", "hello"]);
+  });
+
+  test.for(["/file", "/open/../file", "/open/%2E./file", "/open/..\\file", "/open/.\t./file"])(
+    "%s is not public",
+    async (path) => {
+      await expect(vault.fetch(path, { method: "PUT", anonymous: true })).rejects.toThrow(
+        /path|token|scope/,
+      );
+
+      expect(await vault.call("download")).toBeUndefined();
+    },
+  );
+
+  test("bytes are a body, a result and an event, and a GET cannot store them", async () => {
+    const body = new Uint8Array([0, 255, 10]);
+    await vault.fetch("/file", { method: "PUT", body });
+    await expect(vault.fetch("/file")).rejects.toThrow("GET");
+
+    expect([await vault.call("download"), ...(await vault.events())]).toEqual([body, body]);
+  });
+
+  test("the override of an internal method is only for objects", async () => {
+    await expect(vault.call("stamp", { id: "mine" })).rejects.toThrow("a client cannot call it");
+
+    expect(await vault.callFrom("vault/two", "stamp", { id: "its" })).toBe("stamped its");
+    expect(await vault.call("register")).toMatch(/^stamped [\da-f-]{36}$/);
   });
 });
 

@@ -16,11 +16,29 @@ type AnyMethods = Record<string, (args?: Record<string, unknown>) => any>;
 /** What follows a method's name: its arguments, which may be left out if it needs none. */
 type Rest<Method, Options> = Method extends (args: infer Args) => unknown
   ? {} extends Args
-    ? [args?: Args, options?: Options]
-    : [args: Args, options?: Options]
+    ? [args?: AsJson<Args>, options?: Options]
+    : [args: AsJson<Args>, options?: Options]
   : never;
 
-type Result<Method> = Method extends (args: never) => infer Value ? Awaited<Value> : never;
+type Result<Method> = Method extends (args: never) => infer Value ? AsJson<Awaited<Value>> : never;
+
+/** JSON has one kind of number. An object's `bigint` is a `number` here, unless `json` is given. */
+type AsJson<T> = T extends bigint
+  ? number | bigint
+  : T extends string | number | boolean | Uint8Array | { toJSON(): unknown }
+    ? T
+    : T extends readonly (infer Element)[]
+      ? bigint extends Element
+        ? number extends Element
+          ? T
+          : AsJson<Element>[]
+        : { [Index in keyof T]: AsJson<T[Index]> }
+      : T extends object
+        ? { [Name in keyof T]: AsJson<T[Name]> }
+        : T;
+
+/** A class of `tenure-objects` says what it emits. */
+type EventOf<Methods> = Methods extends { readonly "~event": infer Event } ? Event : any;
 
 /** A client of one cluster. It holds no connection of its own, so there is nothing to close. */
 export class Tenure {
@@ -34,9 +52,12 @@ export class Tenure {
    * Names an object, which exists from its first use. This sends nothing.
    *
    * `Methods` describes its methods, as in `{ add(args: { by: number }): number }`, and `Event`
-   * what it emits.
+   * what it emits. If the object is written in TypeScript, its class describes both.
    */
-  object<Methods = AnyMethods, Event = any>(type: string, name: string): ObjectRef<Methods, Event> {
+  object<Methods = AnyMethods, Event = EventOf<Methods>>(
+    type: string,
+    name: string,
+  ): ObjectRef<Methods, Event> {
     return new ObjectRef(this.#caller, `/v1/objects/${segment(type)}/${segment(name)}`);
   }
 
@@ -105,6 +126,11 @@ export class ObjectRef<Methods = AnyMethods, Event = any> {
    */
   async fetch(path: string, options: FetchOptions = {}): Promise<Response> {
     return this.#caller.fetch(this.#path.replace("/v1/objects/", "/v1/http/"), path, options);
+  }
+
+  /** Whether both name the same object, through the same client. */
+  equals(other: ObjectRef<any>): boolean {
+    return this.#caller === other.#caller && this.#path === other.#path;
   }
 
   /** Delivers the object's events in order, once each, whichever edges or owners fail. */

@@ -1021,7 +1021,7 @@ var Tenure = class {
    * Names an object, which exists from its first use. This sends nothing.
    *
    * `Methods` describes its methods, as in `{ add(args: { by: number }): number }`, and `Event`
-   * what it emits.
+   * what it emits. If the object is written in TypeScript, its class describes both.
    */
   object(type, name) {
     return new ObjectRef(this.#caller, `/v1/objects/${segment(type)}/${segment(name)}`);
@@ -1078,6 +1078,10 @@ var ObjectRef = class {
    */
   async fetch(path, options = {}) {
     return this.#caller.fetch(this.#path.replace("/v1/objects/", "/v1/http/"), path, options);
+  }
+  /** Whether both name the same object, through the same client. */
+  equals(other) {
+    return this.#caller === other.#caller && this.#path === other.#path;
   }
   /** Delivers the object's events in order, once each, whichever edges or owners fail. */
   subscribe(options) {

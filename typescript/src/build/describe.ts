@@ -140,13 +140,20 @@ export class Describer {
         .find((it) => it.escapedName === member.escapedName);
       if (!declaration || declaration === inherited?.valueDeclaration) {
         continue;
-      } else if (inherited && HOOK.test(member.name)) {
+      }
+      this.#checkDecorators(declaration, member.name === "onRequest", inherited !== undefined);
+      if (inherited && HOOK.test(member.name)) {
         type.hooks[member.name] = true;
+        Object.assign(type, this.#exposureOf(declaration));
       } else if (inherited) {
         throw BuildProblem.at(declaration, `DurableObject has '${member.name}'; use another name`);
       } else if (member.flags & ts.SymbolFlags.Method) {
         if (isPublic(declaration)) {
-          type.methods[member.name] = this.#describeMethod(member, declaration);
+          type.methods[member.name] = this.#describeMethod(
+            member,
+            declaration,
+            this.#isInternal(instance, member.name),
+          );
         }
       } else if (isPublic(declaration) && this.#signaturesOf(member).length > 0) {
         throw BuildProblem.at(
@@ -160,6 +167,43 @@ export class Describer {
     return type;
   }
 
+  #checkDecorators(member: ts.Declaration, isHandler: boolean, isHook: boolean): void {
+    const has = (name: string) => this.#decoratorArguments(member, name) !== undefined;
+    if (has("publicPaths") && !isHandler) {
+      throw BuildProblem.at(member, "only onRequest can have @publicPaths");
+    } else if (isHook && (has("internal") || has("readOnly"))) {
+      throw BuildProblem.at(member, "a hook can be neither @internal nor @readOnly");
+    }
+  }
+
+  #exposureOf(hook: ts.Declaration): Partial<TypeDescription> {
+    const [paths, options] = this.#decoratorArguments(hook, "publicPaths") ?? [];
+    const creates = options?.getText().replace(/[\s,]/g, "") ?? "{}";
+    if (paths === undefined) {
+      return {};
+    } else if (
+      !ts.isArrayLiteralExpression(paths) ||
+      !/^{(creates:(true|false))?}$/.test(creates)
+    ) {
+      throw BuildProblem.at(paths, 'write these out, as in (["/hook"], { creates: true })');
+    }
+    return {
+      publicPaths: paths.elements.map((path) => this.#constantIn(path)),
+      publicCreates: creates.includes("true"),
+    };
+  }
+
+  /** A subclass that overrides an internal method must not open it to clients by accident. */
+  #isInternal(type: ts.Type, method: string): boolean {
+    const target = ((type as ts.TypeReference).target ?? type) as ts.Type;
+    const above = type.isIntersection() ? type.types : (target.getBaseTypes() ?? []);
+    const declarations = type.getProperty(method)?.declarations ?? [];
+    return (
+      declarations.some((each) => this.#decoratorArguments(each, "internal")) ||
+      above.some((each) => this.#isInternal(each, method))
+    );
+  }
+
   #signaturesOf(member: ts.Symbol): readonly ts.Signature[] {
     return this.#checker.getTypeOfSymbol(member).getCallSignatures();
   }
@@ -169,7 +213,11 @@ export class Describer {
     return DURABLE_FIELDS.some((name) => this.#ours.get(name) === symbol);
   }
 
-  #describeMethod(member: ts.Symbol, declaration: ts.Declaration): MethodDescription {
+  #describeMethod(
+    member: ts.Symbol,
+    declaration: ts.Declaration,
+    isInternal: boolean,
+  ): MethodDescription {
     const problem = (what: string) =>
       BuildProblem.at(declaration, `${member.name} is public, so clients can call it, but ${what}`);
     const [signature, overload] = this.#signaturesOf(member);
@@ -189,6 +237,7 @@ export class Describer {
       part = "its result";
       return {
         isReadOnly: this.#decoratorArguments(declaration, "readOnly") !== undefined,
+        isInternal,
         takesBytes,
         arguments: args,
         result: this.#resultOf(signature),
@@ -213,8 +262,11 @@ export class Describer {
     const type = signature.getReturnType();
     this.#schemas.hasMetBytes = false;
     const schema = this.#schemas.of(this.#checker.getAwaitedType(type) ?? type);
-    if (this.#schemas.hasMetBytes) {
-      throw new NotJson("a Uint8Array would arrive as a string; return it in base64");
+    const isWhole = (schema.anyOf ?? [schema]).every(
+      (it) => it.format === "byte" || it.type === "null",
+    );
+    if (this.#schemas.hasMetBytes && !isWhole) {
+      throw new NotJson("a Uint8Array inside it would arrive as a string; return that in base64");
     }
     return schema;
   }

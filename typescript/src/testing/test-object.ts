@@ -1,6 +1,6 @@
 import type { Manifest } from "../manifest.js";
 import type { ArgumentsOf, EventOf, MethodName, ResultOf } from "../types.js";
-import { parseJson } from "../values/decode.js";
+import { parseJson, parseJsonOrBytes } from "../values/decode.js";
 import { toSent } from "../values/encode.js";
 import { Schemas } from "../values/schema.js";
 import type { TestHost } from "./host.js";
@@ -54,6 +54,35 @@ export class TestObject<Methods> {
     return this.#call(method, args, { crashes: true });
   }
 
+  /** The same, as if another object called. That is "type/name", and may use internal methods. */
+  callFrom<Name extends MethodName<Methods>>(
+    from: string,
+    method: Name,
+    ...[args]: ArgumentsOf<Methods[Name]>
+  ): Promise<ResultOf<Methods[Name]>> {
+    return this.#call(method, args, { from });
+  }
+
+  /** Sends a request to the object's `onRequest`. An `anonymous` one reaches only public paths. */
+  async fetch(target: string, init: RequestInit & { anonymous?: boolean } = {}): Promise<Response> {
+    const request = new Request("http://object", init);
+    const [path, ...query] = target.split("?");
+    const { body, ...head } = await this.#order<{
+      status: number;
+      headers: [string, string][];
+      body: string;
+    }>({
+      do: "fetch",
+      method: request.method,
+      path,
+      query: query.join("?"),
+      headers: Object.fromEntries(request.headers),
+      body: Buffer.from(await request.arrayBuffer()).toString("base64"),
+      anonymous: init.anonymous ?? false,
+    });
+    return new Response(body === "" ? null : Buffer.from(body, "base64"), head);
+  }
+
   /** Ends the object's owner between two calls. The next one has only the durable state. */
   async crashOwner(): Promise<void> {
     await this.#order({ do: "crashOwner" });
@@ -61,7 +90,9 @@ export class TestObject<Methods> {
 
   /** All the events that the object has emitted, oldest first. */
   async events(): Promise<EventOf<Methods>[]> {
-    return (await this.#order<string[]>({ do: "events" })).map(parseJson) as EventOf<Methods>[];
+    return (await this.#order<string[]>({ do: "events" })).map(
+      parseJsonOrBytes,
+    ) as EventOf<Methods>[];
   }
 
   /** Opens a socket. The parameters go to `onConnect`, which may refuse it with a `Rejected`. */
@@ -71,7 +102,7 @@ export class TestObject<Methods> {
       id: socket,
       call: (method, ...[args]) => this.#call(method, args, { socket }),
       messages: async () =>
-        (await this.#order<string[]>({ do: "messages", socket })).map(parseJson),
+        (await this.#order<string[]>({ do: "messages", socket })).map(parseJsonOrBytes),
       isOpen: () => this.#order({ do: "isOpen", socket }),
       close: async () => void (await this.#order({ do: "disconnect", socket })),
     };

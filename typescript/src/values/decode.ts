@@ -22,6 +22,12 @@ export function parseJson(text: string): unknown {
       );
 }
 
+/** Reads an event or a message. The host puts a line feed after one that is bytes as a whole. */
+export function parseJsonOrBytes(text: string): unknown {
+  const value = parseJson(text);
+  return text.endsWith('"\n') ? new Uint8Array(Buffer.from(value as string, "base64")) : value;
+}
+
 /** Reads what `toStored` has written. */
 export function fromStored(text: string): unknown {
   const value = parseJson(text);

@@ -20,6 +20,11 @@ export function toSent(value: unknown, what: string, mayHaveBytes = false): stri
   return encode(value, mayHaveBytes ? sentWithBytes : sent, what, "sent as JSON");
 }
 
+/** For a result, an event or a message. If that is bytes as a whole, it becomes "b" and base64. */
+export function toSentOrBytes(value: unknown, what: string): string {
+  return value instanceof Uint8Array ? `b${base64Of(value)}` : toSent(value, what);
+}
+
 /** For state and effects. What JSON lacks is written as `{"$": kind, "v": content}`. */
 export function toStored(value: unknown, what: string): string {
   return encode(value, stored, what, "stored");

@@ -7,7 +7,7 @@ import { Socket } from "node:net";
 import type { EffectContext } from "../effects.js";
 import { Violation } from "../errors.js";
 import { fromStored } from "../values/decode.js";
-import { toSent, toStored } from "../values/encode.js";
+import { toSentOrBytes, toStored } from "../values/encode.js";
 import { endingFor, traceOf } from "./failures.js";
 import { type Field, FROM_HOST, fromHost, quit, toHost } from "./frames.js";
 import { effects } from "./registry.js";
@@ -43,7 +43,7 @@ class EffectRun {
       epoch: Number(epoch),
       signal: this.#stop.signal,
       config: (wanted, fallback) => settingIn(settings, wanted, fallback),
-      emit: (data) => this.#emit(toSent(data, "the event")),
+      emit: (data) => this.#emit(toSentOrBytes(data, "the event")),
     };
     try {
       report(this.id);

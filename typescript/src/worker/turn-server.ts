@@ -2,7 +2,7 @@
 // runs then.
 
 import { Violation } from "../errors.js";
-import { toSent } from "../values/encode.js";
+import { toSentOrBytes } from "../values/encode.js";
 import { argumentOfHook, argumentsOf } from "./arguments.js";
 import { endingFor, traceOf } from "./failures.js";
 import { type Field, fromHost, toHost } from "./frames.js";
@@ -11,12 +11,13 @@ import { type Kept, KeptInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
 import { types } from "./registry.js";
 import { Turn, turns } from "./turn.js";
+import { fieldsOfResponse, requestIn } from "./web.js";
 
 interface Run {
   readonly turn: Turn;
   readonly type: string;
   readonly method: string;
-  result: string;
+  result: Field[];
 }
 
 const instances = new KeptInstances();
@@ -77,20 +78,28 @@ function start(request: string[]): void {
   }
   const kept = instances.find(type, name, number);
   const turn = new Turn(kept?.owner ?? { name }, Number(lastEvent), cells);
-  const run: Run = { turn, type, method, result: "null" };
+  const run: Run = { turn, type, method, result: ["null"] };
   running = run;
   leftovers.watchForLeftovers(true);
   turns.run(turn, () => {
     try {
-      const schema = types.method(type, method)?.arguments;
-      const args = schema ? argumentsOf(schema, reading, json) : argumentOfHook(method, json);
+      const args = argumentOf(run, reading, json);
       const { instance } = kept ?? construct(run, number);
       turn.tell("method");
-      settle(run, instance[method]!(args));
+      const result = instance[method]!(args);
+      return method === "onRequest" ? respond(run, result) : settle(run, result);
     } catch (error) {
       fail(run, error);
     }
   });
+}
+
+function argumentOf({ type, method }: Run, reading: string, json: string): unknown {
+  const schema = types.method(type, method)?.arguments;
+  if (schema) {
+    return argumentsOf(schema, reading, json);
+  }
+  return method === "onRequest" ? requestIn(json) : argumentOfHook(method, json);
 }
 
 function construct({ turn, type }: Run, number: string): Kept {
@@ -111,9 +120,19 @@ function settle(run: Run, result: unknown): void {
     return;
   }
   if (types.method(run.type, run.method)) {
-    run.result = toSent(result ?? null, "the result");
+    run.result = [toSentOrBytes(result ?? null, "the result")];
   }
   close(run);
+}
+
+function respond(run: Run, response: unknown): void {
+  Promise.resolve(response)
+    .then(fieldsOfResponse)
+    .then((fields) => {
+      run.result = fields;
+      close(run);
+    })
+    .catch((error: unknown) => fail(run, error));
 }
 
 function fail(run: Run, error: unknown): void {
@@ -138,7 +157,7 @@ function finish(run: Run): void {
   cancelTimers(run);
   const ending = turn.failure
     ? endingFor(turn.failure.error, turn.hostErrors)
-    : ["returned", result];
+    : ["returned", ...result];
   if (turn.failure) {
     instances.drop(type, turn.owner.name);
   }

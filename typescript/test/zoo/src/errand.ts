@@ -31,6 +31,10 @@ export class Errand extends DurableObject {
     this.startEffect(nap, millis);
   }
 
+  regret() {
+    return [this.cancelEffect(this.startEffect(nap, 1)), this.cancelEffect("none")];
+  }
+
   @readOnly
   outcome() {
     return this.#outcome.get();

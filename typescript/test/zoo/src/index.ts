@@ -5,3 +5,4 @@ export { Notes } from "./notes.js";
 export { Rogue } from "./rogue.js";
 export { Shelf } from "./shelf.js";
 export { Wallet } from "./wallet.js";
+export { Vault } from "./vault.js";

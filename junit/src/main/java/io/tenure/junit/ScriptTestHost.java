@@ -7,6 +7,9 @@ import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.host.Replies;
+import io.tenure.payload.WebAnswer;
+import io.tenure.payload.WebCall;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.Outcome;
@@ -110,6 +113,7 @@ final class ScriptTestHost {
     String socket = text(order, "socket");
     return switch (text(order, "do")) {
       case "call" -> call(order, client);
+      case "fetch" -> fetch(order, client);
       case "events" -> texts(client.events());
       case "connect" -> client.connect(members(order.get("parameters"), text -> text));
       case "messages" -> texts(client.messagesTo(socket));
@@ -131,8 +135,32 @@ final class ScriptTestHost {
         () -> client.call(text(order, "method"), members(order.get("arguments"), Json::parse));
     if (order.has("socket")) {
       return client.callOn(text(order, "socket"), call);
+    } else if (order.has("from")) {
+      return client.callFrom(text(order, "from"), call);
     }
     return order.has("crashes") ? client.freezeOwnerDuring(call).thaw() : call.get();
+  }
+
+  private static Object fetch(JsonNode order, LocalClient client) {
+    WebCall.Builder call =
+        WebCall.newBuilder()
+            .setMethod(text(order, "method"))
+            .setPath(text(order, "path"))
+            .setQuery(text(order, "query"))
+            .setBody(ByteString.copyFrom(order.get("body").binaryValue()))
+            .setIsAuthorized(!order.get("anonymous").asBoolean());
+    members(order.get("headers"), text -> text)
+        .forEach((name, value) -> call.addHeadersBuilder().setName(name).setValue(value));
+    String method = call.getMethod().equals("GET") ? WebCalls.READ : WebCalls.WRITE;
+    Reply reply = client.run(method, call.build().toByteString());
+    if (reply.getStatus() != Status.OK) {
+      return reply;
+    }
+    WebAnswer answer = WebCalls.answerIn(reply.getValue()).orElseThrow();
+    List<List<String>> headers =
+        answer.getHeadersList().stream().map(it -> List.of(it.getName(), it.getValue())).toList();
+    return Map.of(
+        "status", answer.getStatus(), "headers", headers, "body", answer.getBody().toByteArray());
   }
 
   private void load(List<String> files) {

@@ -166,6 +166,10 @@ public final class Application {
         .toList();
   }
 
+  List<ScriptBundle> scripts() {
+    return scripts;
+  }
+
   /** The present classes, by their type names. */
   SortedMap<String, Class<?>> classes() {
     var classes = new TreeMap<String, Class<?>>();

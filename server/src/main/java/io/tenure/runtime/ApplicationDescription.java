@@ -44,6 +44,8 @@ public final class ApplicationDescription implements ObjectType {
   @Override
   public Instance newInstance(String object) {
     return (_, _, _) ->
-        new Outcome.Returned(ByteString.copyFromUtf8(OpenApiDocument.of(application.classes())));
+        new Outcome.Returned(
+            ByteString.copyFromUtf8(
+                OpenApiDocument.of(application.classes(), application.scripts())));
   }
 }

@@ -5,6 +5,7 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Exposure;
 import io.tenure.runtime.binding.Exposures;
 import io.tenure.runtime.loading.Signatures;
+import io.tenure.runtime.script.ScriptBundle;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.type.TypeBindings;
@@ -32,58 +34,102 @@ public final class OpenApiDocument {
 
   /** Takes the classes by their type names, and returns JSON. */
   public static String of(SortedMap<String, Class<?>> types) {
+    return of(types, List.of());
+  }
+
+  public static String of(SortedMap<String, Class<?>> types, List<ScriptBundle> scripts) {
     var builder = new OpenApiDocument();
     types.forEach(builder::addType);
+    scripts.forEach(builder::addScript);
     return builder.document.toString();
   }
 
   private void addType(String name, Class<?> type) {
-    document
-        .withArrayProperty("tags")
-        .addObject()
-        .put("name", name)
-        .put("description", "Objects of the class " + type.getSimpleName() + ".");
     Exposure exposure = Exposures.of(type);
-    WebPaths.add(document, name, exposure);
+    addTag(name, type.getSimpleName(), exposure);
     Signatures.callableMethods(type).stream()
         .filter(method -> !exposure.internalMethods().contains(method.getName()))
         .sorted(Comparator.comparing(Method::getName))
         .forEach(method -> addMethod(name, method, signatureOf(type, method)));
   }
 
-  /** A read-only method answers POST too, but is described once, as the cheaper GET. */
+  /** A TypeScript project's build has made the schemas. */
+  private void addScript(ScriptBundle script) {
+    JsonNode manifest = script.manifest();
+    manifest.path("definitions").forEachEntry(document.withObject("/components/schemas")::set);
+    script
+        .types()
+        .forEach(
+            (name, type) -> {
+              JsonNode described = manifest.path("types").path(name);
+              addTag(name, described.path("className").asString(""), type.exposure());
+              described
+                  .path("methods")
+                  .forEachEntry(
+                      (method, parts) -> {
+                        if (!type.exposure().internalMethods().contains(method)) {
+                          addMethod(
+                              name,
+                              method,
+                              type.readOnlyMethods().contains(method),
+                              parts.path("arguments"),
+                              parts.path("result"));
+                        }
+                      });
+            });
+  }
+
+  private void addTag(String name, String className, Exposure exposure) {
+    document
+        .withArrayProperty("tags")
+        .addObject()
+        .put("name", name)
+        .put("description", "Objects of the class " + className + ".");
+    WebPaths.add(document, name, exposure);
+  }
+
   private void addMethod(String typeName, Method method, Signature signature) {
     boolean isRead = method.isAnnotationPresent(ReadOnly.class);
+    addMethod(
+        typeName, method.getName(), isRead, bodyOf(signature), schemas.nullable(signature.result));
+  }
+
+  /** A read-only method answers POST too, but is described once, as the cheaper GET. */
+  private void addMethod(
+      String typeName, String method, boolean isRead, JsonNode arguments, JsonNode result) {
     ObjectNode operation =
         document
             .withObjectProperty("paths")
-            .putObject("/v1/objects/%s/{object}/%s".formatted(typeName, method.getName()))
+            .putObject("/v1/objects/%s/{object}/%s".formatted(typeName, method))
             .putObject(isRead ? "get" : "post")
-            .put("operationId", typeName + "." + method.getName())
-            .put("summary", "Calls %s on one %s.".formatted(method.getName(), typeName));
+            .put("operationId", typeName + "." + method)
+            .put("summary", "Calls %s on one %s.".formatted(method, typeName));
     operation.putArray("tags").add(typeName);
     ArrayNode parameters = operation.putArray("parameters");
     for (String shared : isRead ? List.of("Object", "Read") : List.of("Object", "Key", "Home")) {
       parameters.addObject().put("$ref", "#/components/parameters/" + shared);
     }
     if (isRead) {
-      signature.parameters.forEach((name, type) -> addToQuery(parameters, name, type));
-    } else if (!signature.parameters.isEmpty()) {
+      List<String> needed =
+          arguments.path("required").valueStream().map(JsonNode::asString).toList();
+      arguments
+          .path("properties")
+          .forEachEntry(
+              (name, schema) -> addToQuery(parameters, name, schema, needed.contains(name)));
+    } else if (!arguments.path("properties").isEmpty()
+        || !arguments.path("additionalProperties").isBoolean()) {
       operation.putObject("requestBody").put("required", true);
-      setJsonContent(operation.withObjectProperty("requestBody"), bodyOf(signature));
+      setJsonContent(operation.withObjectProperty("requestBody"), arguments);
     }
     ObjectNode responses = operation.putObject("responses");
-    setJsonContent(
-        responses.putObject("200").put("description", "The result."),
-        schemas.nullable(signature.result));
+    setJsonContent(responses.putObject("200").put("description", "The result."), result);
     responses.putObject("4XX").put("$ref", "#/components/responses/Problem");
     responses.putObject("5XX").put("$ref", "#/components/responses/Problem");
   }
 
-  private void addToQuery(ArrayNode parameters, String name, JavaType type) {
+  private void addToQuery(ArrayNode parameters, String name, JsonNode schema, boolean isNeeded) {
     ObjectNode parameter =
-        parameters.addObject().put("name", name).put("in", "query").put("required", isNeeded(type));
-    ObjectNode schema = schemas.of(type);
+        parameters.addObject().put("name", name).put("in", "query").put("required", isNeeded);
     if (schema.path("type").asString("").matches("string|integer|number|boolean")) {
       parameter.set("schema", schema);
     } else {
@@ -108,7 +154,7 @@ public final class OpenApiDocument {
     return !parameter.hasRawClass(Optional.class);
   }
 
-  private static void setJsonContent(ObjectNode holder, ObjectNode schema) {
+  private static void setJsonContent(ObjectNode holder, JsonNode schema) {
     holder.putObject("content").putObject("application/json").set("schema", schema);
   }
 

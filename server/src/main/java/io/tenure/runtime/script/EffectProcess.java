@@ -146,7 +146,8 @@ final class EffectProcess {
       signsOfLife.incrementAndGet();
     }
     runningId = id;
-    if (frame.hasMore() && attempts.get(id) instanceof Attempt attempt) {
+    Attempt attempt = attempts.get(id);
+    if (frame.hasMore() && attempt != null) {
       attempt.news.add(new News(frame, null));
       while (attempt.news.size() > MOST_UNREAD_NEWS && attempts.containsKey(id)) {
         wait(1);

@@ -51,7 +51,8 @@ final class EffectWorkers {
   }
 
   void retire() {
-    if (shared instanceof EffectProcess process) {
+    EffectProcess process = shared;
+    if (process != null) {
       process.endOnceIdle();
     }
   }
@@ -87,7 +88,7 @@ final class EffectWorkers {
       String kind = in.text();
       switch (kind) {
         case "emit" -> {
-          run.progress().emit(JsonEncoder.EVENTS.encode(in.json()));
+          run.progress().emit(JsonEncoder.EVENTS.encode(in.jsonOrBytes()));
           attempt.send(attempt.frame("emitted"));
         }
         case "print" -> System.out.print(in.text());

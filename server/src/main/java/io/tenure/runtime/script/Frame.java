@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -18,6 +19,7 @@ import java.util.List;
  * length. A length has four bytes, the highest first. A worker's frame holds further frames, one
  * for each request.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer here wraps a whole array.
 final class Frame {
   /** Room for a turn's largest result, and for a large write before it. */
   private static final int MOST_BYTES_READ = 2 * Limits.RESULT_BYTES;
@@ -76,6 +78,19 @@ final class Frame {
     } catch (IllegalArgumentException e) {
       throw new Violation(Limits.shorten("a value cannot be kept as JSON: " + e.getMessage()));
     }
+  }
+
+  /** Whether the next field is not JSON, but a "b" and then bytes in base64. */
+  boolean hasBytes() {
+    return bytes.get(bytes.position() + Integer.BYTES) == 'b';
+  }
+
+  byte[] bytes() {
+    return Base64.getDecoder().decode(text().substring(1));
+  }
+
+  Object jsonOrBytes() {
+    return hasBytes() ? bytes() : json();
   }
 
   Frame nested() {

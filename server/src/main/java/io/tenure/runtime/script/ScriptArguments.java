@@ -17,8 +17,10 @@ final class ScriptArguments {
   private ScriptArguments() {}
 
   /** Adds two fields: how the JSON is to be read, and the JSON. */
-  static Frame.Builder addTo(Frame.Builder frame, Arguments arguments) {
-    if (arguments.report() != null) {
+  static Frame.Builder addTo(Frame.Builder frame, ScriptType.Method method, Arguments arguments) {
+    if (method.isHandler()) {
+      return frame.add("strict").add(ScriptWeb.requestIn(arguments.json()));
+    } else if (arguments.report() != null) {
       return frame.add("strict").add(jsonOf(arguments.report()));
     }
     ByteString json = ArgumentText.withoutByteOrderMark(arguments.json());

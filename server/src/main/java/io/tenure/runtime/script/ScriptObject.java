@@ -47,7 +47,10 @@ final class ScriptObject extends UserObject {
     try {
       beginRun(guarded, arguments);
       var start = new Frame.Builder("turn").add(type.name).add(method.name());
-      ScriptArguments.addTo(start, arguments).add(name()).add(instanceNumber).add(lastEvent());
+      ScriptArguments.addTo(start, method, arguments)
+          .add(name())
+          .add(instanceNumber)
+          .add(lastEvent());
       fields.addSmallCellsTo(start);
       var returned = new ScriptRun(this, method, arguments).runOn(worker, start);
       if (guarded.fault() == null) {

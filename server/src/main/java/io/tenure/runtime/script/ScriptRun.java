@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.CallFailed;
 import io.tenure.api.Rejected;
 import io.tenure.api.SqlException;
+import io.tenure.payload.BytesJson;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ForeignException;
 import io.tenure.runtime.Limits;
@@ -58,7 +59,7 @@ final class ScriptRun {
     }
     String ending = last.text();
     if (ending.equals("returned")) {
-      return new Outcome.Returned(limited(last.utf8(), "the result", Limits.RESULT_BYTES));
+      return new Outcome.Returned(resultIn(last));
     } else if (ending.equals("mismatch")) {
       throw ScriptArguments.mismatchIn(last, arguments);
     }
@@ -67,6 +68,14 @@ final class ScriptRun {
       fault.addSuppressed(failure);
     }
     throw failure;
+  }
+
+  private ByteString resultIn(Frame last) {
+    if (method.isHandler()) {
+      return ScriptWeb.resultIn(last);
+    }
+    ByteString json = last.hasBytes() ? BytesJson.of(last.bytes()) : last.utf8();
+    return limited(json, "the result", Limits.RESULT_BYTES);
   }
 
   /** Returns the worker's last frame, at the fields that say how the run has ended. */
@@ -132,8 +141,8 @@ final class ScriptRun {
           object.caller().ifPresent(it -> answer.add(it.subject()).addNullable(it.claims()));
       case "callingObject" -> object.callingObject().ifPresent(answer::add);
       case "callingSocket" -> object.callingSocket().ifPresent(answer::add);
-      case "emit" -> object.emit(in.json());
-      case "sendTo" -> object.sendTo(in.texts(), in.json());
+      case "emit" -> object.emit(in.jsonOrBytes());
+      case "sendTo" -> object.sendTo(in.texts(), in.jsonOrBytes());
       case "closeSocket" -> object.closeSocket(in.text(), new Rejected(in.text(), in.text()));
       case "deleteObject" -> object.deleteObject();
       case "setAlarm" -> object.setAlarm(in.text(), Instant.ofEpochMilli(in.number()));
@@ -143,6 +152,8 @@ final class ScriptRun {
       case "send" -> ScriptCalls.of(object).send(in);
       case "call" -> answer.addNullable(ScriptCalls.of(object).call(in));
       case "startEffect" -> answer.add(startEffect(in.text(), in.utf8()));
+      case "cancelEffect" -> answer.add(object.cancelEffect(in.text()));
+      case "randomId" -> answer.add(object.randomId());
       case "sql" -> ScriptSql.run(object.sql(), in, answer);
       case "migrate" -> ScriptSql.migrate(object.sql(), in);
       default -> object.fields().serve(name, in, answer);
@@ -153,6 +164,8 @@ final class ScriptRun {
     state.setConstructing(false);
     if (!method.isReadOnly()) {
       state.allowWrites();
+    } else if (method.isHandler()) {
+      state.noteGet();
     }
   }
 

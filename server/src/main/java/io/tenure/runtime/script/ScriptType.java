@@ -1,7 +1,9 @@
 package io.tenure.runtime.script;
 
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Environment;
+import io.tenure.runtime.Exposure;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TypeServices;
@@ -22,7 +24,14 @@ import tools.jackson.databind.JsonNode;
 /** One of the user's TypeScript classes, as its bundle's manifest describes it. */
 final class ScriptType implements TypeServices {
   private static final List<String> HOOKS =
-      List.of(PRESENCE_HOOK, ALARM_HOOK, CONNECT_HOOK, UNDELIVERED_HOOK, EFFECT_HOOK);
+      List.of(
+          PRESENCE_HOOK,
+          ALARM_HOOK,
+          CONNECT_HOOK,
+          UNDELIVERED_HOOK,
+          EFFECT_HOOK,
+          WebCalls.READ,
+          WebCalls.WRITE);
 
   /**
    * A method or a hook.
@@ -30,7 +39,11 @@ final class ScriptType implements TypeServices {
    * @param name as the class has it
    * @param title such as "counter.add"
    */
-  record Method(String name, String title, boolean isReadOnly, Failures failures) {}
+  record Method(String name, String title, boolean isReadOnly, Failures failures) {
+    boolean isHandler() {
+      return name.equals("onRequest");
+    }
+  }
 
   final String name;
   final Workers workers;
@@ -44,6 +57,7 @@ final class ScriptType implements TypeServices {
   private final Map<String, Method> methods = new HashMap<>();
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
+  private final Exposure exposure;
   private final boolean hasPlainFields;
 
   ScriptType(
@@ -66,9 +80,15 @@ final class ScriptType implements TypeServices {
     for (String hook : HOOKS) {
       String method = hook.substring(0, hook.indexOf('('));
       if (description.path("hooks").has(method)) {
-        add(hook, method, /* isReadOnly= */ false);
+        add(hook, method, /* isReadOnly= */ hook.equals(WebCalls.READ));
       }
     }
+    this.exposure =
+        new Exposure(
+            methodsMarked("isInternal", description),
+            methods.containsKey(WebCalls.WRITE),
+            description.path("publicPaths").valueStream().map(JsonNode::asString).toList(),
+            description.path("publicCreates").asBoolean(false));
   }
 
   private static Set<String> methodsMarked(String mark, JsonNode description) {
@@ -102,6 +122,11 @@ final class ScriptType implements TypeServices {
   @Override
   public Set<String> readOnlyMethods() {
     return readOnlyNames;
+  }
+
+  @Override
+  public Exposure exposure() {
+    return exposure;
   }
 
   @Override
@@ -149,7 +174,7 @@ final class ScriptType implements TypeServices {
     }
     try {
       var question = new Frame.Builder("check").add(name).add(method.name);
-      worker.send(ScriptArguments.addTo(question, arguments));
+      worker.send(ScriptArguments.addTo(question, method, arguments));
       Frame answer = worker.receive().nested();
       if (answer.text().equals("mismatch")) {
         throw ScriptArguments.mismatchIn(answer, arguments);

@@ -7,6 +7,7 @@ import io.tenure.torture.check.Verdict;
 import io.tenure.torture.cluster.Cluster;
 import io.tenure.torture.cluster.Layout;
 import io.tenure.torture.cluster.Node;
+import io.tenure.torture.cluster.Quillroom;
 import io.tenure.torture.cluster.Server;
 import io.tenure.torture.fault.Fault;
 import io.tenure.torture.fault.Nemesis;
@@ -36,7 +37,8 @@ record Run(
     List<Fault> faults,
     int objectsPerType,
     PlantedBug bug,
-    boolean isSecure) {
+    boolean isSecure,
+    Quillroom quillroom) {
   private static final Cluster.Tuning TUNING =
       new Cluster.Tuning(
           128 * 1024, Duration.ofSeconds(3), Duration.ofSeconds(40), Duration.ofSeconds(15));
@@ -48,14 +50,14 @@ record Run(
       List<Fault> faults,
       int objectsPerType,
       PlantedBug bug) {
-    this(seed, layout, threads, faults, objectsPerType, bug, /* isSecure= */ false);
+    this(seed, layout, threads, faults, objectsPerType, bug, /* isSecure= */ false, Quillroom.JAVA);
   }
 
   record Result(Verdict verdict, List<Fault> injected) {}
 
   /** The seed decides the faults, their victims and the load, but not how threads interleave. */
   String command() {
-    return "./tenure torture --seed %d --layout %s --threads %d --objects %d --faults %s%s%s"
+    return "./tenure torture --seed %d --layout %s --threads %d --objects %d --faults %s%s%s%s"
         .formatted(
             seed,
             layout,
@@ -63,6 +65,7 @@ record Run(
             objectsPerType,
             faults.stream().map(Fault::toString).collect(Collectors.joining(",")),
             isSecure ? " --secure" : "",
+            quillroom == Quillroom.TYPESCRIPT ? " --typescript" : "",
             bug == null ? "" : " --plant " + bug.name().toLowerCase(Locale.ROOT).replace('_', '-'));
   }
 
@@ -72,7 +75,7 @@ record Run(
     var random = new SplittableRandom(seed);
     List<Fault> injected;
     Server server = bug == null ? Server.AS_BUILT : Server.with(bug, folder);
-    try (var cluster = new Cluster(folder, layout, TUNING, server)) {
+    try (var cluster = new Cluster(folder, layout, TUNING, server, quillroom)) {
       cluster.giveThreads(threads);
       if (faults.contains(Fault.MOVE_SHARES)) {
         cluster.addFlags(List.of("--shards-per-store=2"));

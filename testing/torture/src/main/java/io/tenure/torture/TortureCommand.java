@@ -3,6 +3,7 @@ package io.tenure.torture;
 import io.tenure.testkit.PlantedBug;
 import io.tenure.torture.check.Verdict;
 import io.tenure.torture.cluster.Layout;
+import io.tenure.torture.cluster.Quillroom;
 import io.tenure.torture.fault.Fault;
 import io.tenure.torture.fault.Schedule;
 import io.tenure.torture.history.Entry;
@@ -73,6 +74,12 @@ final class TortureCommand implements Callable<Integer> {
   // journal entry treats the flag; journal/deployment.md records two runs.
   @Option(names = "--secure", description = "Run with security on; see docs/security.md.")
   boolean isSecure;
+
+  // Puts the Node workers through the faults too. Off because it needs Node and npm. Give it after
+  // a
+  // change to runtime.script or to tenure-objects. See journal/typescript.md.
+  @Option(names = "--typescript", description = "Run Quillroom's four types in TypeScript.")
+  boolean isTypeScript;
 
   // Shows that a check can fail. Off because the server is then wrong on purpose. Give it after
   // changing a check. The gain was not measured. See journal/checks-that-could-not-fail.md and
@@ -145,7 +152,8 @@ final class TortureCommand implements Callable<Integer> {
         schedule,
         objectsPerType,
         bug,
-        isSecure);
+        isSecure,
+        isTypeScript ? Quillroom.TYPESCRIPT : Quillroom.JAVA);
   }
 
   private static void summarize(PrintWriter console, Map<Fault, Integer> injected, Verdict total) {

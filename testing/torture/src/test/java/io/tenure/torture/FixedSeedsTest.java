@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.torture.check.Verdict;
 import io.tenure.torture.cluster.Layout;
+import io.tenure.torture.cluster.Quillroom;
 import io.tenure.torture.history.Answer;
 import io.tenure.torture.history.Entry;
 import io.tenure.torture.history.Entry.Call;
@@ -64,7 +65,9 @@ class FixedSeedsTest {
   @Test
   void twoRegionsLoseEachOther_everyEdgeIsServedInTime() throws IOException {
     Path folder = Path.of("target/torture/seed-5").toAbsolutePath();
-    var run = new Run(5, Layout.COMBINED, 1, List.of(PARTIAL), 1, null, /* isSecure= */ true);
+    var run =
+        new Run(
+            5, Layout.COMBINED, 1, List.of(PARTIAL), 1, null, /* isSecure= */ true, Quillroom.JAVA);
     System.out.println(run.command());
 
     Verdict verdict = run.execute(folder, System.out::println).verdict();

@@ -83,7 +83,17 @@ class TypeScriptObjectsTest {
                 assertThat(host.log())
                     .content()
                     .contains("[rogue/printer print] through the console", "straight to standard")
-                    .containsPattern("RangeError: a secret\\s+at Shelf.add \\(src/shelf.ts:\\d+"));
+                    .containsPattern("RangeError: a secret\n.* at Shelf.add \\(src/shelf.ts:\\d+"));
+  }
+
+  @Test
+  @Order(1)
+  void theApplicationIsDescribed_itHasBothLanguagesButNoInternalMethod() {
+    String document = edge.insist(Call.of("GET", "/v1/openapi.json")).body();
+
+    assertThat(document)
+        .contains("banker/{object}/pay", "questionnaire/{object}/echo", "/v1/http/vault/")
+        .doesNotContain("stamp");
   }
 
   @Test

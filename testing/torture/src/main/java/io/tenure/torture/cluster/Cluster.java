@@ -38,18 +38,21 @@ public final class Cluster implements AutoCloseable {
   private final Path homes;
   private final Path logs;
   private final Path shim;
+  private final String quillroom;
   private final Set<Node> lost = ConcurrentHashMap.newKeySet();
   private volatile Optional<Security> security = Optional.empty();
 
   public Cluster(Path folder, Layout layout, Tuning tuning) throws IOException {
-    this(folder, layout, tuning, Server.AS_BUILT);
+    this(folder, layout, tuning, Server.AS_BUILT, Quillroom.JAVA);
   }
 
   /** Lays the nodes out under {@code nodes}, with their output under {@code logs}. */
-  public Cluster(Path folder, Layout layout, Tuning tuning, Server server) throws IOException {
+  public Cluster(Path folder, Layout layout, Tuning tuning, Server server, Quillroom language)
+      throws IOException {
     this.server = server;
     homes = Folders.emptied(folder.resolve("nodes")).toRealPath();
     logs = Files.createDirectories(folder.resolve("logs"));
+    quillroom = language.prepare(logs);
     shim = Shim.compile(homes);
     for (String region : REGIONS) {
       List<List<Role>> processes = layout.processes();
@@ -74,6 +77,11 @@ public final class Cluster implements AutoCloseable {
       }
     }
     addFlags(List.of("--accept-deploys=" + deployKey() + ".pub"));
+  }
+
+  /** The path of Quillroom's code, in the repository. */
+  public String quillroom() {
+    return quillroom;
   }
 
   public Path deployKey() {
@@ -103,7 +111,7 @@ public final class Cluster implements AutoCloseable {
   private List<String> sharedFlags(Tuning tuning) {
     return List.of(
         "--seeds=" + with(Role.COORDINATOR).stream().map(Node::advertised).collect(joining(",")),
-        "--app=examples/quillroom/target/quillroom.jar",
+        "--app=" + quillroom,
         "--app=examples/mill/target/mill.jar",
         "--initial-stores=" + with(Role.STORE).size(),
         "--partitions=3",

@@ -62,7 +62,7 @@ final class Deploys {
     boolean isDone =
         edge.operate(
             "deploy",
-            "examples/quillroom/target/quillroom.jar",
+            cluster.quillroom(),
             "examples/mill/target/mill.jar",
             jar.toString(),
             "--key=" + cluster.deployKey(),

@@ -1,0 +1,39 @@
+// Carries the request and the response of an object's HTTP handler.
+
+import { Violation } from "../errors.js";
+import { Mismatch } from "./arguments.js";
+import type { Field } from "./frames.js";
+
+interface SentRequest {
+  method: string;
+  path: string;
+  query: string;
+  headers: [string, string][];
+  body: string;
+}
+
+/**
+ * The host has decided by the path as it was sent whether a request needs a token. A `URL` would
+ * make another path of these, which might be a private one.
+ */
+const CHANGED_BY_A_URL = /\/(\.|%2e){1,2}(\/|$)|[\\#\p{Cc} ]/iu;
+
+export function requestIn(json: string): Request {
+  const { method, path, query, headers, body } = JSON.parse(json) as SentRequest;
+  if (CHANGED_BY_A_URL.test(path)) {
+    throw new Mismatch("a path may have no segment '.' or '..', and no backslash");
+  }
+  return new Request(`http://object${path}${query && "?"}${query}`, {
+    method,
+    headers,
+    body: body === "" || method === "GET" ? null : Buffer.from(body, "base64"),
+  });
+}
+
+export async function fieldsOfResponse(response: unknown): Promise<Field[]> {
+  if (!(response instanceof Response)) {
+    throw new Violation("onRequest must return a Response");
+  }
+  const body = Buffer.from(await response.arrayBuffer());
+  return [response.status, [...response.headers].flat(), body.toString("base64")];
+}
