@@ -99,7 +99,7 @@ export class StoredCell<T> implements Cell<T> {
   }
 
   get(): T {
-    return fromStored(turnOf(this.#owner).readCell(this.#field) || this.#initial) as T;
+    return fromStored(turnOf(this.#owner).read(this.#field) || this.#initial) as T;
   }
 
   set(value: T): void {
@@ -214,11 +214,15 @@ export class StoredLog<E> implements DurableLog<E> {
   }
 
   append(entry: E): number {
-    return Number(this.#ask("log.append", entryText(entry, "a log's entry"))[0]);
+    return turnOf(this.#owner).appendToLog(
+      this.#field,
+      this.#keep,
+      entryText(entry, "a log's entry"),
+    );
   }
 
   size(): number {
-    return Number(this.#ask("log.size")[0]);
+    return Number(turnOf(this.#owner).read(this.#field));
   }
 
   get(index: number): E | undefined {

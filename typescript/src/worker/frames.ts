@@ -50,6 +50,11 @@ export class Outbox {
     this.#end = end;
   }
 
+  /** Drops the requests that were added since it had this size. */
+  cutTo(size: number): void {
+    this.#end = size;
+  }
+
   send(): void {
     const end = this.#end;
     this.#bytes.writeUInt32BE(end - LENGTH_BYTES, 0);

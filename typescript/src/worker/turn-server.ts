@@ -4,6 +4,7 @@
 import { Violation } from "../errors.js";
 import { toSentOrBytes } from "../values/encode.js";
 import { argumentOfHook, argumentsOf } from "./arguments.js";
+import { runBatch } from "./batch.js";
 import { endingFor, traceOf } from "./failures.js";
 import { type Field, fromHost, toHost } from "./frames.js";
 import { isBloated } from "./guard.js";
@@ -50,14 +51,18 @@ export function printInTurn(text: string): boolean {
 
 function startNext(): void {
   let request = fromHost.receive();
-  while (request[0] !== "turn") {
+  while (request[0] !== "turn" && request[0] !== "batch") {
     if (request[0] === "check") {
       toHost.add(check(request));
       toHost.send();
     }
     request = fromHost.receive();
   }
-  start(request);
+  if (request[0] === "turn") {
+    start(request);
+  } else {
+    runBatch(request, startNext);
+  }
 }
 
 function check([, type, method, reading, json]: string[]): Field[] {
@@ -70,14 +75,10 @@ function check([, type, method, reading, json]: string[]): Field[] {
 }
 
 function start(request: string[]): void {
-  const [, type = "", method = "", reading = "", json = "", name = "", number = "", lastEvent] =
-    request;
-  const cells = new Map<string, string>();
-  for (let at = 8; at < request.length; at += 2) {
-    cells.set(request[at]!, request[at + 1]!);
-  }
+  const [, type = "", method = "", reading = "", json = "", name = "", number = ""] = request;
+  const inputs = request.slice(8);
   const kept = instances.find(type, name, number);
-  const turn = new Turn(kept?.owner ?? { name }, Number(lastEvent), cells);
+  const turn = new Turn(kept?.owner ?? { name }, inputs);
   const run: Run = { turn, type, method, result: ["null"] };
   running = run;
   leftovers.watchForLeftovers(true);
@@ -178,8 +179,11 @@ function cancelTimers({ turn, type, method }: Run): void {
 
 /** An error that nothing has caught fails its own turn, and no other. */
 function strayError(error: unknown): void {
-  if (running && turns.getStore() === running.turn) {
+  const turn = turns.getStore();
+  if (running && turn === running.turn) {
     fail(running, error);
+  } else if (turn?.isInBatch) {
+    turn.fail(error);
   } else {
     console.error(`Code that belongs to no running turn threw ${traceOf(error)}`);
   }

@@ -34,12 +34,31 @@ export class Turn {
   #isOwnerOffered = false;
   #requests = 0;
 
-  /** @param cells the texts of the cells that are known, and "" for one that was never set */
+  lastEvent: number;
+
+  /** The sizes of logs and the values of cells, as far as they are known. "" is a cell never set. */
+  readonly #texts = new Map<string, string>();
+
+  /** @param inputs the number of the last event, and then pairs of a field and its text */
   constructor(
     readonly owner: Owner,
-    public lastEvent: number,
-    private readonly cells: Map<string, string>,
-  ) {}
+    private readonly inputs: readonly string[],
+    readonly isInBatch = false,
+  ) {
+    this.lastEvent = Number(inputs[0]);
+    for (let at = 1; at < inputs.length; at += 2) {
+      this.#texts.set(inputs[at]!, inputs[at + 1]!);
+    }
+  }
+
+  /** The inputs of the object's next turn, if this one is saved. */
+  nextInputs(): string[] {
+    const next = [String(this.lastEvent)];
+    for (let at = 1; at < this.inputs.length; at += 2) {
+      next.push(this.inputs[at]!, this.#texts.get(this.inputs[at]!) ?? "");
+    }
+    return next;
+  }
 
   /** Also says whether the constructor has needed the host. */
   construct<T>(objectClass: new () => T): [instance: T, hasUsedHost: boolean] {
@@ -103,6 +122,11 @@ export class Turn {
   }
 
   #exchange(request: Field[]): string[] {
+    if (this.isInBatch) {
+      throw this.fail(
+        new Error("this run needs the host, and will be repeated in the call's turn"),
+      );
+    }
     toHost.add(request);
     try {
       toHost.send();
@@ -115,19 +139,28 @@ export class Turn {
     }
   }
 
-  readCell(field: string): string {
-    const text = this.cells.get(field) ?? this.ask("cell.get", field)[0]!;
-    this.cells.set(field, text);
+  /** A cell's value, or a log's size. */
+  read(field: string): string {
+    const text = this.#texts.get(field) ?? this.ask("read", field)[0]!;
+    this.#texts.set(field, text);
     return text;
   }
 
   writeCell(field: string, text: string): void {
     this.tell("cell.set", field, text);
-    this.cells.set(field, text);
+    this.#texts.set(field, text);
+  }
+
+  /** Returns the entry's index. */
+  appendToLog(field: string, keep: number, text: string): number {
+    const index = Number(this.read(field));
+    this.tell("log.append", field, keep, text);
+    this.#texts.set(field, String(index + 1));
+    return index;
   }
 
   deleteObject(): void {
-    this.cells.clear();
+    this.#texts.clear();
     this.tell("deleteObject");
   }
 

@@ -77,6 +77,18 @@ public interface ObjectType {
   /** Of "type/name". Runs none of the user's code: the object is constructed in its first turn. */
   Instance newInstance(String object);
 
+  /** Whether it has any use for {@link #forecast}. */
+  default boolean makesForecasts() {
+    return false;
+  }
+
+  /**
+   * The loop asks this as a call joins its object's queue. It may return null, and runs no code.
+   */
+  default Forecast forecast(Forecast.WaitingCall call) {
+    return null;
+  }
+
   /** One object in memory. */
   interface Instance {
     /** Runs the user's code, and lets nothing that it throws escape. */

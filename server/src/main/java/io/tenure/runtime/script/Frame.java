@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.values.JsonTexts;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -72,12 +73,15 @@ final class Frame {
     return texts;
   }
 
+  /** The worker's encoder writes only valid and compact JSON. */
   Json json() {
-    try {
-      return Json.parse(text());
-    } catch (IllegalArgumentException e) {
-      throw new Violation(Limits.shorten("a value cannot be kept as JSON: " + e.getMessage()));
-    }
+    String text = text();
+    return text.equals("null") ? null : JsonTexts.trusted(text);
+  }
+
+  /** The fields that have yet to be read, for another reader. */
+  Frame rest() {
+    return new Frame(bytes.duplicate());
   }
 
   /** Whether the next field is not JSON, but a "b" and then bytes in base64. */
@@ -124,6 +128,12 @@ final class Frame {
 
     Builder add(ByteString utf8) {
       utf8.copyTo(beginField(utf8.size()));
+      return this;
+    }
+
+    Builder add(List<String> texts) {
+      add(texts.size());
+      texts.forEach(this::add);
       return this;
     }
 

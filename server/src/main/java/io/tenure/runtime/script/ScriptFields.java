@@ -7,6 +7,7 @@ import io.tenure.api.Json;
 import io.tenure.api.Range;
 import io.tenure.runtime.fields.Fields;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,8 @@ final class ScriptFields {
   /** Only the script knows a cell's initial value. This stands for it, and no script writes it. */
   private static final Json UNSET = Json.parse("{\"$\":\"unset\"}");
 
-  private static final int MOST_SENT_CELLS = 8;
-  private static final int MOST_SENT_CELL_CHARS = 1_024;
+  private static final int MOST_INPUT_FIELDS = 6;
+  private static final int MOST_INPUT_CHARS = 256;
 
   /** A script may name its fields anew whenever it is constructed. */
   private static final int MOST_KEPT = 1_024;
@@ -28,8 +29,8 @@ final class ScriptFields {
   /** By their kind's letter and their name, as requests give them. */
   private final Map<String, Object> known = HashMap.newHashMap(1);
 
-  /** Small cells that the script has read. They go with each turn, which saves it a round trip. */
-  private final List<String> sentCells = new ArrayList<>(0);
+  /** The fields among the {@link #inputs}, each followed by the text that it was last seen with. */
+  private final List<String> inputFields = new ArrayList<>(0);
 
   ScriptFields(ScriptObject object, Fields maker) {
     this.object = object;
@@ -39,24 +40,48 @@ final class ScriptFields {
   /** A field remembers things about its stored value, which a failed run may have made untrue. */
   void forget() {
     known.clear();
-    sentCells.clear();
+    inputFields.clear();
   }
 
-  void addSmallCellsTo(Frame.Builder start) {
-    for (int i = sentCells.size() - 1; i >= 0; i--) {
-      String text = textIn(sentCells.get(i));
-      start.add(sentCells.get(i)).add(text);
-      if (text.length() > MOST_SENT_CELL_CHARS) {
-        sentCells.remove(i);
+  /**
+   * What a run gets without asking: the number of the last event, and pairs of a field and a text.
+   * Those are the small cells that the script has read before, and the sizes of its logs.
+   */
+  List<String> inputs() {
+    for (int i = 0; i < inputFields.size(); i += 2) {
+      inputFields.set(i + 1, textIn(inputFields.get(i)));
+    }
+    return inputsAsLeft();
+  }
+
+  /** The same without reading any state, and so only a guess. */
+  List<String> inputsAsLeft() {
+    for (int i = inputFields.size() - 2; i >= 0; i -= 2) {
+      if (inputFields.get(i + 1).length() > MOST_INPUT_CHARS) {
+        inputFields.subList(i, i + 2).clear();
       }
     }
+    List<String> inputs = new ArrayList<>(1 + inputFields.size());
+    inputs.add(Long.toString(object.lastEvent()));
+    inputs.addAll(inputFields);
+    return inputs;
+  }
+
+  /** Whether the running turn's state is as these inputs say. */
+  boolean hasInputs(List<String> inputs) {
+    for (int i = 1; i < inputs.size(); i += 2) {
+      if (!read(inputs.get(i)).equals(inputs.get(i + 1))) {
+        return false;
+      }
+    }
+    return Long.parseLong(inputs.getFirst()) == object.lastEvent();
   }
 
   void serve(String request, Frame in, Frame.Builder answer) {
     String field = in.text();
     switch (request) {
-      case "cell.get" -> answer.add(read(field));
-      case "cell.set" -> cell(field).set(in.json());
+      case "read" -> answer.add(read(field));
+      case "cell.set" -> write(field, in.json());
       case "map.get" -> answer.addNullable(map(field).get(in.text()));
       case "map.has" -> answer.add(map(field).containsKey(in.text()));
       case "map.set" -> map(field).put(in.text(), in.json());
@@ -66,27 +91,47 @@ final class ScriptFields {
       case "map.getAll" -> addEntries(map(field).getAll(in.texts()), answer);
       case "map.first" -> addEntries(narrowed(map(field), in).first(in.count()), answer);
       case "map.last" -> addEntries(narrowed(map(field), in).last(in.count()), answer);
-      case "log.append" -> answer.add(log(field, in).append(in.json()));
-      case "log.size" -> answer.add(log(field, in).size());
+      case "log.append" -> append(field, log(field, in.number()), in.json());
       case "log.range" ->
-          log(field, in).range(in.number(), in.number()).forEach(answer::addNullable);
-      case "log.last" -> log(field, in).last(in.count()).forEach(answer::addNullable);
+          log(field, in.number()).range(in.number(), in.number()).forEach(answer::addNullable);
+      case "log.last" -> log(field, in.number()).last(in.count()).forEach(answer::addNullable);
       default -> throw new IllegalArgumentException("unknown request " + request);
     }
   }
 
   private String read(String field) {
     String text = textIn(field);
-    if (text.length() <= MOST_SENT_CELL_CHARS
-        && sentCells.size() < MOST_SENT_CELLS
-        && !sentCells.contains(field)) {
-      sentCells.add(field);
+    if (!noteText(field, text) && inputFields.size() < 2 * MOST_INPUT_FIELDS) {
+      Collections.addAll(inputFields, field, text);
     }
     return text;
   }
 
-  /** Empty if the cell has never been set. */
+  private void write(String field, Json value) {
+    cell(field).set(value);
+    var _ = noteText(field, String.valueOf(value));
+  }
+
+  private void append(String field, DurableLog<Json> log, Json entry) {
+    var _ = noteText(field, Long.toString(log.append(entry) + 1));
+  }
+
+  /** Returns false if the field is not among the inputs. */
+  private boolean noteText(String field, String text) {
+    for (int i = 0; i < inputFields.size(); i += 2) {
+      if (inputFields.get(i).equals(field)) {
+        inputFields.set(i + 1, text);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A log's size, or a cell's value. That is empty if the cell has never been set. */
   private String textIn(String field) {
+    if (field.startsWith("l")) {
+      return Long.toString(log(field, Long.MAX_VALUE).size());
+    }
     String text = String.valueOf(cell(field).get());
     return text.equals(UNSET.toString()) ? "" : text;
   }
@@ -108,8 +153,7 @@ final class ScriptFields {
   }
 
   @SuppressWarnings("unchecked")
-  private DurableLog<Json> log(String field, Frame in) {
-    long kept = in.number();
+  private DurableLog<Json> log(String field, long kept) {
     String key = kept + field;
     Object log = known.get(key);
     return (DurableLog<Json>)

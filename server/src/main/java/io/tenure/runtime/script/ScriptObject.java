@@ -8,6 +8,7 @@ import io.tenure.runtime.UserObject;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.fields.GuardedState;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -26,6 +27,9 @@ final class ScriptObject extends UserObject {
   /** A worker uses the instance that it has only if that has this number. */
   private long instanceNumber;
 
+  /** What the next turn will probably get. Null unless the last run has returned. */
+  private List<String> lastInputs;
+
   ScriptObject(ScriptType type, String object) {
     super(type, object);
     this.type = type;
@@ -34,42 +38,66 @@ final class ScriptObject extends UserObject {
 
   @Override
   public Outcome run(String methodName, Arguments arguments, TurnState turnState) {
-    ScriptType.Method method = type.method(methodName);
-    Worker worker = type.workers.take(method.title(), type.mayHavePlainFields() ? keeper : null);
-    if (worker == null) {
-      return unavailable(method.title() + " did not run: no Node process is free");
-    } else if (!worker.equals(keeper)) {
-      instanceNumber = INSTANCE_NUMBERS.incrementAndGet();
-    }
-    keeper = null;
+    return run(type.method(methodName), arguments, turnState, null);
+  }
+
+  /** The forecast may be null. */
+  Outcome run(
+      ScriptType.Method method, Arguments arguments, TurnState turnState, ScriptForecast forecast) {
     var guarded = new GuardedState(turnState);
     Throwable thrown = null;
+    lastInputs = null;
     try {
       beginRun(guarded, arguments);
-      var start = new Frame.Builder("turn").add(type.name).add(method.name());
-      ScriptArguments.addTo(start, method, arguments)
-          .add(name())
-          .add(instanceNumber)
-          .add(lastEvent());
-      fields.addSmallCellsTo(start);
-      var returned = new ScriptRun(this, method, arguments).runOn(worker, start);
-      if (guarded.fault() == null) {
+      var run = new ScriptRun(this, method, arguments);
+      Frame requests = forecast == null ? null : forecast.requestsFor(fields);
+      Outcome outcome =
+          requests == null ? runOnWorker(run, method, arguments) : run.replay(requests);
+      if (!(outcome instanceof Outcome.Returned)) {
+        return outcome;
+      } else if (guarded.fault() == null) {
         saveSql();
-        keeper = worker;
-        return returned;
+        lastInputs = fields.inputsAsLeft();
+        return outcome;
       }
-    } catch (IOException _) {
-      return outcomeOfDeath(worker, method);
     } catch (Throwable e) {
       thrown = e;
     } finally {
-      type.workers.giveBack(method.title(), worker);
-      if (keeper == null) {
+      if (lastInputs == null) {
+        keeper = null;
         fields.forget();
       }
       endRun();
     }
     return failedRun(method.failures(), arguments, guarded, thrown);
+  }
+
+  private Outcome runOnWorker(ScriptRun run, ScriptType.Method method, Arguments arguments) {
+    var start = new Frame.Builder("turn").add(type.name).add(method.name());
+    ScriptArguments.addTo(start, method, arguments).add(name());
+    List<String> inputs = fields.inputs();
+    Worker worker = type.workers.take(method.title(), type.mayHavePlainFields() ? keeper : null);
+    if (worker == null) {
+      return unavailable(method.title() + " did not run: no Node process is free");
+    } else if (!worker.equals(keeper)) {
+      instanceNumber = INSTANCE_NUMBERS.incrementAndGet();
+      keeper = worker;
+    }
+    try {
+      return run.runOn(worker, start.add(instanceNumber).add(inputs));
+    } catch (IOException _) {
+      return outcomeOfDeath(worker, method);
+    } finally {
+      type.workers.giveBack(method.title(), worker);
+    }
+  }
+
+  boolean isOf(ScriptType other) {
+    return type.equals(other);
+  }
+
+  List<String> lastInputs() {
+    return lastInputs;
   }
 
   private Outcome outcomeOfDeath(Worker worker, ScriptType.Method method) {

@@ -36,6 +36,8 @@ final class ScriptRun {
   /** What has been thrown at the script, and may be caught. The script names each by its index. */
   private final List<RuntimeException> catchable = new ArrayList<>(0);
 
+  private Frame.Builder nextAnswer;
+
   ScriptRun(ScriptObject object, ScriptType.Method method, Arguments arguments) {
     this.object = object;
     this.method = method;
@@ -70,6 +72,14 @@ final class ScriptRun {
     throw failure;
   }
 
+  /** The same for a run that has returned in a batch, and so has only requests without answers. */
+  Outcome.Returned replay(Frame requests) {
+    Frame end = serveAll(requests);
+    var _ = end.flag();
+    var _ = end.text();
+    return new Outcome.Returned(resultIn(end));
+  }
+
   private ByteString resultIn(Frame last) {
     if (method.isHandler()) {
       return ScriptWeb.resultIn(last);
@@ -82,18 +92,26 @@ final class ScriptRun {
   private Frame exchange(Worker worker, Frame.Builder start) throws IOException {
     worker.send(start);
     while (true) {
-      Frame in = worker.receive();
-      Frame.Builder answer = null;
-      while (in.hasMore()) {
-        Frame request = in.nested();
-        String name = request.text();
-        if (name.equals("end")) {
-          return request;
-        }
-        answer = answer(name, request, answer != null ? answer : new Frame.Builder("ok"));
+      Frame end = serveAll(worker.receive());
+      if (end != null) {
+        return end;
       }
-      worker.send(state.fault() == null ? answer : new Frame.Builder("over"));
+      worker.send(state.fault() == null ? nextAnswer : new Frame.Builder("over"));
     }
+  }
+
+  /** Returns the fields of the run's end, or null if the worker waits for an answer. */
+  private Frame serveAll(Frame requests) {
+    nextAnswer = new Frame.Builder("ok");
+    while (requests.hasMore()) {
+      Frame request = requests.nested();
+      String name = request.text();
+      if (name.equals("end")) {
+        return request;
+      }
+      nextAnswer = answer(name, request, nextAnswer);
+    }
+    return null;
   }
 
   private Frame.Builder answer(String name, Frame request, Frame.Builder ok) {

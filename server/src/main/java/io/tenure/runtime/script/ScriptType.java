@@ -5,6 +5,7 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.Exposure;
 import io.tenure.runtime.Failures;
+import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TypeServices;
 import io.tenure.runtime.binding.ArgumentMismatch;
@@ -39,7 +40,8 @@ final class ScriptType implements TypeServices {
    * @param name as the class has it
    * @param title such as "counter.add"
    */
-  record Method(String name, String title, boolean isReadOnly, Failures failures) {
+  record Method(
+      String name, String title, boolean isReadOnly, Failures failures, Batching batching) {
     boolean isHandler() {
       return name.equals("onRequest");
     }
@@ -103,7 +105,10 @@ final class ScriptType implements TypeServices {
 
   private void add(String key, String method, boolean isReadOnly) {
     String title = name + "." + method;
-    methods.put(key, new Method(method, title, isReadOnly, new Failures(title, System::nanoTime)));
+    methods.put(
+        key,
+        new Method(
+            method, title, isReadOnly, new Failures(title, System::nanoTime), new Batching()));
   }
 
   Method method(String key) {
@@ -187,6 +192,18 @@ final class ScriptType implements TypeServices {
       workers.giveBack(method.title, worker);
     }
     return Optional.empty();
+  }
+
+  @Override
+  public boolean makesForecasts() {
+    return !hasPlainFields;
+  }
+
+  @Override
+  public Forecast forecast(Forecast.WaitingCall call) {
+    return methodNames.contains(call.method())
+        ? ScriptForecast.of(this, method(call.method()), call)
+        : null;
   }
 
   @Override

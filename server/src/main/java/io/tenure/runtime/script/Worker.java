@@ -12,6 +12,8 @@ final class Worker implements TurnThread.Deputy {
   static final int LOWEST_PRIORITY = 19;
 
   private static final long NOT_ASKED = -1;
+  private static final Duration SLOW_CPU = Duration.ofMillis(80);
+  private static final Duration SLOW_TIME = Duration.ofMillis(600);
 
   /** A process that a signal has ended has the status 128 plus that signal's number. */
   private static final int TRAPPED = 128 + 5;
@@ -32,6 +34,8 @@ final class Worker implements TurnThread.Deputy {
 
   private volatile long cpuAtFirstAskNanos = NOT_ASKED;
   private volatile long cpuNanos;
+  private volatile long firstAskedNanos;
+  private volatile boolean stopsIfSlow;
   private volatile boolean isSpent;
   private volatile int core = SharedCore.ANY;
 
@@ -56,10 +60,16 @@ final class Worker implements TurnThread.Deputy {
   /** From now on it runs this thread's turn, whose limits apply to it. */
   void beginTurn() {
     cpuAtFirstAskNanos = NOT_ASKED;
+    stopsIfSlow = false;
     moveTo(SharedCore.stayHere());
     if (Thread.currentThread() instanceof TurnThread thread) {
       thread.setDeputy(this);
     }
+  }
+
+  /** For a batch, in which a slow call must neither hold up the others nor get them blamed. */
+  void stopIfSlow() {
+    stopsIfSlow = true;
   }
 
   void endTurn() {
@@ -96,8 +106,13 @@ final class Worker implements TurnThread.Deputy {
     long totalNanos = totalCpuNanos();
     long firstNanos = cpuAtFirstAskNanos;
     if (firstNanos == NOT_ASKED) {
+      firstAskedNanos = System.nanoTime();
       cpuAtFirstAskNanos = totalNanos;
       return 0;
+    } else if (stopsIfSlow
+        && (totalNanos - firstNanos > SLOW_CPU.toNanos()
+            || System.nanoTime() - firstAskedNanos > SLOW_TIME.toNanos())) {
+      stop();
     }
     // The watchdog asks twice only about a slow turn, which should have any core that is free.
     moveTo(SharedCore.ANY);

@@ -6,14 +6,14 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 
 /** Values that are JSON themselves, and so are stored as their text. */
-final class JsonTexts {
+public final class JsonTexts {
   /** It checks nothing, and so is not for an object's author. */
   private static final MethodHandle NEW_JSON = jsonConstructor();
 
   private JsonTexts() {}
 
   /** Wraps text that is known to be valid, compact JSON, without parsing it. */
-  static Json trusted(String text) {
+  public static Json trusted(String text) {
     try {
       return (Json) NEW_JSON.invokeExact(text);
     } catch (Error e) {

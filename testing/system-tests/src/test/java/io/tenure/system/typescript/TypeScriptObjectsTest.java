@@ -15,12 +15,15 @@ import io.tenure.testkit.Patience;
 import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import io.tenure.testkit.Signals;
+import io.tenure.testkit.Socket;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The objects of typescript/test/zoo run beside a Java one. All of them live on one host. */
@@ -110,6 +114,47 @@ class TypeScriptObjectsTest {
 
     assertThat(served).isGreaterThan(10);
     endless.forEach(reply -> assertThat(reply.join().body()).contains("ran for more than 5000 ms"));
+  }
+
+  @Test
+  @Order(2)
+  void callsWaitTogether_theyRunInBatchesAndGiveWhatTheyWouldAlone() {
+    List<String> kinds = new ArrayList<>(Collections.nCopies(400, "plain"));
+    for (int i = 20; i < 360; i += 60) {
+      kinds.set(i, "asks");
+      kinds.set(i + 20, "rejects");
+      kinds.set(i + 40, "forgetsAwait");
+    }
+    kinds.set(kinds.size() - 1, "loops");
+    int count = 0;
+    int batched = 0;
+    try (Socket socket = edge.open(new Name("tally", "busy"))) {
+      for (int first = 0; first < kinds.size(); first += 25) {
+        for (int id = first; id < first + 25; id++) {
+          // Each burst repeats one key. That call is answered without a turn, after its batch.
+          int key = id % 25 == 10 ? id - 1 : id;
+          socket.call(id, "step", "{\"kind\": \"%s\"}".formatted(kinds.get(key)), "key-" + key);
+        }
+        Map<Integer, JsonNode> answers = new TreeMap<>();
+        Stream.generate(socket::nextAnswer)
+            .limit(25)
+            .forEach(it -> answers.put(it.get("id").intValue(), it));
+        for (JsonNode answer : answers.values()) {
+          int id = answer.get("id").intValue();
+          boolean isRepeat = id % 25 == 10;
+          if (isRepeat || List.of("plain", "asks").contains(kinds.get(id))) {
+            count += isRepeat ? 0 : 1;
+            assertThat(answer.at("/value/counts"))
+                .as("%s", answer)
+                .hasToString("[%1$d,%1$d,%1$d]", count);
+          } else {
+            assertThat(answer.has("error")).as("%s", answer).isTrue();
+          }
+          batched += answer.at("/value/isBatched").asBoolean(false) ? 1 : 0;
+        }
+      }
+    }
+    assertThat(batched).isPositive();
   }
 
   @Test

@@ -1,0 +1,79 @@
+// Runs many calls before their turns, which saves each of them a trip between the processes. The host
+// takes such a run over only if the turn has the inputs that the run had. See Java's ScriptForecast.
+
+import { toSentOrBytes } from "../values/encode.js";
+import { argumentsOf } from "./arguments.js";
+import { toHost } from "./frames.js";
+import { isBloated } from "./guard.js";
+import * as leftovers from "./leftovers.js";
+import { types } from "./registry.js";
+import { Turn, turns } from "./turn.js";
+
+/** The host's loop waits for the batch, so calls beyond these limits are left to their turns. */
+const MOST_MILLIS = 5;
+const MOST_ANSWER_BYTES = 128 * 1024;
+
+const FIELDS_BEFORE_INPUTS = 6;
+
+export function runBatch(request: string[], then: () => void): void {
+  const endMillis = performance.now() + MOST_MILLIS;
+  const runs = new Map<number, Turn>();
+  let last: Turn | undefined;
+  leftovers.watchForLeftovers(true);
+  for (let at = 1, index = 0; at < request.length; index++) {
+    const start = at;
+    at += FIELDS_BEFORE_INPUTS + Number(request[at + FIELDS_BEFORE_INPUTS - 1]);
+    // A call that comes without inputs follows the one before it, in the same object.
+    const follows = at === start + FIELDS_BEFORE_INPUTS;
+    if (follows && last!.failure) {
+      continue;
+    }
+    const inputs = follows ? last!.nextInputs() : request.slice(start + FIELDS_BEFORE_INPUTS, at);
+    last = runCall(index, request.slice(start, start + FIELDS_BEFORE_INPUTS), inputs);
+    runs.set(index, last);
+    if (toHost.size > MOST_ANSWER_BYTES || performance.now() > endMillis) {
+      break;
+    }
+  }
+  const hasLeftTimer = leftovers.cancelTimers();
+  leftovers.watchForLeftovers(false);
+  setImmediate(() => {
+    finish(runs, hasLeftTimer);
+    then();
+  });
+  leftovers.watchForLeftovers(true);
+}
+
+function runCall(index: number, call: string[], inputs: string[]): Turn {
+  const [type = "", method = "", reading = "", json = "", name = ""] = call;
+  const turn = new Turn({ name }, inputs, /* isInBatch= */ true);
+  const sizeBefore = toHost.size;
+  try {
+    toHost.add(["ran", index, inputs]);
+    turns.run(turn, () => {
+      const args = argumentsOf(types.method(type, method)!.arguments, reading, json);
+      const [instance] = turn.construct(types.named(type)!.objectClass);
+      turn.tell("method");
+      const result = (instance as Record<string, (args: unknown) => unknown>)[method]!(args);
+      // A promise cannot be sent, so this also gives up a method that awaits.
+      toHost.add(["end", false, "returned", toSentOrBytes(result ?? null, "the result")]);
+    });
+  } catch (error) {
+    turn.fail(error);
+  }
+  turn.isOpen = false;
+  if (turn.failure) {
+    toHost.cutTo(sizeBefore);
+  }
+  return turn;
+}
+
+/** By now the promises that the runs have left are settled, and may have failed those runs. */
+function finish(runs: Map<number, Turn>, hasLeftTimer: boolean): void {
+  leftovers.watchForLeftovers(false);
+  const isVoid = leftovers.cancelTimers() || hasLeftTimer;
+  const givenUp: string[] = [];
+  runs.forEach((turn, index) => (turn.failure || isVoid) && givenUp.push(String(index)));
+  toHost.add([leftovers.hasLeftSomethingOpen() || isBloated(), givenUp]);
+  toHost.send();
+}
