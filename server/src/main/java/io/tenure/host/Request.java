@@ -13,6 +13,7 @@ import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Forecast;
 import io.tenure.runtime.ObjectType;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
@@ -46,6 +47,9 @@ public final class Request {
 
   /** Null unless a client has written its key in quotes or in capitals. */
   public final UsualSpelling usualSpelling;
+
+  /** Null unless its type has made one, and once its turn has first run. */
+  public Forecast forecast;
 
   private final Replier replier;
   private final Deadline deadline;

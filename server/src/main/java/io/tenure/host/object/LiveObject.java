@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.state.StateCache;
+import io.tenure.runtime.Forecast;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
@@ -146,11 +147,20 @@ public final class LiveObject {
       instance = type.newInstance(request.call.getObject());
     }
     ObjectType.Instance target = instance;
+    Forecast forecast = request.forecast;
+    request.forecast = null;
     return () -> {
       try (var _ = ObjectLog.enter(request.call.getObject(), request.call.getMethod())) {
-        return target.run(request.call.getMethod(), request.work.arguments(request), turn);
+        return forecast != null && forecast.suits(target)
+            ? forecast.run(target, turn)
+            : target.run(request.call.getMethod(), request.work.arguments(request), turn);
       }
     };
+  }
+
+  /** Null unless a turn has made one, and it has not been discarded since. */
+  ObjectType.Instance instance() {
+    return instance;
   }
 
   /** Its plain fields may hold something that was rolled back. */

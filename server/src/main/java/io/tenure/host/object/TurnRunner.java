@@ -13,6 +13,7 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
@@ -68,6 +69,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   SavedState savedState;
 
   private EventRateLimiter eventRate;
+
+  /** That of the call which came last, or null. */
+  private Forecast latestForecast;
+
   private Phase phase = Phase.READY;
 
   /** Null unless the running code may wait for the loop. */
@@ -132,6 +137,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     waiting.add(request, nowNanos);
     if (live != null) {
       lookUpKeyIfNeeded(request);
+    }
+    if (isRecovered && activation.type().makesForecasts()) {
+      latestForecast = Forecasts.of(request, activation, !waiting.hasSeveral(), latestForecast);
+      request.forecast = latestForecast;
     }
     if (isRecovered && request.call.getOrigin().hasAge()) {
       woundWait().arrived(request);

@@ -1,0 +1,38 @@
+package io.tenure.host.object;
+
+import io.tenure.host.Request;
+import io.tenure.host.lease.Tenancy;
+import io.tenure.runtime.Forecast;
+
+/** Decides which of an object's waiting calls get a {@link Forecast}. */
+final class Forecasts {
+  private Forecasts() {}
+
+  /**
+   * Returns null if the call gets none.
+   *
+   * @param isNext whether no other call waits for the object
+   * @param latest that of the call which came before it, or null
+   */
+  static Forecast of(Request request, Activation activation, boolean isNext, Forecast latest) {
+    if (!(request.work instanceof Work.Invoke)
+        || request.mistake() != null
+        || activation.quarantineRefusal().isPresent()) {
+      return null;
+    }
+    Tenancy tenancy = activation.tenancy;
+    return activation
+        .type()
+        .forecast(
+            new Forecast.WaitingCall(
+                activation.object,
+                request.call.getMethod(),
+                request.arguments(),
+                isNext ? activation.live().instance() : null,
+                isNext ? null : latest,
+                () ->
+                    tenancy.mayStart(0)
+                        && !activation.isClosed()
+                        && !request.isExpired(tenancy.nanoTime())));
+  }
+}
