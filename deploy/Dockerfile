@@ -4,6 +4,10 @@ FROM docker.io/library/eclipse-temurin:25-jre
 # Objects' SQL databases use the system's SQLite.
 RUN apt-get update && apt-get install --yes --no-install-recommends libsqlite3-0 && rm -r /var/lib/apt/lists/*
 
+# Objects in TypeScript run in Node processes. Ubuntu's own package may be older than they need.
+COPY --from=docker.io/library/node:22-slim /usr/local/bin/node /usr/local/bin/node
+RUN node --version
+
 COPY . /opt/tenure
 RUN test -e /opt/tenure/RELEASE || { echo "Build this in an unpacked release archive." >&2; exit 1; }
 RUN /opt/tenure/tenure aot-cache

@@ -139,7 +139,7 @@ class TutorialTest {
         SOURCE_FILE.matcher(block.prose()).results().findFirst().orElseThrow().group(1));
   }
 
-  private static void patch(Path file, String diff) throws IOException {
+  static void patch(Path file, String diff) throws IOException {
     String before = diff.replaceAll("(?m)^\\+.*\\n", "").replaceAll("(?m)^[- ]", "");
     String after = diff.replaceAll("(?m)^-.*\\n", "").replaceAll("(?m)^[+ ]", "");
     assertThat(file).content().containsOnlyOnce(before);
