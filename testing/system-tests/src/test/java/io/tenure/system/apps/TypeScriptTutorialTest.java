@@ -41,6 +41,8 @@ class TypeScriptTutorialTest {
         var opened = new Terminals(Clusters.emptyFolder("typescript-tutorial"))) {
       terminals = opened;
       port = ports.first();
+      terminals.prepare("export TENURE_EDGES=http://127.0.0.1:" + port);
+      terminals.prepare("export npm_config_prefer_offline=true npm_config_audit=false");
       unpackRelease();
       for (Markdown.Block block : Markdown.blocksOf("docs/tutorial-typescript.md", port)) {
         follow(block);
