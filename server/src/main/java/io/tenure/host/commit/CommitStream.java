@@ -108,11 +108,14 @@ public final class CommitStream {
   }
 
   public boolean hasRoom() {
+    if (window.unansweredBytes() < BATCH_BYTES) {
+      return true;
+    }
     // The window learns only from answers, and a shard that has stalled gives none.
     boolean isSlow =
         !inFlight.isEmpty()
             && context.nanoTime() - inFlight.element().firstSent().nanos() > RESEND_NANOS / 2;
-    return isSlow ? window.unansweredBytes() < BATCH_BYTES : window.hasRoom();
+    return !isSlow && window.hasRoom();
   }
 
   /** Many objects are about to commit at once, and should not wait for the window to open. */
@@ -141,6 +144,8 @@ public final class CommitStream {
     lastProgressNanos = context.nanoTime();
     long tookNanos = lastProgressNanos - sent.firstSent().nanos();
     window.answered(sent.batch().getSerializedSize(), tookNanos);
+    assert inFlight.isEmpty() == (window.unansweredBytes() == 0)
+        : "the window counts just the batches in flight";
     delay.add(tookNanos, lastProgressNanos);
     batchClock.heardClock(leaderNanos, lastProgressNanos);
     batchClock.answered(tookNanos, delay.extraNanos(), lastProgressNanos);
@@ -240,6 +245,9 @@ public final class CommitStream {
     boolean wantsNoMore =
         shared.isFull() || shared.claimPolicy().isCold() || declinesClaims.getAsBoolean();
     Batch batch = open.setHostIsFull(wantsNoMore).build();
+    assert batch.getOperationsCount() <= BATCH_OPERATIONS : "a full batch is sealed at once";
+    assert inFlight.isEmpty() || inFlight.getLast().batch().getNumber() == batch.getNumber() - 1
+        : "batches leave in the order of their numbers";
     open.clearOperations().setNumber(batch.getNumber() + 1);
     openBytes = 0;
     openClears = 0;

@@ -86,6 +86,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private long firstLoadNanos;
 
+  /** When the last run came back to the loop. */
+  private long endedNanos;
+
   /** How long the last turn took, until its call is answered. */
   private long turnNanos;
 
@@ -319,7 +322,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             request.giveUp(Replies.of(outcome));
             ran(turn, turn.callOff());
           } else {
-            turnNanos = tenancy.nanoTime() - startedNanos - waitedNanos;
+            endedNanos = tenancy.nanoTime();
+            turnNanos = endedNanos - startedNanos - waitedNanos;
             codeNanos = Math.max(0, codeNanos - waitedNanos);
             request.turnTook(turnNanos);
             tenancy.shared.costlyObjects().ran(activation.object, codeNanos);
@@ -417,7 +421,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       live.discardInstance();
       callOut(waiting.first(), turn);
     } else if (!turn.wasCalledOff()) {
-      live.hadTurn(codeNanos, tenancy.nanoTime());
+      live.hadTurn(codeNanos, endedNanos);
       end(waiting.first().calls(), turn, outcome);
     }
     activation.advance();
@@ -490,9 +494,33 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (calls != null && outcome instanceof Outcome.Returned && calls.needsVotes()) {
       phase = Phase.CALLING;
       calls.gatherVotes(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
+    } else if (turn.writeCount() > StagedWrites.WRITES_PER_SLICE
+        && calls == null
+        && outcome instanceof Outcome.Returned
+        && !(waiting.first().work instanceof Work.Step)) {
+      phase = Phase.WORKING;
+      commitInSlices(turn, outcome, live.stage(turn));
     } else {
       commit(turn, outcome);
     }
+  }
+
+  /** To all others it looks as if the turn's code were still running. */
+  private void commitInSlices(Turn turn, Outcome outcome, StagedWrites staged) {
+    Runnable slice =
+        () -> {
+          if (activation.isClosed()) {
+            return;
+          }
+          if (staged.stageSlice()) {
+            phase = Phase.READY;
+            commit(turn, outcome);
+            activation.advance();
+          } else {
+            commitInSlices(turn, outcome, staged);
+          }
+        };
+    tenancy.shared.context().loop().execute(slice);
   }
 
   private void resume() {

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  * absent keys included, and newer than storage. Of the keys between stretches it knows nothing.
  */
 public final class StateCache {
+  /** Marks changes that no commit has yet, so that storage cannot give them back. */
+  public static final long NO_BATCH_YET = Long.MAX_VALUE;
+
   private static final byte[] LOWEST_KEY = {};
   private static final byte[] END_OF_KEYS = StateKeys.END.toByteArray();
 
@@ -28,6 +31,7 @@ public final class StateCache {
   private static final int LATER_STRETCH_BYTES = 120;
 
   private static final int RECENT_TURNS = 16;
+  private static final int MANY_ENTRIES = 4;
 
   /**
    * The rows that only an object's own code reads lie between these: entries and database pages.
@@ -65,13 +69,11 @@ public final class StateCache {
     return first == null ? 0 : first.touch();
   }
 
-  /**
-   * Brings the entries around a key into the processor's cache. It waits for all of them at once,
-   * whereas a reader would wait for each in turn. The sum means nothing.
-   */
-  public int touchAround(byte[] key) {
-    CachedRange stretch = stretchAt(key);
-    return stretch == null ? 0 : stretch.touchAll();
+  /** Waits for all of a stretch's rows at once, whereas a reader would wait for each in turn. */
+  private void touchIfMany(CachedRange stretch, long wantedEntries) {
+    if (wantedEntries >= MANY_ENTRIES) {
+      stretch.touchAll();
+    }
   }
 
   public void startTurn() {
@@ -109,6 +111,7 @@ public final class StateCache {
       if (stretch == null) {
         return key;
       }
+      touchIfMany(stretch, limit - found.size());
       int end = stretch.countBelow(to);
       for (int i = stretch.countBelow(key); i < end && found.size() < limit; i++) {
         found.add(stretch.entry(i));
@@ -126,6 +129,7 @@ public final class StateCache {
       if (stretch == null) {
         return key;
       }
+      touchIfMany(stretch, limit - found.size());
       int start = stretch.countBelow(from);
       for (int i = stretch.countBelow(key) - 1; i >= start && found.size() < limit; i--) {
         found.add(stretch.entry(i));
@@ -197,6 +201,14 @@ public final class StateCache {
     }
     stretch.lastBatch = batch;
     store(stretch, key, write.hasValue() ? write.getValue() : null);
+  }
+
+  /** The changes that had no batch yet have been committed in this one. */
+  public void assignBatch(long batch) {
+    Stream.concat(
+            Stream.ofNullable(first), later == null ? Stream.empty() : later.values().stream())
+        .filter(stretch -> stretch.lastBatch == NO_BATCH_YET)
+        .forEach(stretch -> stretch.lastBatch = batch);
   }
 
   /** Takes from storage whatever is not known better here. */
@@ -277,16 +289,17 @@ public final class StateCache {
     var copy = new StateCache();
     copy.turn = turn;
     copy.counts = counts;
-    ranges().stream().filter(keep).map(CachedRange::copy).forEach(copy::add);
-    return copy;
-  }
-
-  private List<CachedRange> ranges() {
-    List<CachedRange> all = new ArrayList<>(later == null ? List.of() : later.values());
-    if (first != null) {
-      all.add(first);
+    if (first != null && keep.test(first)) {
+      copy.add(first.copy());
     }
-    return all;
+    if (later != null) {
+      for (CachedRange stretch : later.values()) {
+        if (keep.test(stretch)) {
+          copy.add(stretch.copy());
+        }
+      }
+    }
+    return copy;
   }
 
   private CachedRange gapFrom(byte[] start, byte[] end) {
@@ -295,18 +308,21 @@ public final class StateCache {
         start, nextKnown != null && compareUnsigned(nextKnown, end) < 0 ? nextKnown : end);
   }
 
-  private void store(CachedRange stretch, byte[] key, ByteString value) {
+  /** A null value deletes the key. */
+  private void store(CachedRange around, byte[] key, ByteString value) {
+    CachedRange stretch = around;
     bytes -= stretch.bytes();
     if (value == null) {
       stretch.remove(key);
-    } else {
-      stretch.put(key, value);
     }
-    CachedRange upper = stretch.isTooLarge() ? stretch.split() : null;
+    while (value != null && !stretch.tryToPut(key, value)) {
+      CachedRange upper = add(stretch.splitFor(key));
+      if (compareUnsigned(key, upper.from) >= 0) {
+        bytes += stretch.bytes() - upper.bytes();
+        stretch = upper;
+      }
+    }
     bytes += stretch.bytes();
-    if (upper != null) {
-      add(upper);
-    }
   }
 
   private CachedRange add(CachedRange stretch) {
