@@ -72,7 +72,9 @@ public final class Sockets {
   }
 
   private static IoHandlerFactory polling() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return Epoll.isAvailable()
+        ? loop -> new DirectIo(EpollIoHandler.newFactory().newHandler(loop))
+        : NioIoHandler.newFactory();
   }
 
   static Channel newChannel() {

@@ -50,9 +50,9 @@ final class ConnectionTimeouts {
   /** Watches a connection, or one stream of HTTP/2, whose pipeline has its {@link Holding}. */
   void watch(Channel channel) {
     ChannelHandlerContext holding = channel.pipeline().context(Holding.class);
-    channel
-        .pipeline()
-        .addBefore(holding.name(), null, new RequestGuard((Holding) holding.handler()));
+    var guard = new RequestGuard((Holding) holding.handler());
+    channel.pipeline().addBefore(holding.name(), null, guard);
+    channel.pipeline().get(HttpConnection.class).reportUseTo(guard);
   }
 
   void sweep() {

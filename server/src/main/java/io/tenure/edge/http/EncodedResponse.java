@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -61,12 +62,21 @@ record EncodedResponse(byte[] head, ByteString body) {
         .formatted(HttpResponseStatus.valueOf(status), contentType);
   }
 
+  int size(Ending ending, boolean withBody) {
+    return head.length + ending.bytes.length + (withBody ? body.size() : 0);
+  }
+
+  void copyTo(ByteBuffer out, Ending ending, boolean withBody) {
+    out.put(head).put(ending.bytes);
+    if (withBody) {
+      body.copyTo(out);
+    }
+  }
+
   ByteBuf encode(ByteBufAllocator buffers, Ending ending, boolean withBody) {
-    ByteBuf encoded =
-        buffers
-            .ioBuffer(head.length + ending.bytes.length + (withBody ? body.size() : 0))
-            .writeBytes(head)
-            .writeBytes(ending.bytes);
-    return withBody ? encoded.writeBytes(body.asReadOnlyByteBuffer()) : encoded;
+    int bytes = size(ending, withBody);
+    ByteBuf encoded = buffers.ioBuffer(bytes).writerIndex(bytes);
+    copyTo(encoded.nioBuffer(), ending, withBody);
+    return encoded;
   }
 }

@@ -16,6 +16,10 @@ final class FrameAggregator extends WebSocketFrameAggregator {
     this.holding = holding;
   }
 
+  boolean isBetweenMessages() {
+    return !inMessage;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     if (message instanceof WebSocketFrame frame) {

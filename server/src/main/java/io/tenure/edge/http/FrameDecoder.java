@@ -9,6 +9,7 @@ import java.util.List;
 /** Decodes a WebSocket's frames, as far as the {@link ReadThrottle} allows. */
 final class FrameDecoder extends WebSocket13FrameDecoder {
   private final ReadThrottle throttle;
+  private boolean isInFrame;
 
   FrameDecoder(WebSocketDecoderConfig config, ReadThrottle throttle) {
     super(config);
@@ -19,7 +20,14 @@ final class FrameDecoder extends WebSocket13FrameDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
     if (throttle.mayDecode(/* beginsRequest= */ true)) {
+      // It stays so if the frame is corrupt, for Netty's decoder then skips all that follows.
+      isInFrame = true;
       super.decode(context, in, out);
+      isInFrame = out.isEmpty();
     }
+  }
+
+  boolean isBetweenFrames() {
+    return !isInFrame && actualReadableBytes() == 0;
   }
 }

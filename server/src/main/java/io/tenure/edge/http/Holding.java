@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.net.DirectSocket;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,7 +22,7 @@ import io.netty.util.ReferenceCountUtil;
  *   <li>what has been written, and is not yet sent.
  * </ul>
  */
-final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
+final class Holding extends ChannelDuplexHandler implements Holdings.Holder, DirectSocket.Pipeline {
   /** Tells the handlers behind it to drop what they have gathered, and to refuse the client. */
   record Shed() {}
 
@@ -41,6 +42,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   private final int baseBytes;
   private Holdings holdings;
   private Channel channel;
+  private DirectSocket direct = DirectSocket.NONE;
   private long undecodedBytes;
   private long gatheredBytes;
   private long keptBytes;
@@ -65,8 +67,33 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
+    direct = DirectSocket.of(channel);
     context.pipeline().addBefore(context.name(), null, throttle);
     channel.closeFuture().addListener(_ -> dropInput(context));
+  }
+
+  DirectSocket direct() {
+    return direct;
+  }
+
+  @Override
+  public boolean holdsNoInput() {
+    return !isShed
+        && !isReading
+        && undecodedBytes + gatheredBytes + keptBytes == 0
+        && !throttle.hasBacklog()
+        && hasNoHandlerForStart();
+  }
+
+  @Override
+  public boolean holdsNoOutput() {
+    return !isShed && !hasUnsentBytes() && hasNoHandlerForStart();
+  }
+
+  /** These two have to see a connection's first bytes, and then remove themselves. */
+  private boolean hasNoHandlerForStart() {
+    return channel.pipeline().get(Http2Detector.class) == null
+        && channel.pipeline().get(StartGate.class) == null;
   }
 
   /** What a closed connection holds is not counted, so it must not wait for Netty's cleanup. */
@@ -159,6 +186,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
         unsentWrites > 0 && message instanceof ByteBuf buffer ? buffer.maxFastWritableBytes() : 0;
     int bytes = PART_OVERHEAD_BYTES + spareBytes;
     unsentWrites++;
+    direct.noteWriteInPipeline();
     addUnsent(bytes);
     return promise
         .unvoid()
@@ -250,6 +278,7 @@ final class Holding extends ChannelDuplexHandler implements Holdings.Holder {
     boolean canBeRefused =
         keepsUp && !isShed && channel.pipeline().get(HttpConnection.class) != null;
     isShed = true;
+    direct.bypass(this, null);
     undecodedBytes = 0;
     gatheredBytes = 0;
     release();

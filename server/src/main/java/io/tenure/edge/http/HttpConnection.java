@@ -1,5 +1,8 @@
 package io.tenure.edge.http;
 
+import io.netty.channel.ChannelFuture;
+import java.nio.ByteBuffer;
+import io.tenure.net.DirectSocket;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -31,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * One client's connection. Its requests are served one at a time, in the order sent. While one
  * waits for its turn, no further one is decoded.
  */
-final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> implements DirectSocket.Reader {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
   /** Moving costs about as much as a request, so it is for connections that will stay. */
@@ -49,6 +52,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private final Supplier<Routes> wanted;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);
   private ChannelHandlerContext context;
+  private DirectSocket direct;
+
+  /** Null if the connection has no timeouts. */
+  private ConnectionTimeouts.Guard idleness;
+
   private Routes routes;
   private long served;
   private boolean busy;
@@ -82,6 +90,42 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    direct = holding.direct();
+    direct.bypass(holding, this);
+  }
+
+  /** The guard does not see the requests that pass the pipeline. */
+  void reportUseTo(ConnectionTimeouts.Guard guard) {
+    idleness = guard;
+  }
+
+  @Override
+  public boolean isBetweenMessages() {
+    RequestDecoder decoder = context.pipeline().get(RequestDecoder.class);
+    return decoder != null && decoder.isBetweenRequests();
+  }
+
+  @Override
+  public boolean wantsMessage() {
+    return !busy && !closing && waiting.isEmpty() && direct.mayWrite();
+  }
+
+  @Override
+  public boolean readWhole(ByteBuf bytes) {
+    FullHttpRequest request = WholeRequests.parse(context, bytes);
+    if (request == null) {
+      return false;
+    }
+    if (idleness != null) {
+      idleness.used();
+    }
+    if (routes.hasUncheckedToken(request)) {
+      // It may have to wait for its check, and only the pipeline counts what waits.
+      request.release();
+      return false;
+    }
+    serve(request);
+    return true;
   }
 
   @Override
@@ -198,10 +242,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   void respond(EncodedResponse response) {
-    ByteBuf encoded = encode(response);
-    int bytes = encoded.readableBytes();
-    holding.addUnsent(bytes);
-    send(encoded, _ -> holding.addUnsent(-bytes));
+    EncodedResponse whole = complete(response);
+    int bytes = whole.size(ending, wantsBody);
+    ByteBuffer out = ending == Ending.CLOSE ? null : direct.beginWrite(bytes);
+    if (out == null) {
+      holding.addUnsent(bytes);
+      send(whole.encode(context.alloc(), ending, wantsBody), _ -> holding.addUnsent(-bytes));
+      return;
+    }
+    whole.copyTo(out, ending, wantsBody);
+    ChannelFuture rest = direct.send(context);
+    if (rest != null) {
+      holding.addUnsent(bytes);
+      rest.addListener(_ -> holding.addUnsent(-bytes));
+      holding.report();
+    }
+    served++;
+    carryOn();
   }
 
   /** Answers the request with exactly these bytes, and serves no further one. */
@@ -211,8 +268,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private ByteBuf encode(EncodedResponse response) {
+    return complete(response).encode(context.alloc(), ending, wantsBody);
+  }
+
+  /** Adds the headers that the request has earned, and settles the {@link #ending}. */
+  private EncodedResponse complete(EncodedResponse response) {
     ending = bells > 0 ? Ending.CLOSE : ending;
-    return response.with(moreHeaders).encode(context.alloc(), ending, wantsBody);
+    return response.with(moreHeaders);
   }
 
   private void send(ByteBuf last, ChannelFutureListener whenSent) {
@@ -345,6 +407,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
+    direct.bypass(holding, null);
     dropWaiting();
     abandonCall(() -> {});
     notifyLater();

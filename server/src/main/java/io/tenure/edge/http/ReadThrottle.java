@@ -56,8 +56,9 @@ final class ReadThrottle extends ChannelDuplexHandler {
 
   /** Says whether more input is wanted. The backlog is never decoded within this call. */
   void setWanted(boolean isWanted) {
+    boolean isAsBefore = isWanted && this.isWanted && !hasBacklog();
     this.isWanted = isWanted;
-    if (!isInTurn) {
+    if (!isInTurn && !isAsBefore) {
       adjust();
     }
   }

@@ -1,5 +1,8 @@
 package io.tenure.edge.http;
 
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.tenure.net.DirectSocket;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
@@ -52,7 +55,7 @@ import java.util.function.Consumer;
  * One WebSocket. It is upgraded only once it has its seat, so most refusals are plain HTTP errors.
  * It speaks JSON; the methods that are not private let a subclass speak something else.
  */
-sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber
+sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber, DirectSocket.Reader
     permits YjsSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
@@ -115,6 +118,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private boolean isPausedByRoom;
 
+  /** What the throttle was last told. */
+  private boolean isRead = true;
+
   /**
    * Null until the client has to go to another edge. From then on calls are ignored, so all that go
    * unanswered are safe to send again.
@@ -130,8 +136,15 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
                   + " must pass on the headers Upgrade and Connection, over HTTP/1.1"
               : "this path takes a WebSocket; for a call, add /{method}");
     }
-    this.upgrade = request.replace(Unpooled.EMPTY_BUFFER);
-    this.upgrade.trailingHeaders().clear();
+    this.upgrade =
+        new DefaultFullHttpRequest(
+            request.protocolVersion(),
+            request.method(),
+            request.uri(),
+            Unpooled.EMPTY_BUFFER,
+            request.headers(),
+            EmptyHttpHeaders.INSTANCE,
+            /* validateRequestLine= */ false);
     this.connection = connection;
     this.holding = connection.holding;
     this.channel = connection.context().channel();
@@ -222,6 +235,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       String throttle = pipeline.context(holding.throttle).name();
       StartGate.forClientOf(upgrade.headers())
           .ifPresent(gate -> pipeline.addBefore(throttle, null, gate));
+      holding.direct().bypass(holding, this);
       writer = new SocketWriter(encoder, flusher, holding, this::drained);
       heartbeat = new SocketHeartbeat(channel, writer, this::closeAsVanished);
       firstWords.run();
@@ -390,9 +404,35 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   @Override
+  public final boolean isBetweenMessages() {
+    return channel.pipeline().get(FrameDecoder.class).isBetweenFrames()
+        && channel.pipeline().get(FrameAggregator.class).isBetweenMessages();
+  }
+
+  @Override
+  public final boolean wantsMessage() {
+    return isRead && !writer.isClosing();
+  }
+
+  @Override
+  public final boolean readWhole(ByteBuf bytes) {
+    WebSocketFrame frame = WholeFrames.parse(bytes);
+    if (frame != null) {
+      serve(frame);
+      endRead();
+    }
+    return frame != null;
+  }
+
+  @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    serve(frame);
+  }
+
+  /** The frame's content may be the loop's own buffer, so nothing may keep it. */
+  private void serve(WebSocketFrame frame) {
     switch (frame) {
-      case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
+      case CloseWebSocketFrame _ when writer.isClosing() -> channel.close();
       case CloseWebSocketFrame _ -> answerClose(ByteBufUtil.getBytes(frame.content()));
       case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
       case TextWebSocketFrame _ when seat.isWaiting() && waitUnparsed(frame.content()) -> {}
@@ -596,6 +636,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
    */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    endRead();
+  }
+
+  private void endRead() {
     if (heartbeat != null) {
       heartbeat.heard();
     }
@@ -616,8 +660,12 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private void readIfAllowed() {
     wasWaiting &= seat.isWaiting();
     isPaused &= wasWaiting;
-    holding.throttle.setWanted(
-        !isPaused && !isPausedByRoom && !awaitsTokenCheck && unanswered < MAX_UNANSWERED);
+    boolean isAllowed =
+        !isPaused && !isPausedByRoom && !awaitsTokenCheck && unanswered < MAX_UNANSWERED;
+    if (isAllowed != isRead) {
+      isRead = isAllowed;
+      holding.throttle.setWanted(isAllowed);
+    }
   }
 
   private void answer(String id, Result result) {

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.net.DirectSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -29,6 +30,9 @@ final class SocketWriter {
    */
   private static final int GATHERED_BYTES = 4 << 10;
 
+  /** Copying a value this small into its frame costs less than referring to it. */
+  private static final int INLINED_BYTES = 128;
+
   /** The records of a frame that waits for the flush. */
   private static final int FRAME_OVERHEAD_BYTES = 80;
 
@@ -48,6 +52,7 @@ final class SocketWriter {
   private final ChannelHandlerContext wire;
   private final Flusher flusher;
   private final Holding holding;
+  private final DirectSocket direct;
   private final Runnable onDrained;
 
   /**
@@ -64,9 +69,13 @@ final class SocketWriter {
   private boolean waitsBehindCrowd;
   private boolean closing;
 
+  /** Something has been written to the pipeline since its last flush. */
+  private boolean needsFlush;
+
   /** Writes through {@code wire} go straight to the socket. */
   SocketWriter(ChannelHandlerContext wire, Flusher flusher, Holding holding, Runnable onDrained) {
     this.holding = holding;
+    this.direct = holding.direct();
     this.wire = wire;
     this.flusher = flusher;
     this.onDrained = onDrained;
@@ -138,9 +147,20 @@ final class SocketWriter {
   /** Once these frames add up they are passed on, so that they count toward the edge's memory. */
   void writeAnySize(ByteBuffer frame) {
     write(frame);
-    ownBytes += frame.remaining() + FRAME_OVERHEAD_BYTES;
+    countOwn(frame.remaining());
+  }
+
+  private void countOwn(int frameBytes) {
+    ownBytes += frameBytes + FRAME_OVERHEAD_BYTES;
     if (ownBytes > GATHERED_BYTES) {
       passOnOwed();
+      flushPipeline();
+    }
+  }
+
+  private void flushPipeline() {
+    if (needsFlush) {
+      needsFlush = false;
       wire.flush();
       holding.report();
     }
@@ -156,8 +176,16 @@ final class SocketWriter {
 
   /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
   boolean write(String start, ByteString json) {
-    if (json.size() <= Holdings.COPIED_BYTES) {
+    if (json.size() <= INLINED_BYTES) {
       writeAnySize(frame(start, json));
+      return true;
+    }
+    if (json.size() <= Holdings.COPIED_BYTES) {
+      ByteBuffer head = begin(start, json.size(), 0).flip();
+      write(head);
+      write(json.asReadOnlyByteBuffer());
+      write(END);
+      countOwn(head.remaining() + json.size() + 1);
       return true;
     }
     if (isOpenForMore()) {
@@ -189,7 +217,7 @@ final class SocketWriter {
     if (owed == null && !closing) {
       if (backlogBytes > MAX_BACKLOG_BYTES) {
         closeAsTooSlow();
-      } else if (wire.channel().isActive()) {
+      } else if (direct.mayWrite() || wire.channel().isActive()) {
         owed = new ArrayList<>(2);
         waitsBehindCrowd = flusher.add(this);
       }
@@ -219,8 +247,7 @@ final class SocketWriter {
       List<ByteBuffer> frames = owed;
       owed = null;
       passOn(frames);
-      wire.flush();
-      holding.report();
+      flushPipeline();
     }
   }
 
@@ -239,6 +266,17 @@ final class SocketWriter {
       return;
     }
     int bytes = sizeOf(frames);
+    ByteBuffer out = direct.beginWrite(bytes);
+    if (out != null) {
+      copy(frames, out);
+      ChannelFuture rest = direct.send(wire);
+      if (rest == null) {
+        sent(bytes);
+      } else {
+        countUntil(rest, bytes);
+      }
+      return;
+    }
     backlogBytes -= bytes;
     if (holding.hasRoomToSend(bytes)) {
       passOnCopyOf(frames);
@@ -249,24 +287,34 @@ final class SocketWriter {
 
   private void passOnCopyOf(List<ByteBuffer> frames) {
     int bytes = sizeOf(frames);
-    ByteBuf copy = wire.alloc().ioBuffer(bytes);
-    for (ByteBuffer frame : frames) {
-      copy.writeBytes(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
-    }
+    ByteBuf copy = wire.alloc().ioBuffer(bytes).writerIndex(bytes);
+    copy(frames, copy.nioBuffer());
     backlogBytes += bytes;
+    countUntil(wire.write(copy), bytes);
+  }
+
+  private void countUntil(ChannelFuture written, int bytes) {
+    needsFlush = true;
     holding.addUnsent(bytes);
-    wire.write(copy)
-        .addListener(
-            _ -> {
-              holding.addUnsent(-bytes);
-              sent(bytes);
-            });
+    written.addListener(
+        _ -> {
+          holding.addUnsent(-bytes);
+          sent(bytes);
+        });
+  }
+
+  private static void copy(List<ByteBuffer> frames, ByteBuffer out) {
+    for (int i = 0; i < frames.size(); i++) {
+      ByteBuffer frame = frames.get(i);
+      out.put(out.position(), frame, frame.position(), frame.remaining());
+      out.position(out.position() + frame.remaining());
+    }
   }
 
   private static int sizeOf(List<ByteBuffer> frames) {
     int bytes = 0;
-    for (ByteBuffer frame : frames) {
-      bytes += frame.remaining();
+    for (int i = 0; i < frames.size(); i++) {
+      bytes += frames.get(i).remaining();
     }
     return bytes;
   }
