@@ -3,33 +3,42 @@ package io.tenure.edge.http;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /**
  * The connections of one loop that have a backlog to decode. They take turns, round robin, and the
  * loop polls between slices of that work. So a client that sends one request at a time is served
  * promptly, however many others have sent thousands.
  *
- * <p>Connections that leave their answers unread have a line of their own, and the two lines
- * alternate. However many those are, they take only every other turn from the rest.
+ * <p>Each {@link Line} has connections of one kind, and the lines take turns too. So however many
+ * connections crowd into two of them, the third gets at least every third turn.
  */
 final class BacklogQueue {
-  private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+  enum Line {
+    /** WebSockets and HTTP/2, which are meant to carry many calls at a time. */
+    MULTIPLEXING,
 
-  /** The tasks that a slice leaves behind wait for its end, and so do links on the same loop. */
-  private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
+    /** HTTP/1.1. Ordinary clients send one request at a time, and so hardly ever queue. */
+    PIPELINING,
 
-  private final SequencedSet<ReadThrottle> waiting = new LinkedHashSet<>();
-  private final SequencedSet<ReadThrottle> notReading = new LinkedHashSet<>();
-  private boolean isTurnOfNotReading;
+    /** HTTP/2 that leaves its answers unread. */
+    NOT_READING
+  }
+
+  private final List<SequencedSet<ReadThrottle>> lines =
+      Stream.of(Line.values()).<SequencedSet<ReadThrottle>>map(_ -> new LinkedHashSet<>()).toList();
+  private int lastLine;
+  private int size;
   private boolean isScheduled;
 
   /** One that is already waiting keeps its place. */
   void add(ReadThrottle connection, EventExecutor loop) {
-    if (!waiting.contains(connection) && !notReading.contains(connection)) {
-      (connection.leavesAnswersUnread() ? notReading : waiting).add(connection);
+    if (lines.stream().noneMatch(line -> line.contains(connection))) {
+      lines.get(connection.line().ordinal()).add(connection);
+      size++;
     }
     if (!isScheduled) {
       schedule(loop);
@@ -37,17 +46,21 @@ final class BacklogQueue {
   }
 
   void remove(ReadThrottle connection) {
-    waiting.remove(connection);
-    notReading.remove(connection);
+    for (SequencedSet<ReadThrottle> line : lines) {
+      size -= line.remove(connection) ? 1 : 0;
+    }
   }
 
   private boolean isEmpty() {
-    return waiting.isEmpty() && notReading.isEmpty();
+    return size == 0;
   }
 
   private ReadThrottle takeNext() {
-    isTurnOfNotReading = waiting.isEmpty() || (!isTurnOfNotReading && !notReading.isEmpty());
-    return (isTurnOfNotReading ? notReading : waiting).removeFirst();
+    do {
+      lastLine = (lastLine + 1) % lines.size();
+    } while (lines.get(lastLine).isEmpty());
+    size--;
+    return lines.get(lastLine).removeFirst();
   }
 
   /** Netty runs all plain tasks before it polls again, but polls before a scheduled one. */
@@ -59,9 +72,7 @@ final class BacklogQueue {
 
   private void serve(EventExecutor loop, long scheduledNanos) {
     long nowNanos = loop.ticker().nanoTime();
-    // As much time as the loop has just spent on all else, within those limits.
-    long untilNanos =
-        nowNanos + Math.clamp(nowNanos - scheduledNanos, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
+    long untilNanos = nowNanos + Slices.nanosAfter(nowNanos - scheduledNanos);
     try {
       while (!isEmpty() && untilNanos - loop.ticker().nanoTime() > 0) {
         takeNext().takeTurn();

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
@@ -23,9 +22,6 @@ import java.util.SequencedSet;
  * Their addresses take turns within it, because an honest client's token can be bad too.
  */
 final class CryptoQueue {
-  private static final long SHORTEST_SLICE_NANOS = Duration.ofMillis(1).toNanos();
-  private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
-
   /** About a second of work. HTTP/2 lets a few connections ask for far more than fits in memory. */
   static final int SHARED_JOBS = 1024;
 
@@ -93,9 +89,7 @@ final class CryptoQueue {
 
   private void runSlice(long scheduledNanos) {
     long nowNanos = loop.ticker().nanoTime();
-    // As much time as the loop has just spent on all else, within those limits.
-    long untilNanos =
-        nowNanos + Math.clamp(nowNanos - scheduledNanos, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
+    long untilNanos = nowNanos + Slices.nanosAfter(nowNanos - scheduledNanos);
     try {
       while (!waiting.isEmpty() && untilNanos - loop.ticker().nanoTime() > 0) {
         rotate(rotate(waiting)).getFirst().run();

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.tenure.edge.Client;
+import io.tenure.edge.http.BacklogQueue.Line;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -85,7 +86,8 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     }
     pipeline.remove(ConnectionTimeouts.Guard.class);
     var connection = new Http2Connection(routes, holding, timeouts);
-    holding.throttle.watchAnswers(connection::leavesAnswersUnread);
+    holding.throttle.chooseLineBy(
+        () -> connection.leavesAnswersUnread() ? Line.NOT_READING : Line.MULTIPLEXING);
     Http2Settings settings =
         new Http2Settings()
             .maxConcurrentStreams(MOST_STREAMS)

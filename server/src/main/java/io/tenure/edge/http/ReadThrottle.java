@@ -4,7 +4,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import java.util.function.BooleanSupplier;
+import io.tenure.edge.http.BacklogQueue.Line;
+import java.util.function.Supplier;
 
 /**
  * Backpressure for one connection's input. It decides when the socket is read, and when the decoder
@@ -30,7 +31,7 @@ final class ReadThrottle extends ChannelDuplexHandler {
 
   private BacklogQueue queue;
   private ChannelHandlerContext context;
-  private BooleanSupplier hasUnreadAnswers = () -> false;
+  private Supplier<Line> line = () -> Line.PIPELINING;
   private boolean isWanted = true;
   private boolean hasBacklog;
   private int steps;
@@ -102,13 +103,13 @@ final class ReadThrottle extends ChannelDuplexHandler {
     hasBegunRequest = false;
   }
 
-  /** For HTTP/2, which has to go on decoding while its answers wait for a window. */
-  void watchAnswers(BooleanSupplier areUnread) {
-    hasUnreadAnswers = areUnread;
+  /** For a connection that no longer speaks HTTP/1.1. */
+  void chooseLineBy(Supplier<Line> choice) {
+    line = choice;
   }
 
-  boolean leavesAnswersUnread() {
-    return hasUnreadAnswers.getAsBoolean();
+  Line line() {
+    return line.get();
   }
 
   boolean isWanted() {

@@ -1,8 +1,5 @@
 package io.tenure.edge.http;
 
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.tenure.net.DirectSocket;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
@@ -20,6 +17,8 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -45,6 +44,7 @@ import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.net.DirectSocket;
 import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -55,8 +55,8 @@ import java.util.function.Consumer;
  * One WebSocket. It is upgraded only once it has its seat, so most refusals are plain HTTP errors.
  * It speaks JSON; the methods that are not private let a subclass speak something else.
  */
-sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber, DirectSocket.Reader
-    permits YjsSocket {
+sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
+    implements Subscriber, DirectSocket.Reader permits YjsSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
@@ -230,6 +230,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       // Frames that came before the end of the input are still served.
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       holding.taken();
+      holding.throttle.chooseLineBy(() -> BacklogQueue.Line.MULTIPLEXING);
       holding.throttle.setWanted(true);
       ChannelHandlerContext encoder = pipeline.context(WebSocketFrameEncoder.class);
       String throttle = pipeline.context(holding.throttle).name();

@@ -2,6 +2,7 @@ package io.tenure.edge.http;
 
 import static io.tenure.edge.http.RawClient.bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,6 +85,71 @@ class Http2ConnectionTest {
     assertThat(writers.subList(0, writers.lastIndexOf(client)).stream().distinct())
         .hasSizeLessThan(10);
     assertThat(heard(DATA)).hasSize(256);
+  }
+
+  @Test
+  void manyConnectionsPipelineRequests_oneOfHttp2DoesNotWaitForAllOfThem() {
+    connect(100 << 20, "");
+    client.send(frame(WINDOW_UPDATE, 0, 0, bytes(1, 0, 0, 0)));
+    EmbeddedChannel loop = loopOfTheBacklogs();
+    List<RawClient> turns = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      var stranger = new RawClient(client);
+      stranger.sendOnly("GET /healthz HTTP/1.1\r\n\r\n".repeat(400));
+      afterEachRead(stranger, ReadThrottle.class, () -> turns.add(stranger));
+    }
+    client.sendOnly(requests(1, 256));
+    afterEachRead(client, ReadThrottle.class, () -> turns.add(client));
+
+    loop.runPendingTasks();
+
+    assertThat(turns.lastIndexOf(client)).isBetween(1, 10);
+    assertThat(heard(DATA)).hasSize(256);
+  }
+
+  @Test
+  void eachPassOfTheLoopTakesSeconds_aConnectionsBacklogStillGetsItsShare() {
+    connect(100 << 20, "");
+    EmbeddedChannel loop = loopOfTheBacklogs();
+    List<String> steps = new ArrayList<>();
+    afterEachRead(
+        client,
+        Http2FrameSplitter.class,
+        () -> {
+          steps.add("request");
+          client.channel.advanceTimeBy(10, MILLISECONDS);
+          loop.advanceTimeBy(10, MILLISECONDS);
+        });
+    client.sendOnly(requests(1, 36));
+    loop.advanceTimeBy(2, SECONDS);
+    loop.eventLoop().schedule(() -> steps.add("next pass"), 0, SECONDS);
+
+    loop.runPendingTasks();
+
+    assertThat(steps.indexOf("next pass")).isEqualTo(36);
+  }
+
+  /** The queue is served on the loop of the first to join it, so it now waits for the test. */
+  private EmbeddedChannel loopOfTheBacklogs() {
+    var first = new ReadThrottle(client.routes.holdings.backlogs);
+    var loop = new EmbeddedChannel(first);
+    loop.freezeTime();
+    client.routes.holdings.backlogs.add(first, loop.eventLoop());
+    return loop;
+  }
+
+  private static void afterEachRead(
+      RawClient connection, Class<? extends ChannelInboundHandlerAdapter> handler, Runnable task) {
+    var watcher =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object read) {
+            task.run();
+            context.fireChannelRead(read);
+          }
+        };
+    var pipeline = connection.channel.pipeline();
+    pipeline.addAfter(pipeline.context(handler).name(), null, watcher);
   }
 
   @Test
