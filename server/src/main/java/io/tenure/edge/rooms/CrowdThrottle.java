@@ -20,6 +20,9 @@ final class CrowdThrottle {
   private static final long INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final int SMALLEST_BATCH = 256;
 
+  /** A room with no more seats than this is never throttled. */
+  static final int LARGEST_SMALL_ROOM = 2 * SMALLEST_BATCH;
+
   /** No socket waits for more than so many intervals. */
   private static final int MOST_BATCHES = 64;
 

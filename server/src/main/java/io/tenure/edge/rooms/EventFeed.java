@@ -7,11 +7,9 @@ import io.tenure.edge.routing.Router;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Events;
 import io.tenure.wire.Reply;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -25,17 +23,18 @@ final class EventFeed {
   private static final int MOST_EVENTS_PER_PASS = 64;
 
   private static final class Pass {
-    final Queue<RoomMember> unvisited;
+    final RoomMember[] seats;
     final long beganNanos;
 
     /** Null unless storage has answered since the last pass began. */
     final Page page;
 
     List<Event> events;
+    int visited;
     long oldestWanted = Long.MAX_VALUE;
 
-    Pass(Collection<RoomMember> seats, List<Event> events, Page page, long beganNanos) {
-      this.unvisited = new ArrayDeque<>(seats);
+    Pass(RoomMember[] seats, List<Event> events, Page page, long beganNanos) {
+      this.seats = seats;
       this.events = events;
       this.page = page;
       this.beganNanos = beganNanos;
@@ -56,6 +55,10 @@ final class EventFeed {
   /** Events after that, kept only while somebody is behind, who would otherwise chase for ever. */
   private final RecentEvents recent;
 
+  /** The seats, in an array that is never changed. Null since one has come or gone. */
+  private RoomMember[] seatArray;
+
+  private int size;
   private int shard;
   private long latest;
 
@@ -90,11 +93,23 @@ final class EventFeed {
   }
 
   int size() {
-    return seats.size();
+    return size;
   }
 
   boolean isEmpty() {
-    return seats.isEmpty();
+    return size == 0;
+  }
+
+  private RoomMember[] seatArray() {
+    if (seatArray == null) {
+      seatArray = seats.toArray(RoomMember[]::new);
+    }
+    return seatArray;
+  }
+
+  private void seatsChanged() {
+    size = seats.size();
+    seatArray = null;
   }
 
   Collection<RoomMember> seats() {
@@ -162,6 +177,7 @@ final class EventFeed {
     seat.seatedAfter = latest;
     seat.isSeated = true;
     seats.add(seat);
+    seatsChanged();
     seat.subscriber.joined(after);
     if (mustReload || skipped > after) {
       seat.subscriber.reset(skipped);
@@ -174,6 +190,7 @@ final class EventFeed {
   void remove(RoomMember seat) {
     seat.isSeated = false;
     seats.remove(seat);
+    seatsChanged();
     behind.remove(seat);
     if (behind.isEmpty()) {
       recent.clear();
@@ -183,6 +200,10 @@ final class EventFeed {
   void publish(Events events) {
     if (events.getFollowsDeletion()) {
       deletedUpTo(events.getFirst() - 1);
+    }
+    if (needsNoPass(events)) {
+      deliverAtOnce(events);
+      return;
     }
     for (Event event : Event.allOf(events)) {
       if (event.number > passedUpTo) {
@@ -195,6 +216,27 @@ final class EventFeed {
     unsent.trim();
     if (pass != null && !pass.events.isEmpty() && !unsent.has(pass.events.getFirst())) {
       pass.events = List.of();
+    }
+  }
+
+  /** Whether these are the next events for every seat, and few deliveries in all. */
+  private boolean needsNoPass(Events events) {
+    return events.getFirst() == latest + 1
+        && (long) size * events.getDataCount() <= FanOutQueue.DELIVERIES_AT_ONCE
+        && !hasWork()
+        && behind.isEmpty();
+  }
+
+  private void deliverAtOnce(Events events) {
+    for (int i = 0; i < events.getDataCount(); i++) {
+      var event = new Event(++latest, events.getData(i));
+      passedUpTo = latest;
+      fetcher.locate(shard, latest);
+      for (RoomMember seat : seatArray()) {
+        if (seat.isSeated) {
+          offer(seat, event);
+        }
+      }
     }
   }
 
@@ -216,12 +258,12 @@ final class EventFeed {
     while (left > 0 && hasWork()) {
       pass = pass == null ? beginPass() : pass;
       long before = deliveries;
-      RoomMember seat = pass.unvisited.poll();
+      RoomMember seat = pass.visited < pass.seats.length ? pass.seats[pass.visited++] : null;
       if (seat != null && seat.isSeated) {
         visit(seat);
       }
       left -= Math.max(1, deliveries - before);
-      if (pass.unvisited.isEmpty()) {
+      if (pass.visited == pass.seats.length) {
         endPass();
       }
     }
@@ -236,7 +278,12 @@ final class EventFeed {
     List<Event> events = unsent.oldest(MOST_EVENTS_PER_PASS);
     boolean hasNews = passedUpTo < latest;
     passedUpTo = events.size() == MOST_EVENTS_PER_PASS ? events.getLast().number : latest;
-    var next = new Pass(hasNews ? seats : behind, events, nextPage, loop.nanoTime());
+    var next =
+        new Pass(
+            hasNews ? seatArray() : behind.toArray(RoomMember[]::new),
+            events,
+            nextPage,
+            loop.nanoTime());
     nextPage = null;
     needsCatchUp = false;
     return next;

@@ -12,7 +12,7 @@ import java.util.SequencedSet;
  */
 public final class FanOutQueue {
   /** So many cost about as much as taking the event did, and need not wait for a turn. */
-  private static final int DELIVERIES_AT_ONCE = 32;
+  static final int DELIVERIES_AT_ONCE = 32;
 
   private static final int DELIVERIES_PER_TURN = 512;
   private static final int MOST_TURNS_PER_SLICE = 32;

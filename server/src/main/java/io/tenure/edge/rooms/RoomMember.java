@@ -117,7 +117,9 @@ public final class RoomMember {
 
   /** Its connection has been read once more. */
   public void countRead() {
-    room.throttle.countRead();
+    if (roomSize() > CrowdThrottle.LARGEST_SMALL_ROOM) {
+      room.throttle.countRead();
+    }
   }
 
   public void leave() {

@@ -1,10 +1,12 @@
 package io.tenure.edge.rooms;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.routing.CallSpans;
+import io.tenure.edge.routing.Chain;
 import io.tenure.edge.routing.Hint;
 import io.tenure.edge.routing.Hosts;
 import io.tenure.edge.routing.PendingCall;
@@ -15,9 +17,7 @@ import io.tenure.wire.Order;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -25,9 +25,12 @@ import java.util.function.Consumer;
  * whatever is still on its way, so the unanswered calls are resent, in order and under their keys.
  */
 final class SocketCalls {
+  /** All rooms of a type share one list, which therefore stays in the processor's cache. */
+  private static final Interner<List<String>> METHOD_LISTS = Interner.newWeakInterner();
+
   private final Room room;
   private final Router router;
-  private final Set<SocketCall> unanswered = new LinkedHashSet<>();
+  private final Chain<SocketCall> unanswered = new Chain<>();
   private final SharedReads<SocketCall> reads;
   private final VacantRoomReads vacantReads;
   private Hosts.Sent subscription;
@@ -60,11 +63,11 @@ final class SocketCalls {
 
   void subscribed(Hosts.Sent subscription, List<String> readOnlyMethods) {
     this.subscription = subscription;
-    this.readOnlyMethods = readOnlyMethods;
+    this.readOnlyMethods = METHOD_LISTS.intern(List.copyOf(readOnlyMethods));
     lastOrder = 0;
     wasShed = false;
     vacantReads.cancelAll();
-    List.copyOf(unanswered).forEach(SocketCall::resend);
+    unanswered.toList().forEach(SocketCall::resend);
   }
 
   void unsubscribed() {
@@ -73,7 +76,7 @@ final class SocketCalls {
   }
 
   void giveUpAttempts() {
-    unanswered.forEach(PendingCall::giveUpAttempt);
+    unanswered.toList().forEach(PendingCall::giveUpAttempt);
   }
 
   void call(RoomMember seat, Invocation invocation, Consumer<Result> answer) {
@@ -94,7 +97,7 @@ final class SocketCalls {
     }
     var call = new SocketCall(seat, invocation, admitted);
     if (router.calls.admit(call)) {
-      unanswered.add(call);
+      call.amongUnanswered = unanswered.add(call);
       if (subscription != null) {
         call.sendOrShare();
       } else if (room.isVacant() && invocation.caller().getReadOnly()) {
@@ -126,6 +129,7 @@ final class SocketCalls {
     private final RoomMember seat;
     private final Consumer<Result> then;
     private final long serial = ++callCount;
+    private Chain.Link<SocketCall> amongUnanswered;
 
     /** The calls that the present attempt answers. */
     private List<SocketCall> sharers = List.of(this);
@@ -249,7 +253,7 @@ final class SocketCalls {
 
     @Override
     public void answered(Result result, Reply reply) {
-      unanswered.remove(this);
+      unanswered.remove(amongUnanswered);
       seat.openCalls--;
       seat.hasCallInDoubt |= result.code() != Code.OK && result.mayHaveApplied();
       onAnswer.run();
@@ -258,8 +262,11 @@ final class SocketCalls {
         room.feed.hurry(seat);
       }
       then.accept(result);
-      vacantReads.answered(seat, this);
-      room.proceed();
+      // A subscribed room with a seated member has no step to take.
+      if (subscription == null || !seat.isSeated) {
+        vacantReads.answered(seat, this);
+        room.proceed();
+      }
     }
   }
 }

@@ -15,9 +15,7 @@ import io.tenure.flow.Limiter;
 import io.tenure.telemetry.MetricCatalog;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -37,7 +35,7 @@ public final class OpenCalls {
   public final ReadDelayLimit patience = new ReadDelayLimit();
 
   private final Context context;
-  private final SequencedSet<PendingCall> open = new LinkedHashSet<>();
+  private final Chain<PendingCall> open = new Chain<>();
   private final Map<Code, Counter> answers = new EnumMap<>(Code.class);
   private final Counter taken;
   private final Timer waits;
@@ -81,12 +79,12 @@ public final class OpenCalls {
       call.fail(Code.OVERLOADED, "this edge has too many calls waiting");
       return false;
     }
-    open.add(call);
+    call.amongOpen = open.add(call);
     return true;
   }
 
   void finished(PendingCall call, Result result) {
-    if (open.remove(call)) {
+    if (open.remove(call.amongOpen)) {
       limiter.release(call.heldBytes);
     }
     answers.get(result.code()).increment();

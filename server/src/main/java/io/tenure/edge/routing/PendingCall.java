@@ -26,6 +26,9 @@ public abstract class PendingCall {
   /** It works for another call, which is counted in its place and ends it in time. */
   boolean isWithinAnother;
 
+  /** Null unless it has been admitted. */
+  Chain.Link<PendingCall> amongOpen;
+
   private final OpenCalls calls;
   private final boolean isEdgeKey;
   private String key;
