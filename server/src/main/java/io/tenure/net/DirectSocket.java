@@ -12,6 +12,7 @@ import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
@@ -168,7 +169,7 @@ public final class DirectSocket implements EpollIoHandle {
   /** Returns false if there was nothing to read, as at the end of the input. */
   private boolean read() throws IOException {
     ByteBuffer received = loop.received.clear();
-    int bytes = socket.recv(received, 0, received.capacity());
+    int bytes = socket.recvAddress(Buffer.memoryAddress(received), 0, received.capacity());
     if (bytes <= 0) {
       return false;
     }
@@ -247,7 +248,7 @@ public final class DirectSocket implements EpollIoHandle {
     ByteBuffer bytes = loop.output.flip();
     try {
       bytes = tls == null ? bytes : encrypt(bytes);
-      bytes.position(socket.send(bytes, 0, bytes.limit()));
+      bytes.position(socket.sendAddress(Buffer.memoryAddress(bytes), 0, bytes.limit()));
     } catch (SSLException failure) {
       channel.close();
       return channel.newFailedFuture(failure);

@@ -5,8 +5,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -16,6 +18,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Connections move between loops, so they have no timers of their own. Each has a deadline,
  * which one sweep a second compares with the count of sweeps. So a request reads no clock, and a
  * process that was frozen does not wake up and blame its clients.
+ *
+ * <p>A sweep looks only at the connections that are filed as due. A deadline that is put off is not
+ * filed again until its old time has come, so a busy connection is looked at once in an idle
+ * timeout.
  *
  * <p>A WebSocket that only listens is not idle. {@link SocketHeartbeat} finds those whose client
  * has gone.
@@ -39,7 +45,10 @@ final class ConnectionTimeouts {
 
   private final long idleSweeps;
   private final long requestSweeps;
-  private final Set<Guard> guards = ConcurrentHashMap.newKeySet();
+
+  /** By the sweep after which each is looked at. Guarded by this object's lock. */
+  private final NavigableMap<Long, Set<Guard>> guards = new TreeMap<>();
+
   private final AtomicLong sweeps = new AtomicLong();
 
   ConnectionTimeouts(ClientLimits limits) {
@@ -55,31 +64,53 @@ final class ConnectionTimeouts {
     channel.pipeline().get(HttpConnection.class).reportUseTo(guard);
   }
 
-  void sweep() {
+  synchronized void sweep() {
     long now = sweeps.incrementAndGet();
-    for (Guard guard : guards) {
-      if (now > guard.deadline) {
-        EventLoop loop = guard.channel.eventLoop();
-        loop.execute(() -> guard.expireIfStillOn(loop));
+    while (!guards.isEmpty() && guards.firstKey() < now) {
+      for (Guard guard : guards.pollFirstEntry().getValue()) {
+        // This comes first, so that a loop which sets a deadline meanwhile files it by itself.
+        guard.filedUnder = NEVER;
+        long deadline = guard.deadline;
+        file(guard, Math.max(deadline, now));
+        if (now > deadline) {
+          EventLoop loop = guard.channel.eventLoop();
+          loop.execute(() -> guard.expireIfStillOn(loop));
+        }
       }
     }
   }
 
+  private synchronized void file(Guard guard, long sweep) {
+    if (guard.filedUnder != NEVER) {
+      guards.get(guard.filedUnder).remove(guard);
+    }
+    guard.filedUnder = guard.isRemoved ? NEVER : sweep;
+    if (guard.filedUnder != NEVER) {
+      guards.computeIfAbsent(sweep, _ -> new HashSet<>()).add(guard);
+    }
+  }
+
+  private synchronized void remove(Guard guard) {
+    guard.isRemoved = true;
+    file(guard, NEVER);
+  }
+
   /** Closes its channel when it has not been used for the idle timeout. */
   class Guard extends ChannelInboundHandlerAdapter {
-    volatile long deadline;
+    private volatile long deadline = NEVER;
+    private volatile long filedUnder = NEVER;
+    private boolean isRemoved;
     Channel channel;
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
       channel = context.channel();
-      deadline = sweeps.get() + Math.min(idleSweeps, SWEEPS_FOR_FIRST_REQUEST);
-      guards.add(this);
+      setDeadline(sweeps.get() + Math.min(idleSweeps, SWEEPS_FOR_FIRST_REQUEST));
     }
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-      guards.remove(this);
+      remove(this);
     }
 
     void used() {
@@ -90,6 +121,9 @@ final class ConnectionTimeouts {
     final void setDeadline(long next) {
       if (deadline != next) {
         deadline = next;
+        if (next < filedUnder) {
+          file(this, next);
+        }
       }
     }
 
@@ -105,7 +139,7 @@ final class ConnectionTimeouts {
     }
 
     final void close(AtomicLong count) {
-      deadline = NEVER;
+      setDeadline(NEVER);
       count.incrementAndGet();
       channel.close();
     }
@@ -158,7 +192,7 @@ final class ConnectionTimeouts {
       } else if (isPartlyRead) {
         close(closedSlow);
       } else if (isWebSocket) {
-        deadline = NEVER;
+        setDeadline(NEVER);
       } else {
         close(closedIdle);
       }

@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import io.tenure.net.DirectSocket;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -10,6 +9,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import io.tenure.net.DirectSocket;
 
 /**
  * Counts the part of the {@link Holdings} that belongs to one connection, or to one stream of

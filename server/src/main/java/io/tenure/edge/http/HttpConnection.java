@@ -1,11 +1,9 @@
 package io.tenure.edge.http;
 
-import io.netty.channel.ChannelFuture;
-import java.nio.ByteBuffer;
-import io.tenure.net.DirectSocket;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -22,7 +20,9 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.http.EncodedResponse.Ending;
 import io.tenure.loop.Fatal;
+import io.tenure.net.DirectSocket;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * One client's connection. Its requests are served one at a time, in the order sent. While one
  * waits for its turn, no further one is decoded.
  */
-final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> implements DirectSocket.Reader {
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
+    implements DirectSocket.Reader {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
   /** Moving costs about as much as a request, so it is for connections that will stay. */

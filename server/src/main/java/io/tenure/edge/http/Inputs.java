@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.JsonNode;
 
 /** Reads and checks the parts of a request. */
@@ -201,16 +202,27 @@ final class Inputs {
 
   /** A JSON object whose values are all strings. */
   static ByteString argumentsIn(String query) throws Refusal {
-    return query.isEmpty()
-        ? ByteString.EMPTY
-        : UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(parameters(query)));
+    return query.isEmpty() ? ByteString.EMPTY : objectOf(parameters(query));
+  }
+
+  /** A mapper would cost five times as much. Decoded text has no lone surrogates to escape. */
+  private static ByteString objectOf(Map<String, String> parameters) {
+    JsonStringEncoder escapes = JsonStringEncoder.getInstance();
+    var json = new StringBuilder("{");
+    parameters.forEach(
+        (name, value) -> {
+          escapes.quoteAsString(name, json.append(json.length() == 1 ? "\"" : ",\""));
+          escapes.quoteAsString(value, json.append("\":\""));
+          json.append('"');
+        });
+    return ByteString.copyFromUtf8(json.append('}').toString());
   }
 
   /** The parameters of a socket's URL that are meant for its object, as a JSON object. */
   static ByteString socketParameters(Map<String, String> query) {
     Map<String, String> parameters = new LinkedHashMap<>(query);
     parameters.keySet().removeAll(Set.of("after", "generation", "presence", "access_token"));
-    return UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(parameters));
+    return objectOf(parameters);
   }
 
   static Map<String, String> parameters(String query) throws Refusal {

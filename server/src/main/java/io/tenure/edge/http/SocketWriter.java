@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import io.tenure.net.DirectSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.tenure.net.DirectSocket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
