@@ -34,12 +34,29 @@ public final class UpdateSplitter {
 
   /** Throws {@link MalformedException}. */
   public ByteString next() {
+    if (parts.isEmpty()) {
+      readAhead();
+    }
+    return parts.remove();
+  }
+
+  /** How many parts have been made, and not yet taken. */
+  public int waitingParts() {
+    return parts.size();
+  }
+
+  /**
+   * Makes a further part or a few, or returns false if all are made. Throws {@link
+   * MalformedException}.
+   */
+  public boolean readAhead() {
+    boolean hasMore = reader.hasNext();
     int limit = reader.position() + UNDIVIDED_BYTES;
-    while (parts.isEmpty()) {
+    for (int made = parts.size(); parts.size() == made && reader.hasNext(); ) {
       reader.next();
       boolean isEnough = !reader.hasNext() || reader.position() >= limit;
       parts.addAll(isEnough ? writer.finish() : writer.takeFinished());
     }
-    return parts.remove();
+    return hasMore;
   }
 }

@@ -88,7 +88,7 @@ final class YjsSocket extends Socket {
     super(request, connection, flusher, /* wantsViews= */ true);
     this.channel = connection.context().channel();
     this.holding = connection.holding;
-    this.upload = new YjsUpload(this, loads.holdings);
+    this.upload = new YjsUpload(this, channel.eventLoop(), loads.holdings);
     this.download = new YjsDownload(this, channel.eventLoop(), loads);
   }
 

@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import io.netty.util.concurrent.EventExecutor;
 import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -18,8 +20,11 @@ import java.util.UUID;
  *
  * <p>Yjs puts aside the insertions of an update that follows a missing one, but applies its
  * deletions, which is half an update. So one call is out at a time, and the first that fails is the
- * last. Small updates that gather meanwhile share the next call. A large one is staged in parts,
- * and then committed.
+ * last. Small updates that gather meanwhile share the next call.
+ *
+ * <p>A large one is staged in parts, and then committed. If it has only a few, all those calls are
+ * out together, and share one round trip between regions. That is safe because the document refuses
+ * each of them unless it has all the parts before it.
  */
 final class YjsUpload {
   private record Update(ByteString bytes, boolean isHandshake, boolean needsParts) {
@@ -41,8 +46,10 @@ final class YjsUpload {
   private static final int OVERHEAD_BYTES = 128;
   private static final int MOST_BYTES_PER_CALL = 64 << 10;
   private static final int MOST_UPDATES_PER_CALL = 500;
+  private static final int MOST_PARTS_TOGETHER = 8;
 
   private final YjsSocket socket;
+  private final EventExecutor loop;
   private final YjsMemory memory;
 
   /** Those that are not known to be saved. The call that is out is for the first of them. */
@@ -62,7 +69,8 @@ final class YjsUpload {
 
   private Runnable onIdle = () -> {};
 
-  YjsUpload(YjsSocket socket, Holdings holdings) {
+  YjsUpload(YjsSocket socket, EventExecutor loop, Holdings holdings) {
+    this.loop = loop;
     this.socket = socket;
     this.memory =
         new YjsMemory(
@@ -120,7 +128,7 @@ final class YjsUpload {
       socket.call("life", Map.of(), this::takeLife);
     } else if (first.needsParts) {
       parts = new UpdateSplitter(first.bytes);
-      stage(UUID.randomUUID().toString(), 0);
+      countParts();
     } else if (first.isHandshake) {
       callInLife("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
     } else {
@@ -166,7 +174,28 @@ final class YjsUpload {
     }
   }
 
-  private void stage(String id, int index) {
+  /** Divides the update until it is known whether its parts are few, and then stages it. */
+  private void countParts() {
+    if (hasFailed) {
+      return;
+    }
+    boolean mayBeFew = parts.waitingParts() <= MOST_PARTS_TOGETHER;
+    try {
+      if (mayBeFew && parts.readAhead()) {
+        // Making a part can take milliseconds. The loop polls its sockets before a scheduled task.
+        loop.schedule(this::countParts, 0, NANOSECONDS);
+      } else {
+        stage(UUID.randomUUID().toString(), 0, mayBeFew);
+      }
+    } catch (MalformedException e) {
+      fail(Result.refusal(Code.BAD_REQUEST, e.getMessage()));
+    }
+  }
+
+  private void stage(String id, int index, boolean areTogether) {
+    if (hasFailed) {
+      return;
+    }
     if (!parts.hasNext()) {
       parts = null;
       callInLife("commit", Map.of("id", id, "parts", index), () -> saved(1));
@@ -183,7 +212,12 @@ final class YjsUpload {
       fail(Result.refusal(Code.TOO_LARGE, "one value is at most 750 KiB"));
     } else {
       var arguments = Map.of("id", id, "index", index, "part", part.toByteArray());
-      callInLife("stage", arguments, () -> stage(id, index + 1));
+      if (areTogether) {
+        callInLife("stage", arguments, () -> {});
+        stage(id, index + 1, areTogether);
+      } else {
+        callInLife("stage", arguments, () -> stage(id, index + 1, areTogether));
+      }
     }
   }
 

@@ -133,6 +133,18 @@ class YjsSocketTest {
   }
 
   @Test
+  void updateHasAFewParts_itIsSavedWithNoWaitForTheirAnswers() {
+    YjsClient author = synced();
+    node.heldReplies = new ArrayList<>();
+
+    author.send(UPDATE, typing(1, 0, 500_000, 0));
+    pass(100);
+    node.heldReplies = null;
+
+    assertThat(synced().heard()).containsExactly("synced 1:0-500000");
+  }
+
+  @Test
   void largeUpdateEndsInNonsense_nobodyGetsItsFirstParts() {
     YjsClient author = synced();
     YjsClient watcher = synced();
