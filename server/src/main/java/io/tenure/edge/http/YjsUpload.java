@@ -46,7 +46,7 @@ final class YjsUpload {
   private static final int OVERHEAD_BYTES = 128;
   private static final int MOST_BYTES_PER_CALL = 64 << 10;
   private static final int MOST_UPDATES_PER_CALL = 500;
-  private static final int MOST_PARTS_TOGETHER = 8;
+  private static final int MOST_PARTS_TOGETHER = 12;
 
   private final YjsSocket socket;
   private final EventExecutor loop;
