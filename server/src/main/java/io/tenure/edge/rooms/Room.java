@@ -47,6 +47,7 @@ public final class Room implements Hosts.Listener {
   private final Runnable onClose;
   private final Set<RoomMember> joining = new LinkedHashSet<>();
   private final Membership membership = new Membership(this::seat, this::hurry);
+  private final Entrance entrance;
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
 
@@ -88,6 +89,7 @@ public final class Room implements Hosts.Listener {
     this.throttle =
         new CrowdThrottle(router.context.loop(), feed.seats(), router.calls.admission::lateness);
     this.calls = new SocketCalls(this, router);
+    this.entrance = new Entrance(router.context.loop(), membership, this::someHaveEntered);
   }
 
   public RoomMember join(Subscriber subscriber, String home, OptionalLong after) {
@@ -101,6 +103,7 @@ public final class Room implements Hosts.Listener {
 
   void leave(RoomMember seat) {
     joining.remove(seat);
+    entrance.remove(seat);
     membership.remove(seat);
     feed.remove(seat);
     throttle.remove(seat);
@@ -113,7 +116,7 @@ public final class Room implements Hosts.Listener {
     if (asking || closed) {
       return;
     }
-    if (joining.isEmpty() && feed.isEmpty() && calls.isEmpty()) {
+    if (joining.isEmpty() && feed.isEmpty() && entrance.isEmpty() && calls.isEmpty()) {
       closed = true;
       unusedNames.remove(this);
       edgePresence.report();
@@ -207,7 +210,7 @@ public final class Room implements Hosts.Listener {
   private void foundUnused(List<RoomMember> joiners) {
     wasFoundUnused = true;
     unusedNames.add(this);
-    joiners.forEach(joiner -> membership.add(joiner, /* objectDecides= */ false));
+    entrance.add(joiners, /* objectDecides= */ false);
     asking = false;
     proceed();
   }
@@ -223,7 +226,7 @@ public final class Room implements Hosts.Listener {
       calls.subscribed(subscription, reply.getReadOnlyMethodsList());
     }
     feed.reached(route.shard(), reply);
-    joiners.forEach(joiner -> membership.add(joiner, reply.getAdmitsSockets()));
+    entrance.add(joiners, reply.getAdmitsSockets());
     feed.catchUp();
     asking = false;
     if (reply.getSubscribed() && router.rosters.hasEnded(route)) {
@@ -236,10 +239,15 @@ public final class Room implements Hosts.Listener {
   private void seat(RoomMember member) {
     feed.add(member);
     edgePresence.add(member);
-    if (!asking) {
-      // Those who join together are caught up together, once all are seated.
+    if (!asking && !entrance.isInSlice()) {
+      // Those who enter together are caught up together, once all are seated.
       feed.catchUp();
     }
+  }
+
+  private void someHaveEntered() {
+    feed.catchUp();
+    proceed();
   }
 
   private void hurry(RoomMember member) {

@@ -27,6 +27,7 @@ class BigRoomTest {
   private final OneNode node = new OneNode();
   private final List<Listener> crowd = new ArrayList<>();
   private long deliveries;
+  private int millisPerUpgrade;
 
   @Test
   void aBurstTakesSecondsToHandOut_anotherObjectIsServedMeanwhile() {
@@ -47,6 +48,19 @@ class BigRoomTest {
 
     assertThat(longestWaitMillis()).isLessThan(300);
     assertThat(crowd).allMatch(listener -> listener.last == POSTS);
+  }
+
+  @Test
+  void aCrowdTakesSecondsToSeat_anotherObjectIsServedMeanwhile() {
+    millisPerUpgrade = 1;
+
+    Stream.generate(() -> new Listener(OptionalLong.empty())).limit(SEATS).forEach(crowd::add);
+    Listener impatient = crowd.removeLast();
+    node.loop.after(500_000_000, impatient.seat::leave);
+
+    assertThat(longestWaitMillis()).isLessThan(300);
+    assertThat(crowd).allMatch(listener -> listener.hasJoined);
+    assertThat(impatient.hasJoined).isFalse();
   }
 
   @Test
@@ -177,6 +191,7 @@ class BigRoomTest {
     final RoomMember seat;
     long last;
     boolean isPaused;
+    boolean hasJoined;
 
     Listener(OptionalLong after) {
       seat = node.lane.join(ROOM, "", after, this);
@@ -198,7 +213,10 @@ class BigRoomTest {
     }
 
     @Override
-    public void joined(long number) {}
+    public void joined(long number) {
+      hasJoined = true;
+      node.loop.standStill(millisPerUpgrade);
+    }
 
     @Override
     public void refused(Result why) {
