@@ -139,9 +139,12 @@ class YjsSocketTest {
 
     author.send(UPDATE, typing(1, 0, 500_000, 0));
     pass(100);
+    List<Runnable> answers = node.heldReplies;
     node.heldReplies = null;
 
     assertThat(synced().heard()).containsExactly("synced 1:0-500000");
+    answers.forEach(node.loop::execute);
+    pass(100);
   }
 
   @Test
