@@ -83,7 +83,12 @@ final class Responses {
     return EncodedResponse.headOnly(linesOf(result), result.value().size());
   }
 
-  private static String linesOf(Result result) {
+  /** The header lines that name the activation which answered, if one did. */
+  static String ownerLines(Result result) {
+    return linesOf(result).substring(FIRST_LINES.get(result.code()).length());
+  }
+
+  static String linesOf(Result result) {
     String lines = FIRST_LINES.get(result.code());
     return result.owner().isEmpty()
         ? lines
