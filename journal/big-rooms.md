@@ -114,6 +114,11 @@ The first 64 sockets that were written to in a pass were flushed first, and all 
 Now an answer, or an event of a small room, passes that queue. `FlusherTest` shows the order. One run of each version, with 3,000 of a room's sockets on the bystanders' lane and all four cores full, proved little:
 their p99 above the floor fell from 132 to 61 ms, but their median rose from 13 to 17, and the second run happened to have a quarter more posts. It has not been measured with 50,000 sockets.
 
+## Bystanders while a crowd joins
+
+One answer of the owner serves all who joined during its round trip, and the lane upgraded all their connections in that one task. Now they enter 16 at a time, or for a fifth of a busy loop's time (`Entrance`).
+`BigRoomTest` seats a crowd that takes two simulated seconds, while another object's calls must each take under 0.3 s. A pass over a room also no longer copies its seats, unless one has come or gone.
+
 ## A quiet room
 
 Releasing the lease too would free a little more, but the next write would have to find the subscribers, so they would have to be stored, or

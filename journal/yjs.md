@@ -56,3 +56,9 @@ each view into the differences from the last. With twelve clients, the test coun
 The client assumes that whatever it wrote to an open socket has arrived. An edge could retry a refused update, but would have to hold an
 unbounded queue during overload. Closing the socket is simpler and always safe: the next handshake compares state vectors, and the client
 sends what is missing. The server's state vector stops at the first gap, so a lost update is sent again even if later ones were saved.
+
+## The parts of a large update travel together
+
+An update of 500 kB took 136 ms from one editor to another, where a small one takes 37. We had supposed that this was work, but its parts were staged one at a time, and each waited for a round trip between regions.
+The document already refuses a part or a commit unless it has all the parts before, so up to twelve are now sent together with their commit. An update with more parts is still staged one at a time,
+because one small frame can fall into very many. `YjsSocketTest` shows that 500 kB of text are saved before any answer has come. It was not timed again.

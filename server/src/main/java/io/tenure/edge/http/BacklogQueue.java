@@ -6,7 +6,6 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.stream.Stream;
 
 /**
  * The connections of one loop that have a backlog to decode. They take turns, round robin, and the
@@ -28,8 +27,10 @@ final class BacklogQueue {
     NOT_READING
   }
 
+  private static final List<Line> LINES = List.of(Line.values());
+
   private final List<SequencedSet<ReadThrottle>> lines =
-      Stream.of(Line.values()).<SequencedSet<ReadThrottle>>map(_ -> new LinkedHashSet<>()).toList();
+      LINES.stream().<SequencedSet<ReadThrottle>>map(_ -> new LinkedHashSet<>()).toList();
   private int lastLine;
   private int size;
   private boolean isScheduled;
@@ -37,7 +38,7 @@ final class BacklogQueue {
   /** One that is already waiting keeps its place. */
   void add(ReadThrottle connection, EventExecutor loop) {
     if (lines.stream().noneMatch(line -> line.contains(connection))) {
-      lines.get(connection.line().ordinal()).add(connection);
+      lines.get(LINES.indexOf(connection.line())).add(connection);
       size++;
     }
     if (!isScheduled) {

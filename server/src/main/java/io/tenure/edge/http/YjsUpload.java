@@ -1,8 +1,9 @@
 package io.tenure.edge.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import io.netty.util.concurrent.EventExecutor;
+
 import com.google.protobuf.ByteString;
+import io.netty.util.concurrent.EventExecutor;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.yjs.MalformedException;
