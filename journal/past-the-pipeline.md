@@ -40,9 +40,21 @@ Nothing is kept on the direct path, so every limit on memory and time is still t
 | A scanner of our own for the usual call frame | It would be a second parser of JSON, for 2% of the edge and a fifth of its garbage |
 | `TCP_QUICKACK` off before each read | Acknowledgements sent within `recv` are 3% of the edge. But a write takes about as long as the kernel delays one, so most would be sent by its timer instead. We did not try it |
 
-## What each change gained
+We first decoded a whole frame with thirty lines of our own (`86193ce3`). That was a second decoder too, so each thread now has one of Netty's. The figures below are from before that change.
+Netty's decoder took 1% of the edge while each socket had its own.
 
-These are single runs of that same load, in µs a request. The host's code did not change, so its figure shows how alike the runs were.
+## What it gained
+
+**The edge saves 10 µs, where 18 were wanted.** These are three runs of each version in turn, on a quiet machine: `peak` at 30,000 requests/s for 50,000 objects, with the servers on 12 cores.
+
+| | `7c84f733` | `6bc8fb41` |
+|---|---|---|
+| The edge's threads, µs a request | 77.9; 76.8; 77.4 | 67.2; 68.7; 63.6 |
+| The host's, which did not change | 37.6; 36.3; 36.7 | 37.6; 38.2; 34.0 |
+| All | 215; 198; 200 | 201; 195; 176 |
+| Warm write's p99 above the floor, ms | 12.6; 11.4; 12.2 | 11.7; 11.1; 10.2 |
+
+The next are single runs of the profile's load, in µs a request. The host's code did not change, so its figure shows how alike the runs were.
 
 | | Edge | Host | The edge's garbage |
 |---|--:|--:|--:|

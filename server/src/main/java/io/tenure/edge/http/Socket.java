@@ -1,6 +1,7 @@
 package io.tenure.edge.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
@@ -19,6 +20,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -63,6 +65,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
   private static final int MAX_UNANSWERED = 1024;
 
+  private static final String SUBPROTOCOLS =
+      AccessControl.SUBPROTOCOL + "," + Packing.BINARY_SUBPROTOCOL;
+
   private static final WebSocketCloseStatus STOPPING =
       new WebSocketCloseStatus(
           WebSocketCloseStatus.SERVICE_RESTART.code(), "this edge stops; resume with ?after=");
@@ -87,6 +92,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   private FullHttpRequest upgrade;
   private HttpConnection connection;
   private SocketWriter writer;
+  private Packing packing = Packing.PLAIN;
   private SocketHeartbeat heartbeat;
   private SocketSession session;
   private RoomMember seat;
@@ -205,11 +211,13 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private void open(Runnable firstWords) {
     ChannelPipeline pipeline = channel.pipeline();
+    HttpHeaders agreed = negotiate();
     // Netty's own close frame would overtake the answers that the writer has gathered.
     WebSocketDecoderConfig decoding =
         WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(maxMessageBytes())
             .closeOnProtocolViolation(false)
+            .allowExtensions(packing.deflates())
             .build();
     if (channel.isActive()) {
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
@@ -217,16 +225,22 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
       pipeline.remove(RequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, decoding) {
+      new WebSocketServerHandshaker13(upgrade.uri(), SUBPROTOCOLS, decoding) {
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
           return holding.metered(new FrameDecoder(decoding, holding.throttle));
         }
-      }.handshake(channel, upgrade);
+      }.handshake(channel, upgrade, agreed, channel.newPromise());
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
       pipeline.addLast(new FrameAggregator(maxMessageBytes(), holding), this);
+      if (packing.deflates()) {
+        pipeline.addBefore(
+            pipeline.context(this).name(),
+            null,
+            new FrameInflater(maxMessageBytes(), holding.throttle));
+      }
       // Frames that came before the end of the input are still served.
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       holding.taken();
@@ -244,6 +258,21 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
     forgetRequest();
     connection = null;
+  }
+
+  /**
+   * Chooses the packing, and returns the headers that tell the client. Yjs has frames of its own.
+   */
+  private HttpHeaders negotiate() {
+    HttpHeaders agreed = new DefaultHttpHeaders();
+    if (!(this instanceof YjsSocket)) {
+      Deflate.agreementWith(upgrade.headers())
+          .ifPresent(it -> agreed.add(SEC_WEBSOCKET_EXTENSIONS, it));
+      boolean takesBinary =
+          "".equals(Inputs.subprotocol(upgrade.headers(), Packing.BINARY_SUBPROTOCOL));
+      packing = new Packing(takesBinary, /* deflates= */ !agreed.isEmpty());
+    }
+    return agreed;
   }
 
   /** The close frame is only for a client that was asleep, so nothing waits for its answer. */
@@ -304,9 +333,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   void deliver(Event event) {
-    if (event.json.size() <= Holdings.COPIED_BYTES) {
+    if (event.json.size() <= Holdings.COPIED_BYTES && !packing.changes(event.json)) {
       writer.write(event.encodedBy(Frames::event));
-    } else if (!writer.write(Frames.eventStart(event), event.json)) {
+    } else if (!write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
   }
@@ -338,7 +367,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void message(ByteString json) {
-    if (isListening() && !writer.write(Frames.MESSAGE_START, json)) {
+    if (isListening() && !write(Frames.MESSAGE_START, json)) {
       writer.closeAsTooSlow();
     }
   }
@@ -374,8 +403,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     // If every peer has changed, the whole view is the shorter frame.
     boolean isWritten =
         (wantsChanges && hasViewBefore && view.changed.size() < view.peers.size())
-            ? writer.write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
-            : writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers));
+            ? write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
+            : write(Frames.viewStart(view), view.encodedBy(Frames::peers));
     if (!isWritten) {
       writer.closeAsTooSlow();
     }
@@ -398,6 +427,11 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     return writer != null && writer.isReady();
   }
 
+  /** Returns false, and writes nothing, if the edge has no room. */
+  private boolean write(String start, ByteString json) {
+    return packing.changes(json) ? packing.write(writer, start, json) : writer.write(start, json);
+  }
+
   private void write(ByteBuffer frame) {
     if (writer != null) {
       writer.writeAnySize(frame);
@@ -418,11 +452,16 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   @Override
   public final boolean readWhole(ByteBuf bytes) {
     WebSocketFrame frame = WholeFrames.parse(bytes);
-    if (frame != null) {
-      serve(frame);
-      endRead();
+    if (frame == null) {
+      return false;
     }
-    return frame != null;
+    try {
+      serve(frame);
+    } finally {
+      frame.release();
+    }
+    endRead();
+    return true;
   }
 
   @Override
@@ -430,7 +469,6 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     serve(frame);
   }
 
-  /** The frame's content may be the loop's own buffer, so nothing may keep it. */
   private void serve(WebSocketFrame frame) {
     switch (frame) {
       case CloseWebSocketFrame _ when writer.isClosing() -> channel.close();
@@ -459,7 +497,14 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   void receiveBinary(byte[] bytes) {
-    answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
+    var frame = new CallFrame();
+    try {
+      frame.readBinary(bytes);
+      session.takeFromRate();
+      call(frame, session.caller());
+    } catch (Refusal refusal) {
+      answer(frame.id, refusal.result());
+    }
   }
 
   /** Under a flood most frames are refused, and parsing them would be most of what they cost. */
@@ -672,7 +717,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   private void answer(String id, Result result) {
     if (result.code() != Code.OK) {
       write(Frames.error(id, result));
-    } else if (!writer.write(Frames.resultStart(id), result.value())) {
+    } else if (!write(Frames.resultStart(id), result.value())) {
       write(Frames.error(id, result.undeliverable()));
     }
     writer.hurry();

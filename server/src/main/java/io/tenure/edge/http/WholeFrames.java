@@ -1,58 +1,91 @@
 package io.tenure.edge.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.tenure.net.DirectSocket;
+import io.tenure.net.ScratchAllocator;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Recognises the reads of a {@link DirectSocket} that are exactly one message of a WebSocket, in
- * one frame with no extension (RFC 6455, section 5.2). All else, and so every breach of the
- * protocol, is left to the {@link FrameDecoder}.
+ * Decodes the reads of a {@link DirectSocket} that are exactly one message of a WebSocket, in one
+ * frame that is not compressed. As with {@link WholeRequests}, all sockets of a thread share one
+ * instance of the pipeline's decoder, which is replaced after anything else.
  */
 final class WholeFrames {
-  // The first byte of a frame that is a whole message.
-  private static final int TEXT = 0x81;
-  private static final int BINARY = 0x82;
+  private static final WebSocketDecoderConfig SETTINGS =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(Integer.MAX_VALUE)
+          .allowExtensions(true)
+          .closeOnProtocolViolation(false)
+          .build();
 
-  /** The bit of the second byte which says that a mask follows. The rest is the length. */
-  private static final int MASKED = 0x80;
+  private static final FastThreadLocal<WholeFrames> OF_THREAD =
+      new FastThreadLocal<>() {
+        @Override
+        protected WholeFrames initialValue() {
+          return new WholeFrames();
+        }
+      };
 
-  /** This length says that the real one follows in two bytes, and is at least as large. */
-  private static final int EXTENDED = 126;
+  /** The decoder asks it for an allocator. A socket's own would not be in the cache. */
+  private final ChannelHandlerContext context;
 
-  private static final int SHORTEST_FRAME_BYTES = 2 + Integer.BYTES;
+  private final List<Object> frames = new ArrayList<>(1);
+  private Decoder decoder = new Decoder();
 
-  private WholeFrames() {}
-
-  /** Returns null if the bytes are anything else. The frame's content is that very buffer. */
-  static WebSocketFrame parse(ByteBuf bytes) {
-    if (bytes.readableBytes() < SHORTEST_FRAME_BYTES) {
-      return null;
-    }
-    int kind = bytes.readUnsignedByte();
-    int shortLength = bytes.readUnsignedByte() - MASKED;
-    int length = shortLength == EXTENDED ? bytes.readUnsignedShort() : shortLength;
-    if ((kind != TEXT && kind != BINARY)
-        || length < 0
-        || shortLength != Math.min(length, EXTENDED)
-        || bytes.readableBytes() != Integer.BYTES + length) {
-      return null;
-    }
-    unmask(bytes, bytes.readInt());
-    return kind == TEXT ? new TextWebSocketFrame(bytes) : new BinaryWebSocketFrame(bytes);
+  private WholeFrames() {
+    var channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
+    channel.config().setAllocator(ScratchAllocator.INSTANCE);
+    context = channel.pipeline().firstContext();
   }
 
-  private static void unmask(ByteBuf payload, int mask) {
-    long twice = (long) mask << Integer.SIZE | Integer.toUnsignedLong(mask);
-    int index = payload.readerIndex();
-    for (; index + Long.BYTES <= payload.writerIndex(); index += Long.BYTES) {
-      payload.setLong(index, payload.getLong(index) ^ twice);
+  /** Returns null if the bytes are anything else. The caller has to release the frame. */
+  static WebSocketFrame parse(ByteBuf bytes) {
+    WholeFrames shared = OF_THREAD.get();
+    WebSocketFrame frame = shared.firstFrameIn(bytes);
+    if ((frame instanceof TextWebSocketFrame || frame instanceof BinaryWebSocketFrame)
+        && frame.isFinalFragment()
+        && frame.rsv() == 0
+        && !bytes.isReadable()) {
+      return frame;
     }
-    for (; index < payload.writerIndex(); index++) {
-      twice = Long.rotateLeft(twice, Byte.SIZE);
-      payload.setByte(index, payload.getByte(index) ^ (int) twice);
+    ReferenceCountUtil.release(frame);
+    shared.decoder = new Decoder();
+    return null;
+  }
+
+  private WebSocketFrame firstFrameIn(ByteBuf bytes) {
+    try {
+      decoder.step(context, bytes, frames);
+      return frames.isEmpty() ? null : (WebSocketFrame) frames.removeLast();
+    } catch (CorruptedWebSocketFrameException _) {
+      // The socket's own decoder will find the same, and close it.
+      return null;
+    } catch (Exception e) {
+      decoder = new Decoder();
+      throw new DecoderException(e);
+    }
+  }
+
+  private static final class Decoder extends WebSocket13FrameDecoder {
+    Decoder() {
+      super(SETTINGS);
+    }
+
+    void step(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+      decode(context, in, out);
     }
   }
 }
