@@ -13,7 +13,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * What the two buffers of a {@link WriteBehind} say about the range of one scan.
+ * What the buffers of a {@link WriteBehind} say about the range of one scan.
  *
  * <p>A busy series may have a hundred thousand rows there, of which a scan mostly wants a few. So
  * they are only copied while the buffers are locked, and are put in order as the scan takes them.
@@ -42,28 +42,31 @@ final class BufferedRows {
 
   private final boolean downwards;
   private final Queue<Row> waiting;
-  private final int newerRows;
-  private final NavigableMap<byte[], Range> deletedByNewer;
-  private final NavigableMap<byte[], Range> deletedByEither;
+  private final NavigableMap<byte[], Range> deleted;
   private byte[] lastKey;
 
-  BufferedRows(Copy newer, Copy older, boolean downwards) {
+  BufferedRows(List<Copy> newestFirst, boolean downwards) {
     this.downwards = downwards;
     List<Row> rows = new ArrayList<>();
-    newer.rows.forEach(row -> rows.add(new Row(row, rows.size())));
-    older.rows.forEach(row -> rows.add(new Row(row, rows.size())));
+    NavigableMap<byte[], Range> deletedByNewer = byStart(List.of());
+    for (Copy copy : newestFirst) {
+      for (Map.Entry<byte[], byte[]> row : copy.rows) {
+        if (rangeAt(deletedByNewer, row.getKey()) == null) {
+          rows.add(new Row(row, rows.size()));
+        }
+      }
+      if (!copy.deleted.isEmpty()) {
+        deletedByNewer =
+            byStart(Stream.concat(deletedByNewer.values().stream(), copy.deleted.stream()).toList());
+      }
+    }
     this.waiting = new PriorityQueue<>(rows);
-    this.newerRows = newer.rows.size();
-    this.deletedByNewer = byStart(newer.deleted);
-    this.deletedByEither =
-        older.deleted.isEmpty()
-            ? deletedByNewer
-            : byStart(Stream.concat(newer.deleted.stream(), older.deleted.stream()).toList());
+    this.deleted = deletedByNewer;
   }
 
   /** The range by which the buffers hide this row of the database, or null if there is none. */
   Range deletedRangeAt(byte[] key) {
-    return rangeAt(deletedByEither, key);
+    return rangeAt(deleted, key);
   }
 
   /** Visits the rows up to and including this key. Returns whether the visitor wants more. */
@@ -91,7 +94,7 @@ final class BufferedRows {
       boolean isLive =
           !hasJustPassed(row.key)
               && !WriteBuffer.isDeletion(row.value)
-              && (row.age < newerRows || rangeAt(deletedByNewer, row.key) == null);
+              ;
       lastKey = row.key;
       if (isLive && !visitor.test(row.key, row.value)) {
         return false;

@@ -94,16 +94,14 @@ final class Database implements AutoCloseable {
 
   /** All of the buffer or none of it, with no write-ahead log. */
   void write(WriteBuffer buffer) {
-    var batch = new RocksBatch(buffer.sizeBytes());
     synchronized (expiring) {
-      try {
+      try (RocksBatch batch = RocksBatch.empty()) {
         var deletions = new DeletionRuns(db, batch);
         var router = new Router(batch, deletions);
         buffer.replayInOrder(router);
         deletions.endRun();
-        try (WriteOptions unlogged = new WriteOptions();
-            WriteBatch rows = batch.toNative()) {
-          db.write(unlogged.setDisableWAL(true), rows);
+        try (WriteOptions unlogged = new WriteOptions()) {
+          db.write(unlogged.setDisableWAL(true), batch.changes());
         }
         if (router.hasDeleted) {
           deletingWrites.incrementAndGet();
@@ -270,7 +268,7 @@ final class Database implements AutoCloseable {
       // Even an idle shard keeps deleting the ranges of results that would have expired.
       hasDeleted = hasDeleted || takesSpace(from, to);
       expiring.deleteRange(batch, from, to);
-      batch.deleteRange(RocksBatch.DEFAULT_FAMILY, from, to);
+      batch.deleteRange(db.getDefaultColumnFamily(), from, to);
     }
 
     @Override
@@ -285,7 +283,7 @@ final class Database implements AutoCloseable {
       // An older value in an expiring family would hide this one.
       expiring.delete(batch, bytes, keyStart, keyEnd);
       deletions.endRun();
-      batch.put(RocksBatch.DEFAULT_FAMILY, bytes, keyStart, keyEnd, valueEnd);
+      batch.put(db.getDefaultColumnFamily(), bytes, keyStart, keyEnd, valueEnd);
     }
 
     @Override

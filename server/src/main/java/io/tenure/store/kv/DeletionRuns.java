@@ -87,15 +87,14 @@ final class DeletionRuns {
       writeEach(Math.min(keys.size(), written + LEAST_ROWS));
     } else {
       byte[] end = Table.keyAfter(keys.get(checked - 1));
-      batch.deleteRange(RocksBatch.DEFAULT_FAMILY, keys.get(written), end);
+      batch.deleteRange(db.getDefaultColumnFamily(), keys.get(written), end);
       written = checked;
     }
   }
 
   private void writeEach(int end) {
     for (; written < end; written++) {
-      byte[] key = keys.get(written);
-      batch.delete(RocksBatch.DEFAULT_FAMILY, key, 0, key.length);
+      batch.delete(db.getDefaultColumnFamily(), keys.get(written));
     }
   }
 }

@@ -86,7 +86,7 @@ final class ExpiringFamilies implements AutoCloseable {
     byte[] key = Arrays.copyOfRange(bytes, keyStart, keyEnd);
     noteKey(key);
     filling.extendTo(key);
-    batch.put(filling.id, bytes, keyStart, keyEnd, valueEnd);
+    batch.put(filling.handle, bytes, keyStart, keyEnd, valueEnd);
   }
 
   /** It looks first, since a deletion would add a file to a family that has stopped growing. */
@@ -94,7 +94,7 @@ final class ExpiringFamilies implements AutoCloseable {
     for (Family family : candidatesFor(bytes, keyStart, keyEnd)) {
       if (family.mayHold(bytes, keyStart, keyEnd)
           && family.get(Arrays.copyOfRange(bytes, keyStart, keyEnd)) != null) {
-        batch.delete(family.id, bytes, keyStart, keyEnd);
+        batch.delete(family.handle, Arrays.copyOfRange(bytes, keyStart, keyEnd));
       }
     }
   }
@@ -102,7 +102,7 @@ final class ExpiringFamilies implements AutoCloseable {
   void deleteRange(RocksBatch batch, byte[] from, byte[] to) {
     for (Family family : newestFirst) {
       if (family.mayHoldAnyOf(from, to)) {
-        batch.deleteRange(family.id, from, to);
+        batch.deleteRange(family.handle, from, to);
       }
     }
   }

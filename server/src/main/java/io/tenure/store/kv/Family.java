@@ -22,10 +22,9 @@ final class Family implements AutoCloseable {
   private record Bounds(byte[] lowest, byte[] highest) {}
 
   final long number;
-  final int id;
 
   private final RocksDB db;
-  private final ColumnFamilyHandle handle;
+  final ColumnFamilyHandle handle;
 
   /** Readers share it. RocksDB would crash the process if a handle were closed under one. */
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
@@ -40,7 +39,6 @@ final class Family implements AutoCloseable {
     this.db = db;
     this.handle = handle;
     this.number = number;
-    this.id = handle.getID();
     for (LevelMetaData level : db.getColumnFamilyMetaData(handle).levels()) {
       for (SstFileMetaData file : level.files()) {
         extendTo(file.smallestKey());

@@ -1,10 +1,13 @@
 package io.tenure.store.kv;
 
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+import static java.nio.ByteOrder.BIG_ENDIAN;
+
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 
 /**
- * Sorts keys that lie in one array, four bytes at a time. A sort by comparisons would fetch each
+ * Sorts rows by their keys, four bytes at a time. A sort by comparisons would fetch each
  * key from memory some fifteen times, mostly to find that it starts like all the others.
  */
 final class KeyOrder {
@@ -13,33 +16,39 @@ final class KeyOrder {
   private static final int NUMBER_BITS = 28;
   private static final int LENGTH_BITS = 3;
 
-  private final byte[] bytes;
-  private final int[] starts;
-  private final int[] ends;
-  private final long[] words;
+  private static final int PREFETCHED_ROWS = 32;
+  private static final VarHandle DIGITS = byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
 
-  KeyOrder(byte[] bytes, int[] starts, int[] ends) {
-    this.bytes = bytes;
-    this.starts = starts;
-    this.ends = ends;
-    this.words = new long[starts.length];
+  private final PackedRows rows;
+  private final long[] words;
+  private final int[] upcoming = new int[PREFETCHED_ROWS];
+  private final int[] sorted;
+  private int sortedCount;
+
+  private KeyOrder(PackedRows rows) {
+    this.rows = rows;
+    this.words = new long[rows.count()];
+    this.sorted = new int[rows.count()];
     Arrays.setAll(words, number -> number);
   }
 
-  /** Gives the keys' numbers in the order of the keys. Of equal keys it gives only the last. */
-  void forEachDistinct(IntConsumer action) {
-    if (words.length > 0) {
-      visit(0, words.length, 0, action);
+  /** The rows' numbers in the order of their keys. Of equal keys it gives only the last. */
+  static int[] newestOfEachKey(PackedRows rows) {
+    var order = new KeyOrder(rows);
+    if (rows.count() > 0) {
+      order.visit(0, rows.count(), 0);
     }
+    return Arrays.copyOf(order.sorted, order.sortedCount);
   }
 
   /** The keys from one position up to another are known to share so many bytes. */
-  private void visit(int from, int to, int sharedBytes, IntConsumer action) {
+  private void visit(int from, int to, int sharedBytes) {
     int depth = sharedBytes + moreSharedBytes(from, to, sharedBytes);
     for (int i = from; i < to; i++) {
       words[i] = wordOf(numberAt(i), depth);
     }
     Arrays.sort(words, from, to);
+    int prefetchedTo = to - from > PREFETCHED_ROWS ? from : to;
     for (int first = from, next = from; first < to; first = next) {
       long digit = words[first] >>> NUMBER_BITS;
       while (next < to && words[next] >>> NUMBER_BITS == digit) {
@@ -47,31 +56,52 @@ final class KeyOrder {
       }
       boolean goesOn = (digit & ((1 << LENGTH_BITS) - 1)) > DIGIT_BYTES;
       if (goesOn && next - first > 1) {
-        visit(first, next, depth + DIGIT_BYTES, action);
+        prefetchedTo = next > prefetchedTo ? prefetch(first, to) : prefetchedTo;
+        visit(first, next, depth + DIGIT_BYTES);
       } else {
-        action.accept(numberAt(next - 1));
+        sorted[sortedCount++] = numberAt(next - 1);
       }
     }
   }
 
+  /** Fetches the keys at the next few positions, and returns where it stopped. */
+  private int prefetch(int from, int to) {
+    int count = Math.min(to - from, PREFETCHED_ROWS);
+    for (int i = 0; i < count; i++) {
+      upcoming[i] = numberAt(from + i);
+    }
+    rows.prefetchKeys(upcoming, 0, count);
+    return from + count;
+  }
+
   private int moreSharedBytes(int from, int to, int depth) {
-    int first = starts[numberAt(from)] + depth;
-    int shared = ends[numberAt(from)] - first;
+    byte[] bytes = rows.bytes(numberAt(from));
+    int first = rows.keyStart(numberAt(from)) + depth;
+    int shared = rows.keyEnd(numberAt(from)) - first;
     for (int i = from + 1; i < to && shared > 0; i++) {
+      if ((i - from) % PREFETCHED_ROWS == 0) {
+        prefetch(i, to);
+      }
       int other = numberAt(i);
       int differsAt =
-          Arrays.mismatch(bytes, first, first + shared, bytes, starts[other] + depth, ends[other]);
+          Arrays.mismatch(
+              bytes, first, first + shared, rows.bytes(other), rows.keyStart(other) + depth, rows.keyEnd(other));
       shared = differsAt < 0 ? shared : differsAt;
     }
     return shared;
   }
 
   private long wordOf(int number, int depth) {
-    int start = starts[number] + depth;
-    int left = ends[number] - start;
+    byte[] bytes = rows.bytes(number);
+    int start = rows.keyStart(number) + depth;
+    int left = rows.keyBytes(number) - depth;
     long digit = 0;
-    for (int i = 0; i < DIGIT_BYTES; i++) {
-      digit = digit << Byte.SIZE | (i < left ? Byte.toUnsignedInt(bytes[start + i]) : 0);
+    if (left >= DIGIT_BYTES) {
+      digit = Integer.toUnsignedLong((int) DIGITS.get(bytes, start));
+    } else {
+      for (int i = 0; i < DIGIT_BYTES; i++) {
+        digit = digit << Byte.SIZE | (i < left ? Byte.toUnsignedInt(bytes[start + i]) : 0);
+      }
     }
     return (digit << LENGTH_BITS | Math.min(left, DIGIT_BYTES + 1)) << NUMBER_BITS | number;
   }

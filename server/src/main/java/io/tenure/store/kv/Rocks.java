@@ -49,7 +49,7 @@ public final class Rocks implements AutoCloseable {
 
   final ReplayBudget replayBudget;
 
-  private final int bufferBytes;
+  final BufferBudget bufferBudget;
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter bloomFilter;
@@ -69,12 +69,7 @@ public final class Rocks implements AutoCloseable {
   Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget) {
     this.replayBudget = replayBudget;
     loadLibrary(scratch);
-    bufferBytes =
-        (int)
-            Math.clamp(
-                Math.min(cacheBytes / 128, Runtime.getRuntime().maxMemory() / 512),
-                64 * KIB,
-                4 * MIB);
+    bufferBudget = new BufferBudget(cacheBytes, Runtime.getRuntime().maxMemory());
     setUpCompactionThreads();
     cache = new LRUCache(cacheBytes);
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
@@ -84,11 +79,6 @@ public final class Rocks implements AutoCloseable {
     forDatabases = databaseOptions();
     forLasting = lastingOptions(memtableBytes);
     forExpiring = expiringOptions(memtableBytes);
-  }
-
-  /** For a table's {@link WriteBehind}, which has two buffers of this size on the heap. */
-  int bufferBytes() {
-    return bufferBytes;
   }
 
   /** Nothing else waits for a read aside, so nothing else would show that the disk has stalled. */

@@ -1,80 +1,79 @@
 package io.tenure.store.kv;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
-/**
- * A batch in the form that RocksDB logs and replicates, which is therefore stable. Building it here
- * takes one native call instead of one for each row.
- */
-final class RocksBatch {
-  static final int DEFAULT_FAMILY = 0;
+/** The changes of one write to RocksDB, in native memory. It fails with {@link DiskException}. */
+final class RocksBatch implements AutoCloseable {
+  private static final int PASSAGE_BYTES = 16 << 10;
+  private static final long MOST_KEPT_BYTES = 40 << 20;
 
-  private static final int COUNT_AT = Long.BYTES;
-  private static final int HEADER_BYTES = COUNT_AT + Integer.BYTES;
-  private static final int MOST_ROW_OVERHEAD_BYTES = 16;
+  /** The process keeps one for the next write, since fresh memory costs a fault for each page. */
+  private static final AtomicReference<RocksBatch> SPARE = new AtomicReference<>();
 
-  // These are the kinds that are followed by a column family's id.
-  private static final byte DELETE = 4;
-  private static final byte PUT = 5;
-  private static final byte DELETE_RANGE = 14;
+  private final WriteBatch changes = new WriteBatch();
 
-  /** So a thread may build only one batch at a time. */
-  private static final Scratch SCRATCH = new Scratch(6 << 20);
+  // RocksDB cannot take a part of an array, so a row passes through these views of one buffer.
+  private final ByteBuffer key = ByteBuffer.allocateDirect(PASSAGE_BYTES);
+  private final ByteBuffer value = key.duplicate();
 
-  private ByteBuffer out;
-  private int count;
+  private RocksBatch() {}
 
-  RocksBatch(int expectedBytes) {
-    out = SCRATCH.take(HEADER_BYTES + expectedBytes).putLong(0).putInt(0);
+  static RocksBatch empty() {
+    RocksBatch spare = SPARE.getAndSet(null);
+    return spare != null ? spare : new RocksBatch();
   }
 
   /** The value follows the key. */
-  void put(int family, byte[] bytes, int keyStart, int keyEnd, int valueEnd) {
-    begin(PUT, family, valueEnd - keyStart);
-    field(bytes, keyStart, keyEnd);
-    field(bytes, keyEnd, valueEnd);
-  }
-
-  void delete(int family, byte[] bytes, int keyStart, int keyEnd) {
-    begin(DELETE, family, keyEnd - keyStart);
-    field(bytes, keyStart, keyEnd);
-  }
-
-  void deleteRange(int family, byte[] from, byte[] to) {
-    begin(DELETE_RANGE, family, from.length + to.length);
-    field(from, 0, from.length);
-    field(to, 0, to.length);
-  }
-
-  WriteBatch toNative() {
-    out.order(LITTLE_ENDIAN).putInt(COUNT_AT, count);
-    return new WriteBatch(Arrays.copyOf(out.array(), out.position()));
-  }
-
-  private void begin(byte kind, int family, int bytes) {
-    if (out.remaining() < bytes + MOST_ROW_OVERHEAD_BYTES) {
-      out = ByteBuffer.allocate(2 * out.position() + bytes).put(out.flip());
+  void put(ColumnFamilyHandle family, byte[] bytes, int keyStart, int keyEnd, int valueEnd) {
+    try {
+      if (valueEnd - keyStart > PASSAGE_BYTES) {
+        changes.put(
+            family,
+            Arrays.copyOfRange(bytes, keyStart, keyEnd),
+            Arrays.copyOfRange(bytes, keyEnd, valueEnd));
+      } else {
+        key.clear().put(0, bytes, keyStart, valueEnd - keyStart).limit(keyEnd - keyStart);
+        changes.put(family, key, value.limit(valueEnd - keyStart).position(keyEnd - keyStart));
+      }
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
     }
-    out.put(kind);
-    varint(family);
-    count++;
   }
 
-  private void field(byte[] bytes, int start, int end) {
-    varint(end - start);
-    out.put(bytes, start, end - start);
-  }
-
-  /** Seven bits at a time. */
-  private void varint(int number) {
-    int left = number;
-    for (; left >= 0x80; left >>>= 7) {
-      out.put((byte) (left | 0x80));
+  void delete(ColumnFamilyHandle family, byte[] deletedKey) {
+    try {
+      changes.delete(family, deletedKey);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
     }
-    out.put((byte) left);
+  }
+
+  void deleteRange(ColumnFamilyHandle family, byte[] from, byte[] to) {
+    try {
+      changes.deleteRange(family, from, to);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  WriteBatch changes() {
+    return changes;
+  }
+
+  @Override
+  public void close() {
+    RocksBatch unwanted = this;
+    if (changes.getDataSize() <= MOST_KEPT_BYTES) {
+      changes.clear();
+      unwanted = SPARE.getAndSet(this);
+    }
+    if (unwanted != null) {
+      unwanted.changes.close();
+    }
   }
 }

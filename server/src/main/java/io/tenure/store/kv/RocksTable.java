@@ -56,7 +56,7 @@ public final class RocksTable implements Table, AutoCloseable {
 
   private RocksTable(Rocks rocks, Path folder) {
     this.database = rocks.openTable(folder);
-    this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBytes());
+    this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBudget.newShare());
     this.asides = new Asides(rocks.readers());
     this.reclaimer = new Reclaimer(this, database, folder);
     this.reclaiming = new Asides(rocks.reclaiming());
@@ -256,7 +256,7 @@ public final class RocksTable implements Table, AutoCloseable {
           return;
         }
         closed = true;
-        rows.written().exceptionally(_ -> null).join();
+        rows.close();
         database.stopBackgroundWork();
       }
     }
@@ -303,7 +303,7 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   private synchronized CompletableFuture<Void> seal() {
-    if (!closed && !rows.isEmpty()) {
+    if (!closed) {
       rows.seal();
     }
     return rows.written();

@@ -2,6 +2,7 @@ package io.tenure.store.kv;
 
 import static io.tenure.store.kv.WriteBuffer.isDeletion;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,39 +13,46 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Two buffers in front of a database: one fills while another thread writes the other. Reads look
- * at all three, newest first. One thread at a time may write, and any may read. The lock is never
- * held while a read waits for the disk.
+ * Buffers in front of a database: one fills, while another thread writes those that have been
+ * <em>sealed</em>. Reads look at all of them, newest first, and then at the database. One thread at
+ * a time may write, and any may read. The lock is never held while a read waits for the disk.
  */
 final class WriteBehind {
+  /** Each snapshot seals a buffer, however small, and should not wait behind a large one. */
+  private static final int MOST_SEALED = 32;
+
+  private record Sealed(WriteBuffer rows, long bytes, CompletableFuture<Void> written) {}
+
   private final Database database;
   private final Executor writers;
-  private WriteBuffer filling;
+  private final BufferBudget.Share budget;
+  private WriteBuffer filling = new WriteBuffer();
 
-  /** It stays readable until it is used again, so no reader has to know when the write ends. */
-  private WriteBuffer sealed;
+  /** Newest first. A buffer stays here until the database has all of it. */
+  private final List<Sealed> sealed = new ArrayList<>();
 
-  private volatile long seals;
+  /** An empty buffer that has its memory already, or null. */
+  private WriteBuffer spare;
+
+  private volatile long buffersWritten;
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
-  WriteBehind(Database database, Executor writers, int bufferBytes) {
+  WriteBehind(Database database, Executor writers, BufferBudget.Share budget) {
     this.database = database;
     this.writers = writers;
-    this.filling = new WriteBuffer(bufferBytes);
-    this.sealed = new WriteBuffer(bufferBytes);
+    this.budget = budget;
   }
 
   /** No read sees a part of these changes. */
   synchronized void add(List<Consumer<WriteBuffer>> changes) {
-    changes.forEach(change -> change.accept(filling));
+    for (int i = 0; i < changes.size(); i++) {
+      changes.get(i).accept(filling);
+    }
+    filling.endCommit();
   }
 
   boolean isFull() {
-    return filling.isFull();
-  }
-
-  boolean isEmpty() {
-    return filling.isEmpty();
+    return filling.isFull(budget.bufferBytes());
   }
 
   /** Completes once the database has all that was sealed so far, or has failed to take it. */
@@ -52,17 +60,69 @@ final class WriteBehind {
     return written;
   }
 
-  /** Starts to write what has been added. It waits for the last write, so a slow disk is felt. */
+  /**
+   * Starts to write what has been added. It waits while much else is unwritten, so a slow disk is
+   * felt, and throws if an earlier write has failed.
+   */
   void seal() {
-    await(written);
     WriteBuffer full = filling;
-    synchronized (this) {
-      filling = sealed;
-      filling.clear();
-      sealed = full;
-      seals++;
+    long bytes = full.usedBytes();
+    if (full.isEmpty()) {
+      budget.bufferEnded(bytes);
+      giveUpUnusedMemory();
+      return;
     }
-    written = CompletableFuture.runAsync(() -> database.write(full), writers);
+    for (Sealed oldest; (oldest = oldestIfTooMuchIsSealed()) != null; ) {
+      await(oldest.written());
+    }
+    if (written.isCompletedExceptionally()) {
+      await(written);
+    }
+    budget.bufferEnded(bytes);
+    synchronized (this) {
+      written = written.thenRunAsync(() -> write(full), writers);
+      sealed.addFirst(new Sealed(full, bytes, written));
+      filling = spare != null ? spare : new WriteBuffer();
+      spare = null;
+    }
+  }
+
+  /** Waits for the writes that are under way, and gives its share of the memory back. */
+  void close() {
+    written.exceptionally(_ -> null).join();
+    budget.close();
+  }
+
+  private synchronized Sealed oldestIfTooMuchIsSealed() {
+    long bytes = sealed.stream().mapToLong(Sealed::bytes).sum();
+    return sealed.size() >= MOST_SEALED || (bytes + filling.usedBytes() > 3L * budget.bufferBytes() / 2 && !sealed.isEmpty())
+        ? sealed.getLast()
+        : null;
+  }
+
+  private void write(WriteBuffer buffer) {
+    database.write(buffer);
+    synchronized (this) {
+      sealed.removeLast();
+      buffersWritten++;
+    }
+    buffer.clear();
+    synchronized (this) {
+      if (fitsBudget(buffer) && (spare == null || spare.capacityBytes() < buffer.capacityBytes())) {
+        spare = buffer;
+      }
+    }
+  }
+
+  /** The buffer that fills must be empty. */
+  private synchronized void giveUpUnusedMemory() {
+    spare = spare != null && fitsBudget(spare) ? spare : null;
+    filling = fitsBudget(filling) ? filling : new WriteBuffer();
+  }
+
+  /** Its arrays grow by doubling, so they have some room that was never used. */
+  private boolean fitsBudget(WriteBuffer buffer) {
+    return buffer.capacityBytes() <= 3L * budget.bufferBytes() / 2;
   }
 
   /** Runs the action while the database has exactly the rows that were sealed so far. */
@@ -95,7 +155,10 @@ final class WriteBehind {
 
   private synchronized byte[] findBuffered(byte[] key) {
     byte[] value = filling.find(key);
-    return value != null ? value : sealed.find(key);
+    for (int i = 0; value == null && i < sealed.size(); i++) {
+      value = sealed.get(i).rows().find(key);
+    }
+    return value;
   }
 
   /** As {@link Table#scanSlice}. It asks after each step whether it must stop. */
@@ -110,18 +173,17 @@ final class WriteBehind {
       return null;
     }
     while (true) {
-      long sealsBefore = seals;
+      long writtenBefore = buffersWritten;
       try (Cursor stored = database.open(series, from, to, downwards)) {
-        BufferedRows.Copy newer;
-        BufferedRows.Copy older;
+        List<BufferedRows.Copy> copies = new ArrayList<>();
         synchronized (this) {
-          if (seals != sealsBefore) {
+          if (buffersWritten != writtenBefore) {
             continue; // The buffer that was just emptied may have had rows that the cursor lacks.
           }
-          newer = filling.copy(series, from, to);
-          older = sealed.copy(series, from, to);
+          copies.add(filling.copy(series, from, to));
+          sealed.forEach(it -> copies.add(it.rows().copy(series, from, to)));
         }
-        return stored.visit(new BufferedRows(newer, older, downwards), mustStop, visitor);
+        return stored.visit(new BufferedRows(copies, downwards), mustStop, visitor);
       }
     }
   }

@@ -1,8 +1,14 @@
 package io.tenure.store.kv;
 
+import static io.tenure.store.kv.PackedRows.Kind.DELETION;
+import static io.tenure.store.kv.PackedRows.Kind.EXPIRING;
+import static io.tenure.store.kv.PackedRows.Kind.ORDINARY;
+import static io.tenure.store.kv.SeriesIndex.NONE;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
+import io.tenure.store.kv.PackedRows.Kind;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,38 +16,28 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.rocksdb.RocksDBException;
 
 /**
  * Rows that RocksDB has not been given yet, in the order written.
  *
  * <p>Putting a row into a large sorted structure misses the processor's cache some twenty times.
- * Here it is appended, and chained to the last row whose series has the same hash, which misses
- * once. The rows are sorted later, all together. A row that stands alone is a series of one.
+ * Here it is appended to {@link PackedRows} and noted in a {@link SeriesIndex}, which misses once.
+ * The rows are sorted later, all together. A row that stands alone is a series of one.
  */
 final class WriteBuffer {
   private static final byte[] DELETED = {};
   private static final byte[] NOTHING = {};
+  private static final int PREFETCHED_ROWS = 32;
 
-  // A row is these fields, then its key, then its value.
-  private static final int PREVIOUS = 0;
-  private static final int KEY_BYTES = 4;
-  private static final int VALUE_BYTES = 8;
-  private static final int KIND = 12;
-  private static final int KEY = 13;
+  /** A scan may copy all that its series has here, and commits wait meanwhile. */
+  private static final int MOST_SERIES_BYTES = 4 << 20;
 
-  // The kinds of row.
-  private static final byte ORDINARY = 0;
-  private static final byte DELETION = 1;
-  private static final byte EXPIRING = 2;
+  /** What a row counts as towards that bound, beyond its key and value. */
+  private static final int ROW_OVERHEAD_BYTES = 16;
 
-  /** No row starts here, so it ends a chain. */
-  private static final int NONE = 0;
-
-  private static final int FIRST_ROW = 1;
-  private static final int BYTES_PER_CHAIN = 64;
-  private static final int FIRST_BYTES = 4 << 10;
+  /** What a deleted range counts as, beyond its keys. It costs RocksDB far more than a row does. */
+  private static final int RANGE_OVERHEAD_BYTES = 512;
 
   /** Each read looks at all deleted ranges of its series, or at all that are in none. */
   private static final int MOST_RANGES = 1 << 10;
@@ -89,23 +85,21 @@ final class WriteBuffer {
     void putExpiring(byte[] bytes, int keyStart, int keyEnd, int valueEnd) throws RocksDBException;
   }
 
-  private final int fullBytes;
-  private final int[] newestByHash;
-  private final List<Range> deletedRanges = new ArrayList<>();
+  /** A range that is in no series. Of this buffer's rows, it hides only the first so many. */
+  private record DeletedRange(Range range, int earlierRows) {}
+
+  private final PackedRows rows = new PackedRows();
+  private final SeriesIndex index = new SeriesIndex(rows);
+  private final List<DeletedRange> deletedRanges = new ArrayList<>();
 
   /**
    * By series, with keys that lack the prefix. They hide only rows that are older than this buffer.
    */
   private final Map<ByteString, List<Range>> deletedInSeries = new HashMap<>();
 
-  private ByteBuffer rows = ByteBuffer.allocate(FIRST_BYTES).position(FIRST_ROW);
   private boolean hasManyRanges;
+  private long rangesBytes;
   private long rowsLookedAt;
-
-  WriteBuffer(int fullBytes) {
-    this.fullBytes = fullBytes;
-    this.newestByHash = new int[Integer.highestOneBit(fullBytes / BYTES_PER_CHAIN)];
-  }
 
   /** Whether this value, found here, stands for a row that was deleted. */
   @SuppressWarnings("ReferenceEquality") // An empty value is another array.
@@ -114,13 +108,16 @@ final class WriteBuffer {
   }
 
   /** It takes more all the same, since an entry's rows have to stay together. */
-  boolean isFull() {
-    return rows.position() >= fullBytes || hasManyRanges || rowsLookedAt >= MOST_ROWS_LOOKED_AT;
+  boolean isFull(int fullBytes) {
+    return usedBytes() >= fullBytes
+        || index.heaviestChain() >= MOST_SERIES_BYTES
+        || hasManyRanges
+        || rowsLookedAt >= MOST_ROWS_LOOKED_AT;
   }
 
   /** Every commit adds a row, so there are no deleted ranges either. */
   boolean isEmpty() {
-    return rows.position() == FIRST_ROW;
+    return rows.count() == 0;
   }
 
   /** A null value deletes the row. */
@@ -133,25 +130,21 @@ final class WriteBuffer {
     append(EXPIRING, key, NOTHING, value);
   }
 
-  private void append(byte kind, byte[] series, byte[] key, byte[] stored) {
-    makeRoom(KEY + series.length + key.length + stored.length);
-    int chain = chainOf(series);
-    int row = rows.position();
-    rows.putInt(newestByHash[chain]).putInt(series.length + key.length).putInt(stored.length);
-    rows.put(kind).put(series).put(key).put(stored);
-    newestByHash[chain] = row;
+  private void append(Kind kind, byte[] series, byte[] key, byte[] value) {
+    rows.add(kind, series, key, value, SeriesIndex.hashOf(series));
+    // Nobody reads past the newest version of a row that stands alone.
+    index.added(key.length == 0 ? 0 : ROW_OVERHEAD_BYTES + series.length + key.length + value.length);
   }
 
-  /** Looks at every row, so it is for rare use. */
+  /** To be called after a commit's last change. Reads then change nothing. */
+  void endCommit() {
+    index.linkNewRows();
+  }
+
+  /** The range must hold no series. */
   void deleteRange(byte[] from, byte[] to) {
-    deletedRanges.add(new Range(from, to));
+    deletedRanges.add(new DeletedRange(new Range(from, to), rows.count()));
     hasManyRanges |= deletedRanges.size() >= MOST_RANGES;
-    for (int row = FIRST_ROW; row < rows.position(); row = endOf(row)) {
-      rowsLookedAt++;
-      if (compare(row, 0, from) >= 0 && compare(row, 0, to) < 0) {
-        rows.put(row + KIND, DELETION);
-      }
-    }
   }
 
   /** The ranges must be in order, and must not overlap. */
@@ -160,15 +153,25 @@ final class WriteBuffer {
         deletedInSeries.computeIfAbsent(
             UnsafeByteOperations.unsafeWrap(series), _ -> new ArrayList<>(1));
     // An object may clear the same map in every turn.
+    rangesBytes -= bytesOf(ranges);
     ranges.removeIf(range -> Collections.binarySearch(deleted, range, Range.ORDER) >= 0);
     ranges.addAll(deleted);
+    rangesBytes += bytesOf(ranges);
     hasManyRanges |= ranges.size() >= MOST_RANGES;
-    for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
+    for (int row = index.newestRow(series); row != NONE; row = index.rowBefore(row)) {
       rowsLookedAt++;
       if (isWithinAny(row, series, deleted)) {
-        rows.put(row + KIND, DELETION);
+        rows.setKind(row, DELETION);
       }
     }
+  }
+
+  private static long bytesOf(List<Range> ranges) {
+    long bytes = 0;
+    for (Range range : ranges) {
+      bytes += RANGE_OVERHEAD_BYTES + range.from().length + range.to().length;
+    }
+    return bytes;
   }
 
   /** It halves the ranges until only the one that could hold the row is left. */
@@ -179,7 +182,7 @@ final class WriteBuffer {
     int low = 0;
     for (int end = ordered.size(); end - low > 1; ) {
       int middle = (low + end) >>> 1;
-      if (compare(row, series.length, ordered.get(middle).from()) >= 0) {
+      if (rows.compare(row, series.length, ordered.get(middle).from()) >= 0) {
         low = middle;
       } else {
         end = middle;
@@ -190,25 +193,25 @@ final class WriteBuffer {
 
   /** Returns null if this buffer says nothing about the row. */
   byte[] find(byte[] key) {
-    for (int row = newestByHash[chainOf(key)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
-      if (compare(row, 0, key) == 0) {
-        return valueOf(row);
-      }
+    int row = index.newestRow(key);
+    while (row != NONE && rows.compare(row, 0, key) != 0) {
+      row = index.rowBefore(row);
     }
-    for (Range range : deletedRanges) {
-      if (range.contains(key)) {
+    for (DeletedRange deleted : deletedRanges) {
+      if (row < deleted.earlierRows() && deleted.range().contains(key)) {
         return DELETED;
       }
     }
-    return null;
+    return row == NONE ? null : valueOf(row);
   }
 
   /** The series' rows in [from, to), deleted and replaced ones too, and its deleted ranges. */
   BufferedRows.Copy copy(byte[] series, byte[] from, byte[] to) {
     List<Map.Entry<byte[], byte[]>> found = new ArrayList<>();
-    for (int row = newestByHash[chainOf(series)]; row != NONE; row = rows.getInt(row + PREVIOUS)) {
+    for (int row = index.newestRow(series); row != NONE; row = index.rowBefore(row)) {
       if (isWithin(row, series, from, to)) {
-        byte[] key = Arrays.copyOfRange(rows.array(), row + KEY + series.length, keyEnd(row));
+        byte[] key =
+            Arrays.copyOfRange(rows.bytes(row), rows.keyStart(row) + series.length, rows.keyEnd(row));
         found.add(Map.entry(key, valueOf(row)));
       }
     }
@@ -219,14 +222,14 @@ final class WriteBuffer {
 
   private boolean isWithin(int row, byte[] series, byte[] from, byte[] to) {
     return isInSeries(row, series)
-        && compare(row, series.length, from) >= 0
-        && compare(row, series.length, to) < 0;
+        && rows.compare(row, series.length, from) >= 0
+        && rows.compare(row, series.length, to) < 0;
   }
 
   private boolean isInSeries(int row, byte[] series) {
-    int start = row + KEY;
-    return keyEnd(row) - start >= series.length
-        && Arrays.equals(rows.array(), start, start + series.length, series, 0, series.length);
+    int start = rows.keyStart(row);
+    return rows.keyBytes(row) >= series.length
+        && Arrays.equals(rows.bytes(row), start, start + series.length, series, 0, series.length);
   }
 
   /**
@@ -234,7 +237,17 @@ final class WriteBuffer {
    * reads, so another thread may do this once nothing more is added.
    */
   void replayInOrder(Changes changes) throws RocksDBException {
-    deletedRanges.forEach(range -> changes.deleteRange(range.from(), range.to()));
+    int[] order = KeyOrder.newestOfEachKey(rows);
+    var hidden = new BitSet();
+    for (DeletedRange deleted : deletedRanges) {
+      changes.deleteRange(deleted.range().from(), deleted.range().to());
+      int end = countBelow(order, deleted.range().to());
+      for (int i = countBelow(order, deleted.range().from()); i < end; i++) {
+        if (order[i] < deleted.earlierRows()) {
+          hidden.set(i);
+        }
+      }
+    }
     deletedInSeries.forEach(
         (series, ranges) ->
             ranges.forEach(
@@ -242,66 +255,62 @@ final class WriteBuffer {
                     changes.deleteRange(
                         Cursor.join(series.toByteArray(), range.from()),
                         Cursor.join(series.toByteArray(), range.to()))));
-    int[] all = IntStream.iterate(FIRST_ROW, row -> row < rows.position(), this::endOf).toArray();
-    int[] keyStarts = Arrays.stream(all).map(row -> row + KEY).toArray();
-    int[] keyEnds = Arrays.stream(all).map(this::keyEnd).toArray();
-    IntStream.Builder order = IntStream.builder();
-    new KeyOrder(rows.array(), keyStarts, keyEnds).forEachDistinct(order);
-    for (int i : order.build().toArray()) {
-      switch (rows.get(all[i] + KIND)) {
-        case DELETION -> changes.delete(rows.array(), keyStarts[i], keyEnds[i]);
-        case EXPIRING -> changes.putExpiring(rows.array(), keyStarts[i], keyEnds[i], endOf(all[i]));
-        default -> changes.put(rows.array(), keyStarts[i], keyEnds[i], endOf(all[i]));
+    for (int i = 0; i < order.length; i++) {
+      if (i % PREFETCHED_ROWS == 0) {
+        rows.prefetch(order, i, Math.min(i + PREFETCHED_ROWS, order.length));
+      }
+      if (!hidden.get(i)) {
+        replay(order[i], changes);
       }
     }
   }
 
-  int sizeBytes() {
-    return rows.position();
-  }
-
-  void clear() {
-    // One huge entry should not hold its memory for ever.
-    rows = rows.capacity() > 2 * fullBytes ? ByteBuffer.allocate(FIRST_BYTES) : rows;
-    rows.position(FIRST_ROW);
-    Arrays.fill(newestByHash, NONE);
-    deletedRanges.clear();
-    deletedInSeries.clear();
-    hasManyRanges = false;
-    rowsLookedAt = 0;
-  }
-
-  private void makeRoom(int bytes) {
-    if (rows.remaining() < bytes) {
-      int needed = rows.position() + bytes;
-      rows = ByteBuffer.allocate(needed + needed / 2).put(rows.flip());
+  private void replay(int row, Changes changes) throws RocksDBException {
+    byte[] bytes = rows.bytes(row);
+    int start = rows.keyStart(row);
+    switch (rows.kind(row)) {
+      case DELETION -> changes.delete(bytes, start, rows.keyEnd(row));
+      case EXPIRING -> changes.putExpiring(bytes, start, rows.keyEnd(row), rows.valueEnd(row));
+      case ORDINARY -> changes.put(bytes, start, rows.keyEnd(row), rows.valueEnd(row));
     }
   }
 
-  private int chainOf(byte[] series) {
-    // Multiplying by the golden ratio spreads names that differ only in their last digits.
-    int spread = Arrays.hashCode(series) * 0x9e3779b9;
-    return spread >>> Integer.numberOfLeadingZeros(newestByHash.length - 1);
+  /** How many of these rows, which are in order, have a lower key. */
+  private int countBelow(int[] order, byte[] key) {
+    int low = 0;
+    for (int high = order.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (rows.compare(order[middle], 0, key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
-  private int compare(int row, int skippedBytes, byte[] key) {
-    return Arrays.compareUnsigned(
-        rows.array(), row + KEY + skippedBytes, keyEnd(row), key, 0, key.length);
+  long usedBytes() {
+    return rows.usedBytes() + index.usedBytes() + rangesBytes;
+  }
+
+  /** What it still takes of the heap after {@link #clear}. */
+  long capacityBytes() {
+    return rows.capacityBytes() + index.capacityBytes();
+  }
+
+  void clear() {
+    rows.clear();
+    index.clear();
+    deletedRanges.clear();
+    deletedInSeries.clear();
+    hasManyRanges = false;
+    rangesBytes = 0;
+    rowsLookedAt = 0;
   }
 
   private byte[] valueOf(int row) {
-    return isDeleted(row) ? DELETED : Arrays.copyOfRange(rows.array(), keyEnd(row), endOf(row));
-  }
-
-  private boolean isDeleted(int row) {
-    return rows.get(row + KIND) == DELETION;
-  }
-
-  private int keyEnd(int row) {
-    return row + KEY + rows.getInt(row + KEY_BYTES);
-  }
-
-  private int endOf(int row) {
-    return keyEnd(row) + rows.getInt(row + VALUE_BYTES);
+    return rows.kind(row) == DELETION
+        ? DELETED
+        : Arrays.copyOfRange(rows.bytes(row), rows.keyEnd(row), rows.valueEnd(row));
   }
 }

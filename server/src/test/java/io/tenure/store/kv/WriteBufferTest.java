@@ -10,10 +10,10 @@ class WriteBufferTest {
   void anObjectClearsAndWritesInEveryTurn_theBufferIsFullBeforeEachClearHasMuchToLookAt() {
     byte[] series = {'s'};
     var everything = new WriteBuffer.Range(new byte[0], new byte[] {9});
-    var buffer = new WriteBuffer(4 << 20);
+    var buffer = new WriteBuffer();
 
     int turns = 0;
-    for (; !buffer.isFull(); turns++) {
+    for (; !buffer.isFull(4 << 20); turns++) {
       buffer.deleteRangesIn(series, List.of(everything));
       buffer.add(series, new byte[] {1}, new byte[] {1});
     }

@@ -199,12 +199,14 @@ final class WriteCosts {
     }
     System.out.printf(
         Locale.ROOT,
-        "%4d s: table %4d MiB; for each write %.0f B written, %.0f B of log, %.2f us in RocksDB's threads%n",
+        "%4d s: table %4d MiB; for each write %.0f B written, %.0f B of log, and us: %.2f writing, %.2f flushing, %.2f merging%n",
         second,
         tableBytes >> 20,
         writtenBytes() / writes,
         loggedBytes / writes,
-        backgroundCpuNanos() / 1e3 / writes);
+        cpuNanosOf("table-writer") / 1e3 / writes,
+        cpuNanosOf("rocksdb:high") / 1e3 / writes,
+        (cpuNanosOf("rocksdb:low") + cpuNanosOf("rocksdb:bottom")) / 1e3 / writes);
     double lateWrites = REPORT_SECONDS * WRITES_PER_SECOND;
     System.out.printf(
         Locale.ROOT,
@@ -230,17 +232,17 @@ final class WriteCosts {
     return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).split(" ", -1)[1]);
   }
 
-  private static long backgroundCpuNanos() {
+  private static long cpuNanosOf(String threadName) {
     long nanos = 0;
     try {
       for (Path thread : Folders.list(Path.of("/proc/self/task"))) {
-        if (Files.readString(thread.resolve("comm")).startsWith("rocksdb")) {
+        if (Files.readString(thread.resolve("comm")).startsWith(threadName)) {
           nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]);
         }
       }
       return nanos;
     } catch (IOException _) {
-      return backgroundCpuNanos(); // A thread ended meanwhile.
+      return cpuNanosOf(threadName); // A thread ended meanwhile.
     }
   }
 }

@@ -1,0 +1,65 @@
+package io.tenure.store.kv;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Says how large the {@link WriteBuffer}s of a node's tables may grow.
+ *
+ * <p>The more rows RocksDB is given in one sorted run, the closer together they land in its
+ * memtable, and the less it has to search for each. So the tables that fill their buffers share a
+ * part of the heap equally, and all others keep small ones. See journal/sorted-runs.md.
+ */
+final class BufferBudget {
+  private static final int KIB = 1024;
+  private static final int MIB = 1024 * KIB;
+  private static final int LARGEST_BUFFER_BYTES = Integer.getInteger("buf", 32) * MIB;
+
+  /** A checkpoint or a snapshot ends a buffer early, so one small buffer says nothing. */
+  private static final int SMALL_BUFFERS_UNTIL_QUIET = 3;
+
+  /** One table's part. One thread at a time may change it, and any may read it. */
+  final class Share {
+    private volatile boolean isBusy;
+    private int smallBuffersInARow;
+
+    /** The table has two buffers of this size. */
+    int bufferBytes() {
+      long fairBytes = isBusy ? sharedBytes / (2L * Math.max(1, busyTables.get())) : 0;
+      return Math.clamp(fairBytes, smallBufferBytes, largestBufferBytes);
+    }
+
+    void bufferEnded(long bytes) {
+      smallBuffersInARow = bytes < smallBufferBytes ? smallBuffersInARow + 1 : 0;
+      if (smallBuffersInARow == 0 || smallBuffersInARow == SMALL_BUFFERS_UNTIL_QUIET) {
+        setBusy(smallBuffersInARow == 0);
+      }
+    }
+
+    void close() {
+      setBusy(false);
+    }
+
+    private void setBusy(boolean isBusyNow) {
+      if (isBusy != isBusyNow) {
+        isBusy = isBusyNow;
+        busyTables.addAndGet(isBusyNow ? 1 : -1);
+      }
+    }
+  }
+
+  private final int smallBufferBytes;
+  private final int largestBufferBytes;
+  private final long sharedBytes;
+  private final AtomicInteger busyTables = new AtomicInteger();
+
+  BufferBudget(long cacheBytes, long heapBytes) {
+    smallBufferBytes = Math.clamp(Math.min(cacheBytes / 128, heapBytes / 512), 64 * KIB, 4 * MIB);
+    // A buffer goes into a memtable whole, and memtables count as part of the cache.
+    largestBufferBytes = Math.clamp(cacheBytes / Integer.getInteger("div", 16), smallBufferBytes, LARGEST_BUFFER_BYTES);
+    sharedBytes = heapBytes / 20;
+  }
+
+  Share newShare() {
+    return new Share();
+  }
+}
