@@ -5,14 +5,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Says how large the {@link WriteBuffer}s of a node's tables may grow.
  *
- * <p>The more rows RocksDB is given in one sorted run, the closer together they land in its
- * memtable, and the less it has to search for each. So the tables that fill their buffers share a
- * part of the heap equally, and all others keep small ones. See journal/sorted-runs.md.
+ * <p>A buffer that is about as large as a memtable can be written as a {@link SortedRun}. So the
+ * tables that fill their buffers share a part of the heap equally, and all others keep small ones.
+ * See journal/sorted-runs.md.
  */
 final class BufferBudget {
   private static final int KIB = 1024;
   private static final int MIB = 1024 * KIB;
-  private static final int LARGEST_BUFFER_BYTES = Integer.getInteger("buf", 32) * MIB;
 
   /** A checkpoint or a snapshot ends a buffer early, so one small buffer says nothing. */
   private static final int SMALL_BUFFERS_UNTIL_QUIET = 3;
@@ -28,8 +27,17 @@ final class BufferBudget {
       return Math.clamp(fairBytes, smallBufferBytes, largestBufferBytes);
     }
 
+    boolean isSmall(long bytes) {
+ return bytes < smallBufferBytes;
+ }
+
+    /** Smaller files than a flush would make are more to merge, and to search. */
+    boolean isWorthFiles(long bytes, boolean willFlush) {
+      return bytes >= (willFlush ? smallBufferBytes : leastRunBytes);
+    }
+
     void bufferEnded(long bytes) {
-      smallBuffersInARow = bytes < smallBufferBytes ? smallBuffersInARow + 1 : 0;
+      smallBuffersInARow = isSmall(bytes) ? smallBuffersInARow + 1 : 0;
       if (smallBuffersInARow == 0 || smallBuffersInARow == SMALL_BUFFERS_UNTIL_QUIET) {
         setBusy(smallBuffersInARow == 0);
       }
@@ -49,14 +57,15 @@ final class BufferBudget {
 
   private final int smallBufferBytes;
   private final int largestBufferBytes;
+  private final int leastRunBytes;
   private final long sharedBytes;
   private final AtomicInteger busyTables = new AtomicInteger();
 
-  BufferBudget(long cacheBytes, long heapBytes) {
+  BufferBudget(long cacheBytes, int memtableBytes, long heapBytes) {
     smallBufferBytes = Math.clamp(Math.min(cacheBytes / 128, heapBytes / 512), 64 * KIB, 4 * MIB);
-    // A buffer goes into a memtable whole, and memtables count as part of the cache.
-    largestBufferBytes = Math.clamp(cacheBytes / Integer.getInteger("div", 16), smallBufferBytes, LARGEST_BUFFER_BYTES);
-    sharedBytes = heapBytes / 20;
+    largestBufferBytes = Math.min(2 * memtableBytes, 128 * MIB);
+    leastRunBytes = memtableBytes / 4;
+    sharedBytes = heapBytes / 12;
   }
 
   Share newShare() {

@@ -1,5 +1,6 @@
 package io.tenure.store.kv;
 
+import java.io.IOException;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
@@ -27,7 +28,8 @@ import org.rocksdb.WriteOptions;
  * The RocksDB under a table, failing with {@link DiskException}. Any thread may use it, but only
  * one at a time may make a checkpoint or close it.
  *
- * <p>Its column families are always flushed together, so its files hold whole writes.
+ * <p>Its column families are always flushed together, so its files hold whole writes. {@link
+ * SortedRun} says how that is kept for the writes that need no flush.
  */
 final class Database implements AutoCloseable {
   private static final long MERGED_FILE_BYTES = 64 << 20;
@@ -37,6 +39,10 @@ final class Database implements AutoCloseable {
   /** Its lock is held to change it, and for all of a write, which must find every family there. */
   private final ExpiringFamilies expiring;
 
+  /** Held while the files are copied, and while they hold only a part of a {@link SortedRun}. */
+  private final Object wholeFiles = new Object();
+
+  private boolean hasPartOfARun;
   private final AtomicInteger frozenViews = new AtomicInteger();
   private final AtomicLong deletingWrites = new AtomicLong();
   private volatile boolean isClosing;
@@ -95,21 +101,79 @@ final class Database implements AutoCloseable {
   /** All of the buffer or none of it, with no write-ahead log. */
   void write(WriteBuffer buffer) {
     synchronized (expiring) {
-      try (RocksBatch batch = RocksBatch.empty()) {
-        var deletions = new DeletionRuns(db, batch);
-        var router = new Router(batch, deletions);
-        buffer.replayInOrder(router);
-        deletions.endRun();
-        try (WriteOptions unlogged = new WriteOptions()) {
-          db.write(unlogged.setDisableWAL(true), batch.changes());
-        }
-        if (router.hasDeleted) {
-          deletingWrites.incrementAndGet();
-        }
+      try (RocksBatch batch = RocksBatch.empty();
+          var unlogged = new WriteOptions()) {
+        boolean hasDeleted = route(buffer, batch);
+        db.write(unlogged.setDisableWAL(true), batch.changes());
+        deletingWrites.addAndGet(hasDeleted ? 1 : 0);
       } catch (RocksDBException e) {
         throw DiskException.of(e);
       }
     }
+  }
+
+  /**
+   * The same as a {@link SortedRun}, which costs less for each row and far more for each write.
+   * After a failure nothing more may be written until the database is opened again.
+   */
+  void writeToFiles(WriteBuffer buffer) {
+    if (db.getColumnFamilyMetaData().levels().getFirst().files().size() >= Rocks.MANY_FILES) {
+      write(buffer); // Merging has fallen behind, and RocksDB slows only these writes down.
+      return;
+    }
+    synchronized (expiring) {
+      try (var run = new SortedRun(Path.of(db.getName()))) {
+        boolean hasDeleted = route(buffer, run);
+        db.getLiveFiles(/* flushMemtable= */ true);
+        run.commitAfter(appliedIndex());
+        takeInCommittedRun();
+        deletingWrites.addAndGet(hasDeleted ? 1 : 0);
+      } catch (IOException e) {
+        throw DiskException.of(e);
+      } catch (RocksDBException e) {
+        throw DiskException.of(e);
+      }
+    }
+  }
+
+  /** To be called when the database has been opened for writing, before anything reads it. */
+  void recover() {
+    synchronized (expiring) {
+      takeInCommittedRun();
+      expiring.noteKeysInFiles();
+    }
+  }
+
+  private void takeInCommittedRun() {
+    synchronized (expiring) {
+      List<ColumnFamilyHandle> families = new ArrayList<>();
+      expiring.newestFirst().forEach(family -> families.add(family.handle));
+      families.add(db.getDefaultColumnFamily());
+      synchronized (wholeFiles) {
+        try {
+          hasPartOfARun = true;
+          SortedRun.takeIn(db, families, Path.of(db.getName()), appliedIndex());
+          hasPartOfARun = false;
+        } catch (IOException e) {
+          throw DiskException.of(e);
+        } catch (RocksDBException e) {
+          throw DiskException.of(e);
+        }
+      }
+    }
+  }
+
+  private long appliedIndex() throws RocksDBException {
+    return RocksTable.number(db.get(RocksTable.APPLIED_KEY));
+  }
+
+  /** Returns whether rows of the default family are deleted. */
+  private boolean route(WriteBuffer buffer, FamilyChanges changes) throws RocksDBException {
+    var deletions = new DeletionRuns(db, changes);
+    var router = new Router(changes, deletions);
+    buffer.replayInOrder(router);
+    deletions.endRun();
+    return router.hasDeleted;
   }
 
   /**
@@ -123,7 +187,12 @@ final class Database implements AutoCloseable {
         // The flush lists the families and may then wait, so it would miss one that began later.
         expiring.ensureFilling();
       }
-      checkpoint.createCheckpoint(folder.toString());
+      synchronized (wholeFiles) {
+        if (hasPartOfARun) {
+          throw DiskException.of(new IOException("an earlier write to the table has failed"));
+        }
+        checkpoint.createCheckpoint(folder.toString());
+      }
       synchronized (expiring) {
         if (frozenViews.get() > 0) {
           emptied.clear();
@@ -254,11 +323,11 @@ final class Database implements AutoCloseable {
 
   /** Sends each change to the families that it concerns. */
   private final class Router implements WriteBuffer.Changes {
-    private final RocksBatch batch;
+    private final FamilyChanges batch;
     private final DeletionRuns deletions;
     boolean hasDeleted;
 
-    Router(RocksBatch batch, DeletionRuns deletions) {
+    Router(FamilyChanges batch, DeletionRuns deletions) {
       this.deletions = deletions;
       this.batch = batch;
     }

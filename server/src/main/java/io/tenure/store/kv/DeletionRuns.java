@@ -22,14 +22,14 @@ final class DeletionRuns {
   private static final long MOST_READING_NANOS = Duration.ofMillis(100).toNanos();
 
   private final RocksDB db;
-  private final RocksBatch batch;
+  private final FamilyChanges batch;
   private final List<byte[]> keys = new ArrayList<>();
   private long readingNanos;
 
   /** How many of the keys are in the batch. */
   private int written;
 
-  DeletionRuns(RocksDB db, RocksBatch batch) {
+  DeletionRuns(RocksDB db, FamilyChanges batch) {
     this.db = db;
     this.batch = batch;
   }

@@ -56,9 +56,17 @@ final class ExpiringFamilies implements AutoCloseable {
     }
     found.sort(Comparator.comparingLong(family -> -family.number));
     newestFirst = List.copyOf(found);
-    found.forEach(family -> family.firstPossibleKeyFrom(new byte[0]).ifPresent(this::noteKey));
+    noteKeysInFiles();
     filling = found.isEmpty() ? null : found.getFirst();
     lastNumber = found.isEmpty() ? 0 : filling.number;
+  }
+
+  /** To be called once the families have files that were not written through this object. */
+  void noteKeysInFiles() {
+    for (Family family : newestFirst) {
+      family.extendToKeysInFiles();
+      family.firstPossibleKeyFrom(new byte[0]).ifPresent(this::noteKey);
+    }
   }
 
   static boolean isNameOfOne(byte[] name) {
@@ -80,7 +88,7 @@ final class ExpiringFamilies implements AutoCloseable {
     return !candidatesFor(key, 0, key.length).isEmpty();
   }
 
-  void put(RocksBatch batch, byte[] bytes, int keyStart, int keyEnd, int valueEnd)
+  void put(FamilyChanges batch, byte[] bytes, int keyStart, int keyEnd, int valueEnd)
       throws RocksDBException {
     ensureFilling();
     byte[] key = Arrays.copyOfRange(bytes, keyStart, keyEnd);
@@ -90,7 +98,7 @@ final class ExpiringFamilies implements AutoCloseable {
   }
 
   /** It looks first, since a deletion would add a file to a family that has stopped growing. */
-  void delete(RocksBatch batch, byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
+  void delete(FamilyChanges batch, byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
     for (Family family : candidatesFor(bytes, keyStart, keyEnd)) {
       if (family.mayHold(bytes, keyStart, keyEnd)
           && family.get(Arrays.copyOfRange(bytes, keyStart, keyEnd)) != null) {
@@ -99,7 +107,7 @@ final class ExpiringFamilies implements AutoCloseable {
     }
   }
 
-  void deleteRange(RocksBatch batch, byte[] from, byte[] to) {
+  void deleteRange(FamilyChanges batch, byte[] from, byte[] to) {
     for (Family family : newestFirst) {
       if (family.mayHoldAnyOf(from, to)) {
         batch.deleteRange(family.handle, from, to);

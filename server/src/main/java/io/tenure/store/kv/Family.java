@@ -34,11 +34,13 @@ final class Family implements AutoCloseable {
   /** Null until it has a key. */
   private volatile Bounds bounds;
 
-  /** The family must have nothing in memory yet. */
   Family(RocksDB db, ColumnFamilyHandle handle, long number) {
     this.db = db;
     this.handle = handle;
     this.number = number;
+  }
+
+  void extendToKeysInFiles() {
     for (LevelMetaData level : db.getColumnFamilyMetaData(handle).levels()) {
       for (SstFileMetaData file : level.files()) {
         extendTo(file.smallestKey());

@@ -64,7 +64,7 @@ final class Reclaimer {
 
   /** Does what is due, which may take minutes. */
   RocksTable.Reclaimed run(long nowNanos, Executor merger) {
-    table.writeBuffers();
+    table.limitLag();
     long deletions = database.deletingWrites();
     boolean maySurvey = surveyRestNanos == 0 || nowNanos - surveyedNanos >= surveyRestNanos;
     boolean hasDeleted = deletions != surveyedDeletions;

@@ -36,6 +36,13 @@ public final class Rocks implements AutoCloseable {
 
   private static final long KIB = 1024;
   private static final long MIB = 1024 * KIB;
+  private static final int FILTER_BITS_PER_KEY = 10;
+
+  /** Blocks are compressed one by one, and this many bytes hold a small object's repeats. */
+  private static final long BLOCK_BYTES = 16 * KIB;
+
+  /** More unmerged files than a table should have, and fewer than make RocksDB slow it down. */
+  static final int MANY_FILES = 24;
 
   private final Readers readers = new Readers();
   private final ExecutorService writers =
@@ -67,18 +74,21 @@ public final class Rocks implements AutoCloseable {
   }
 
   Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget) {
+    this(scratch, cacheBytes, replayBudget, new BufferBudget(cacheBytes, memtableBytesOf(cacheBytes), Runtime.getRuntime().maxMemory()));
+  }
+
+  Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget, BufferBudget bufferBudget) {
+    this.bufferBudget = bufferBudget;
     this.replayBudget = replayBudget;
     loadLibrary(scratch);
-    bufferBudget = new BufferBudget(cacheBytes, Runtime.getRuntime().maxMemory());
     setUpCompactionThreads();
     cache = new LRUCache(cacheBytes);
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
-    bloomFilter = new BloomFilter(10);
+    bloomFilter = new BloomFilter(FILTER_BITS_PER_KEY);
     deletions = gentleDeletions();
-    long memtableBytes = Math.clamp(cacheBytes / 8, 2 * MIB, 128 * MIB);
     forDatabases = databaseOptions();
-    forLasting = lastingOptions(memtableBytes);
-    forExpiring = expiringOptions(memtableBytes);
+    forLasting = lastingOptions(memtableBytesOf(cacheBytes));
+    forExpiring = expiringOptions(memtableBytesOf(cacheBytes));
   }
 
   /** Nothing else waits for a read aside, so nothing else would show that the disk has stalled. */
@@ -157,6 +167,10 @@ public final class Rocks implements AutoCloseable {
     }
   }
 
+  private static int memtableBytesOf(long cacheBytes) {
+    return (int) Math.clamp(cacheBytes / 8, 2 * MIB, 128 * MIB);
+  }
+
   private DBOptions databaseOptions() {
     return new DBOptions()
         .setSstFileManager(deletions)
@@ -215,13 +229,20 @@ public final class Rocks implements AutoCloseable {
   private BlockBasedTableConfig blocks() {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
-        // Blocks are compressed one by one, and this many bytes hold a small object's repeats.
-        .setBlockSize(16 * KIB)
+        .setBlockSize(BLOCK_BYTES)
         .setFilterPolicy(bloomFilter)
         .setCacheIndexAndFilterBlocks(true)
         // A whole file's filter may not fit into the cache, and would then be read for every key.
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setPartitionFilters(true);
+  }
+
+  /** What the options above say about a family's files, for a {@link TableFileWriter}. */
+  static String fileSettings(boolean isExpiring) {
+    return (isExpiring ? "" : "prefix_extractor=fixed:" + Table.TELLING_BYTES + ";")
+        + "compression=kLZ4Compression;block_based_table_factory={"
+        + ("block_size=" + BLOCK_BYTES + ";filter_policy=bloomfilter:" + FILTER_BITS_PER_KEY)
+        + ";index_type=kTwoLevelIndexSearch;partition_filters=true}";
   }
 
   /** One of RocksDB's ways to open a database. It adds a handle for each family, in their order. */

@@ -7,10 +7,10 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
-/** The changes of one write to RocksDB, in native memory. It fails with {@link DiskException}. */
-final class RocksBatch implements AutoCloseable {
+/** The changes of one write to RocksDB's memtables, in native memory. */
+final class RocksBatch implements FamilyChanges, AutoCloseable {
   private static final int PASSAGE_BYTES = 16 << 10;
-  private static final long MOST_KEPT_BYTES = 40 << 20;
+  private static final long MOST_KEPT_BYTES = 16 << 20;
 
   /** The process keeps one for the next write, since fresh memory costs a fault for each page. */
   private static final AtomicReference<RocksBatch> SPARE = new AtomicReference<>();
@@ -28,8 +28,8 @@ final class RocksBatch implements AutoCloseable {
     return spare != null ? spare : new RocksBatch();
   }
 
-  /** The value follows the key. */
-  void put(ColumnFamilyHandle family, byte[] bytes, int keyStart, int keyEnd, int valueEnd) {
+  @Override
+  public void put(ColumnFamilyHandle family, byte[] bytes, int keyStart, int keyEnd, int valueEnd) {
     try {
       if (valueEnd - keyStart > PASSAGE_BYTES) {
         changes.put(
@@ -45,7 +45,8 @@ final class RocksBatch implements AutoCloseable {
     }
   }
 
-  void delete(ColumnFamilyHandle family, byte[] deletedKey) {
+  @Override
+  public void delete(ColumnFamilyHandle family, byte[] deletedKey) {
     try {
       changes.delete(family, deletedKey);
     } catch (RocksDBException e) {
@@ -53,7 +54,8 @@ final class RocksBatch implements AutoCloseable {
     }
   }
 
-  void deleteRange(ColumnFamilyHandle family, byte[] from, byte[] to) {
+  @Override
+  public void deleteRange(ColumnFamilyHandle family, byte[] from, byte[] to) {
     try {
       changes.deleteRange(family, from, to);
     } catch (RocksDBException e) {

@@ -23,7 +23,7 @@ import org.rocksdb.RocksDBException;
  */
 public final class RocksTable implements Table, AutoCloseable {
   static final byte[] FORMAT_KEY = {0, 'f'};
-  private static final byte[] APPLIED_KEY = {0, 'i'};
+  static final byte[] APPLIED_KEY = {0, 'i'};
   static final byte[] FIRST_UNRESERVED_KEY = {1};
   private static final byte[] ALONE = {};
   private static final long FORMAT = 3;
@@ -193,14 +193,14 @@ public final class RocksTable implements Table, AutoCloseable {
     appliedIndex = index;
     // Sealing throws if the last write failed, which should not go unnoticed for long.
     if (rows.isFull() || rows.written().isCompletedExceptionally()) {
-      rows.seal();
+      rows.seal(/* willFlush= */ false);
     }
   }
 
   @Override
   public synchronized Snapshot snapshot() {
     requireOpen();
-    rows.seal();
+    rows.seal(/* willFlush= */ false);
     var snapshot = new RocksSnapshot(database, openSnapshots::remove);
     openSnapshots.add(snapshot);
     snapshot.awaits(rows.afterWriting(snapshot::take));
@@ -220,7 +220,7 @@ public final class RocksTable implements Table, AutoCloseable {
     synchronized (checkpointing) {
       requireOpen();
       unflushed.clear();
-      writeBuffers();
+      writeBuffers(/* willFlush= */ true);
       database.checkpoint(folder);
     }
   }
@@ -268,11 +268,24 @@ public final class RocksTable implements Table, AutoCloseable {
     database.close();
   }
 
+  /** Afterwards the database has at least every commit that was made before the previous call. */
+  void limitLag() {
+    boolean mayWait;
+    synchronized (this) {
+      mayWait = rows.asksForMoreTime();
+    }
+    if (mayWait) {
+      WriteBehind.await(written());
+    } else {
+      writeBuffers(/* willFlush= */ false);
+    }
+  }
+
   /** Returns once the database has every commit so far, or at once if the table is closed. */
-  void writeBuffers() {
+  void writeBuffers(boolean willFlush) {
     // Sealing would wait for this too, but with the lock held.
     WriteBehind.await(written());
-    WriteBehind.await(seal());
+    WriteBehind.await(seal(willFlush));
   }
 
   void flush() {
@@ -284,7 +297,7 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   private void flushWithBuffers() {
-    writeBuffers();
+    writeBuffers(/* willFlush= */ true);
     flush();
   }
 
@@ -302,14 +315,15 @@ public final class RocksTable implements Table, AutoCloseable {
     return rows.written();
   }
 
-  private synchronized CompletableFuture<Void> seal() {
+  private synchronized CompletableFuture<Void> seal(boolean willFlush) {
     if (!closed) {
-      rows.seal();
+      rows.seal(willFlush);
     }
     return rows.written();
   }
 
   private void load(Path folder) {
+    database.recover();
     long format = number(get(FORMAT_KEY));
     if (format == 0) {
       rows.add(List.of(buffer -> buffer.add(FORMAT_KEY, ALONE, bytes(FORMAT))));
@@ -340,7 +354,7 @@ public final class RocksTable implements Table, AutoCloseable {
     return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }
 
-  private static long number(byte[] bytes) {
+  static long number(byte[] bytes) {
     return bytes == null ? 0 : ByteBuffer.wrap(bytes).getLong();
   }
 }

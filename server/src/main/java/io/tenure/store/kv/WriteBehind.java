@@ -34,6 +34,7 @@ final class WriteBehind {
   /** An empty buffer that has its memory already, or null. */
   private WriteBuffer spare;
 
+  private boolean hasHadMoreTime;
   private volatile long buffersWritten;
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
@@ -55,6 +56,16 @@ final class WriteBehind {
     return filling.isFull(budget.bufferBytes());
   }
 
+  /**
+   * Whether the buffer that fills is busy, and should have more time to become worth its files. It
+   * says so only once for each buffer.
+   */
+  boolean asksForMoreTime() {
+    boolean asks = !hasHadMoreTime && !budget.isSmall(filling.usedBytes());
+    hasHadMoreTime |= asks;
+    return asks;
+  }
+
   /** Completes once the database has all that was sealed so far, or has failed to take it. */
   CompletableFuture<Void> written() {
     return written;
@@ -63,8 +74,10 @@ final class WriteBehind {
   /**
    * Starts to write what has been added. It waits while much else is unwritten, so a slow disk is
    * felt, and throws if an earlier write has failed.
+   *
+   * @param willFlush whether the caller needs the rows in files next
    */
-  void seal() {
+  void seal(boolean willFlush) {
     WriteBuffer full = filling;
     long bytes = full.usedBytes();
     if (full.isEmpty()) {
@@ -79,8 +92,10 @@ final class WriteBehind {
       await(written);
     }
     budget.bufferEnded(bytes);
+    boolean isForFiles = budget.isWorthFiles(bytes, willFlush);
+    hasHadMoreTime = false;
     synchronized (this) {
-      written = written.thenRunAsync(() -> write(full), writers);
+      written = written.thenRunAsync(() -> write(full, isForFiles), writers);
       sealed.addFirst(new Sealed(full, bytes, written));
       filling = spare != null ? spare : new WriteBuffer();
       spare = null;
@@ -100,8 +115,12 @@ final class WriteBehind {
         : null;
   }
 
-  private void write(WriteBuffer buffer) {
-    database.write(buffer);
+  private void write(WriteBuffer buffer, boolean isForFiles) {
+    if (isForFiles) {
+ database.writeToFiles(buffer);
+ } else {
+ database.write(buffer);
+ }
     synchronized (this) {
       sealed.removeLast();
       buffersWritten++;

@@ -69,7 +69,7 @@ class ReclaimerTest {
       remove(LARGE, IntStream.range(0, LARGE_ROWS).filter(row -> row % step == 0));
     }
     if (restarts) {
-      table.writeBuffers();
+      table.writeBuffers(/* willFlush= */ false);
       reopen();
     }
 
@@ -207,7 +207,7 @@ class ReclaimerTest {
   }
 
   private void flush() {
-    table.writeBuffers();
+    table.writeBuffers(/* willFlush= */ false);
     table.flush();
   }
 

@@ -1,5 +1,8 @@
 package io.tenure.store.kv;
 
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -16,10 +19,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Random writes, through buffers so small that they are sealed all the time, against a model. */
+/**
+ * Random writes, through buffers so small that they are sealed all the time, against a model. A full
+ * buffer goes to the memtables if those are large, and straight into files if they are small.
+ */
+@ParameterizedClass
+@ValueSource(ints = {2 << 20, 128 << 10})
 class RocksTableModelTest {
   private static final byte[] LAST_KEY = {-1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1};
 
+  @Parameter int memtableBytes;
   @TempDir Path folder;
   private final Random random = new Random(1);
   private final List<List<Consumer<Table>>> log = new ArrayList<>();
@@ -28,7 +37,8 @@ class RocksTableModelTest {
 
   @BeforeEach
   void open() {
-    rocks = new Rocks(folder, 8 << 20);
+    var smallestBuffers = new BufferBudget(8 << 20, memtableBytes, /* heapBytes= */ 0);
+    rocks = new Rocks(folder, 8 << 20, ReplayBudget.forCores(1), smallestBuffers);
     table = RocksTable.open(rocks, folder.resolve("table"));
   }
 
@@ -210,7 +220,7 @@ class RocksTableModelTest {
     return ByteBuffer.allocate(1 + key.length).put((byte) 'p').put(key).array();
   }
 
-  /** Some of these have the same hash, and some the same telling bytes. */
+  /** Some of these have the same telling bytes. */
   private byte[] series() {
     return new byte[] {'s', 0, 0, 0, (byte) random.nextInt(3), (byte) (31 * random.nextInt(3))};
   }

@@ -148,7 +148,7 @@ class RocksTableTest {
   void formatIsUnknown_theTableIsRefused_butNotCalledDamaged() {
     table.close();
     try (Database database = rocks.openTable(folder.resolve("table"))) {
-      var rows = new WriteBuffer(1 << 10);
+      var rows = new WriteBuffer();
       rows.add(
           RocksTable.FORMAT_KEY, new byte[0], ByteBuffer.allocate(Long.BYTES).putLong(99).array());
       database.write(rows);

@@ -88,6 +88,7 @@ class SlicedScanTest {
     put(IntStream.of(0, ROWS / 2, ROWS), 1);
     try (Snapshot snapshot = table.snapshot()) {
       put(IntStream.range(0, ROWS), 1);
+      table.writeBuffers(/* willFlush= */ false);
 
       List<Integer> seen = new ArrayList<>();
       assertThat(slicesOf(snapshot, seen)).isBetween(5, 6);

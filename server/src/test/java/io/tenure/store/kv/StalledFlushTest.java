@@ -58,7 +58,7 @@ class StalledFlushTest {
   }
 
   private static WriteBuffer withState(int state) {
-    var buffer = new WriteBuffer(4096);
+    var buffer = new WriteBuffer();
     buffer.add(STATE, new byte[0], new byte[] {(byte) state});
     return buffer;
   }
