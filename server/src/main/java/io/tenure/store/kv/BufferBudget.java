@@ -28,8 +28,8 @@ final class BufferBudget {
     }
 
     boolean isSmall(long bytes) {
- return bytes < smallBufferBytes;
- }
+      return bytes < smallBufferBytes;
+    }
 
     /** Smaller files than a flush would make are more to merge, and to search. */
     boolean isWorthFiles(long bytes, boolean willFlush) {

@@ -57,7 +57,8 @@ final class BufferedRows {
       }
       if (!copy.deleted.isEmpty()) {
         deletedByNewer =
-            byStart(Stream.concat(deletedByNewer.values().stream(), copy.deleted.stream()).toList());
+            byStart(
+                Stream.concat(deletedByNewer.values().stream(), copy.deleted.stream()).toList());
       }
     }
     this.waiting = new PriorityQueue<>(rows);
@@ -91,10 +92,7 @@ final class BufferedRows {
         break;
       }
       Row row = waiting.remove();
-      boolean isLive =
-          !hasJustPassed(row.key)
-              && !WriteBuffer.isDeletion(row.value)
-              ;
+      boolean isLive = !hasJustPassed(row.key) && !WriteBuffer.isDeletion(row.value);
       lastKey = row.key;
       if (isLive && !visitor.test(row.key, row.value)) {
         return false;

@@ -7,8 +7,8 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
- * Sorts rows by their keys, four bytes at a time. A sort by comparisons would fetch each
- * key from memory some fifteen times, mostly to find that it starts like all the others.
+ * Sorts rows by their keys, four bytes at a time. A sort by comparisons would fetch each key from
+ * memory some fifteen times, mostly to find that it starts like all the others.
  */
 final class KeyOrder {
   // A word is the next four bytes of a key, how many it really had (or 5 for more), and its number.
@@ -85,7 +85,12 @@ final class KeyOrder {
       int other = numberAt(i);
       int differsAt =
           Arrays.mismatch(
-              bytes, first, first + shared, rows.bytes(other), rows.keyStart(other) + depth, rows.keyEnd(other));
+              bytes,
+              first,
+              first + shared,
+              rows.bytes(other),
+              rows.keyStart(other) + depth,
+              rows.keyEnd(other));
       shared = differsAt < 0 ? shared : differsAt;
     }
     return shared;

@@ -74,7 +74,12 @@ public final class Rocks implements AutoCloseable {
   }
 
   Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget) {
-    this(scratch, cacheBytes, replayBudget, new BufferBudget(cacheBytes, memtableBytesOf(cacheBytes), Runtime.getRuntime().maxMemory()));
+    this(
+        scratch,
+        cacheBytes,
+        replayBudget,
+        new BufferBudget(
+            cacheBytes, memtableBytesOf(cacheBytes), Runtime.getRuntime().maxMemory()));
   }
 
   Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget, BufferBudget bufferBudget) {

@@ -1,11 +1,11 @@
 package io.tenure.store.kv;
 
-import java.nio.ByteBuffer;
-import java.lang.foreign.Arena;
-import java.nio.channels.FileChannel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.IdentityHashMap;
@@ -36,7 +36,8 @@ final class SortedRun implements FamilyChanges, AutoCloseable {
   private static final String FOLDER_PREFIX = "run-";
 
   private final Path folder;
-  private final IdentityHashMap<ColumnFamilyHandle, TableFileWriter> files = new IdentityHashMap<>();
+  private final IdentityHashMap<ColumnFamilyHandle, TableFileWriter> files =
+      new IdentityHashMap<>();
 
   SortedRun(Path databaseFolder) throws IOException {
     folder = Files.createDirectory(databaseFolder.resolve(FOLDER_PREFIX + "unfinished"));

@@ -86,7 +86,14 @@ final class TableFileWriter implements AutoCloseable {
   void deleteRange(byte[] from, byte[] to) {
     long start = pass(Cursor.join(from, to), 0, from.length + to.length);
     long fromBytes = from.length;
-    call(DELETE_RANGE, writer, start, fromBytes, start + fromBytes, (long) to.length, error.address());
+    call(
+        DELETE_RANGE,
+        writer,
+        start,
+        fromBytes,
+        start + fromBytes,
+        (long) to.length,
+        error.address());
     throwIfFailed();
   }
 

@@ -110,17 +110,18 @@ final class WriteBehind {
 
   private synchronized Sealed oldestIfTooMuchIsSealed() {
     long bytes = sealed.stream().mapToLong(Sealed::bytes).sum();
-    return sealed.size() >= MOST_SEALED || (bytes + filling.usedBytes() > 3L * budget.bufferBytes() / 2 && !sealed.isEmpty())
+    return sealed.size() >= MOST_SEALED
+            || (bytes + filling.usedBytes() > 3L * budget.bufferBytes() / 2 && !sealed.isEmpty())
         ? sealed.getLast()
         : null;
   }
 
   private void write(WriteBuffer buffer, boolean isForFiles) {
     if (isForFiles) {
- database.writeToFiles(buffer);
- } else {
- database.write(buffer);
- }
+      database.writeToFiles(buffer);
+    } else {
+      database.write(buffer);
+    }
     synchronized (this) {
       sealed.removeLast();
       buffersWritten++;

@@ -8,9 +8,9 @@ import static io.tenure.store.kv.SeriesIndex.NONE;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.store.kv.PackedRows.Kind;
-import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -133,7 +133,8 @@ final class WriteBuffer {
   private void append(Kind kind, byte[] series, byte[] key, byte[] value) {
     rows.add(kind, series, key, value, SeriesIndex.hashOf(series));
     // Nobody reads past the newest version of a row that stands alone.
-    index.added(key.length == 0 ? 0 : ROW_OVERHEAD_BYTES + series.length + key.length + value.length);
+    index.added(
+        key.length == 0 ? 0 : ROW_OVERHEAD_BYTES + series.length + key.length + value.length);
   }
 
   /** To be called after a commit's last change. Reads then change nothing. */
@@ -211,7 +212,8 @@ final class WriteBuffer {
     for (int row = index.newestRow(series); row != NONE; row = index.rowBefore(row)) {
       if (isWithin(row, series, from, to)) {
         byte[] key =
-            Arrays.copyOfRange(rows.bytes(row), rows.keyStart(row) + series.length, rows.keyEnd(row));
+            Arrays.copyOfRange(
+                rows.bytes(row), rows.keyStart(row) + series.length, rows.keyEnd(row));
         found.add(Map.entry(key, valueOf(row)));
       }
     }

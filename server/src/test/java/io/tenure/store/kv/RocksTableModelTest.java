@@ -1,8 +1,5 @@
 package io.tenure.store.kv;
 
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -18,10 +15,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random writes, through buffers so small that they are sealed all the time, against a model. A full
- * buffer goes to the memtables if those are large, and straight into files if they are small.
+ * Random writes, through buffers so small that they are sealed all the time, against a model. A
+ * full buffer goes to the memtables if those are large, and straight into files if they are small.
  */
 @ParameterizedClass
 @ValueSource(ints = {2 << 20, 128 << 10})

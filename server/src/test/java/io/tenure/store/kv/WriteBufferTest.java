@@ -1,11 +1,11 @@
 package io.tenure.store.kv;
 
-import java.util.Random;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class WriteBufferTest {
