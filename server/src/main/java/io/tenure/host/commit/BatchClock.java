@@ -53,7 +53,7 @@ final class BatchClock {
 
   /** The leader cannot know whether this host has the CPU for many small batches. */
   void heardPace(Pace wanted, boolean hasSpareCpu) {
-    pace = io.tenure.loop.Knobs.eagerHosts > 0 ? Pace.AT_ONCE : wanted == Pace.AT_ONCE && !hasSpareCpu ? Pace.USUAL : wanted;
+    pace = wanted == Pace.AT_ONCE && !hasSpareCpu ? Pace.USUAL : wanted;
   }
 
   /** {@code queuedNanos} is how much longer than usual the batch took. */

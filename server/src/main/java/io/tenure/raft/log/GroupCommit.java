@@ -115,7 +115,7 @@ public final class GroupCommit {
   private void force(FileChannel file, long offset) throws IOException {
     long startedNanos = System.nanoTime();
     try {
-      if (io.tenure.loop.Knobs.noSync == 0) file.force(false);
+      file.force(false);
     } catch (IOException e) {
       cutBack(file, offset);
       throw e;

@@ -35,7 +35,6 @@ final class Segment implements Closeable {
   private int[] offsets = new int[64];
 
   private int count;
-  private int zeroedTo;
 
   /** Creates the file if need be. It counts as empty until it is loaded. */
   Segment(Path path, long firstIndex) throws IOException {
@@ -95,10 +94,6 @@ final class Segment implements Closeable {
     int[] lengths = new int[entries.size()];
     ByteBuffer records = LogRecords.encode(entries, lengths);
     int start = sizeBytes();
-    if (io.tenure.loop.Knobs.overwrite > 0 && zeroedTo < start + records.remaining()) {
-      zeroedTo = start + (256 << 10);
-      for (int at = start; at < zeroedTo; at += 4096) writer.write(ByteBuffer.allocate(4096), at);
-    }
     while (records.hasRemaining()) {
       writer.write(records, start + records.position());
     }

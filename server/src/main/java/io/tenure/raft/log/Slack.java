@@ -62,12 +62,12 @@ public final class Slack {
         spareNanos = Math.max(spareNanos, ownNanos - other.getValue());
       }
     }
-    return Math.clamp(spareNanos / 2, spareNanos == 0 ? 0 : io.tenure.loop.Knobs.lazyMillis * 1_000_000L, MOST_NANOS);
+    return Math.min(spareNanos / 2, MOST_NANOS);
   }
 
   /** How far apart the leader's own syncs may be. An entry can wait for two such intervals. */
   public synchronized long syncIntervalNanos() {
     long nearestNanos = roundTripsNanos.values().stream().min(Long::compare).orElse(0L);
-    return Math.clamp(nearestNanos / 3, io.tenure.loop.Knobs.lazyLeader * 1_000_000L, MOST_NANOS);
+    return Math.min(nearestNanos / 3, MOST_NANOS);
   }
 }

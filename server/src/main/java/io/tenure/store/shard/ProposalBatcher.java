@@ -53,7 +53,6 @@ final class ProposalBatcher {
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private CommitLatency latency = new CommitLatency();
   private int nextBytes;
-  private long lastApplied;
 
   ProposalBatcher(Log log, Loop loop, Leadership leadership) {
     this.log = log;
@@ -100,9 +99,7 @@ final class ProposalBatcher {
   }
 
   private void scheduleEntry() {
-    if (io.tenure.loop.Knobs.inFlight > 0) {
-      if (next.getCommandsCount() > 0 && next.getNumber() - 1 - lastApplied < io.tenure.loop.Knobs.inFlight) pacer.request();
-    } else if (next.getCommandsCount() > 0) {
+    if (next.getCommandsCount() > 0) {
       pacer.requestAfter(waitForOthers());
     }
   }
@@ -134,8 +131,6 @@ final class ProposalBatcher {
   /** Whatever was proposed before this entry has been applied by now, or never will be. */
   void applied(ShardEntry entry) {
     if (entry.getTerm() == leadership.term()) {
-      lastApplied = entry.getNumber();
-      if (next.getCommandsCount() > 0) { if (io.tenure.loop.Knobs.inFlight > 0) pacer.requestAfter(Duration.ofNanos(1000L * io.tenure.loop.Knobs.gatherMicros)); else scheduleEntry(); }
       latency.applied(entry.getNumber(), loop.nanoTime());
       latestByTenancy.values().removeIf(logged -> logged.entry() <= entry.getNumber());
       while (!barriers.isEmpty() && barriers.element().entry() <= entry.getNumber()) {
@@ -178,7 +173,7 @@ final class ProposalBatcher {
   }
 
   private void propose() {
-    pacer.restFor(Duration.ofNanos(io.tenure.loop.Knobs.inFlight > 0 ? 0 : entryPace.intervalNanos()));
+    pacer.restFor(Duration.ofNanos(entryPace.intervalNanos()));
     latency.proposed(next.getNumber(), loop.nanoTime());
     log.propose(next.setTerm(leadership.term()).build().toByteString());
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);
