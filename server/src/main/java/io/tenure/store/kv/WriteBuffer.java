@@ -30,6 +30,9 @@ final class WriteBuffer {
   private static final byte[] NOTHING = {};
   private static final int PREFETCHED_ROWS = 32;
 
+  /** A shorter value is appended more quickly than its last version is found. */
+  private static final int LEAST_OVERWRITTEN_BYTES = 200;
+
   /** A scan may copy all that its series has here, and commits wait meanwhile. */
   private static final int MOST_SERIES_BYTES = 4 << 20;
 
@@ -122,7 +125,25 @@ final class WriteBuffer {
 
   /** A null value deletes the row. */
   void add(byte[] series, byte[] key, byte[] value) {
-    append(value == null ? DELETION : ORDINARY, series, key, value == null ? DELETED : value);
+    if (value == null) {
+      append(DELETION, series, key, DELETED);
+    } else if (key.length > 0 || value.length < LEAST_OVERWRITTEN_BYTES || !tryToOverwrite(series, value)) {
+      append(ORDINARY, series, key, value);
+    }
+  }
+
+  /** Every entry rewrites some of its group's own records, which would soon fill the buffer. */
+  private boolean tryToOverwrite(byte[] key, byte[] value) {
+    int row = index.newestRow(key);
+    boolean fits =
+        row >= (deletedRanges.isEmpty() ? 0 : deletedRanges.getLast().earlierRows())
+            && rows.kind(row) == ORDINARY
+            && rows.valueEnd(row) - rows.keyEnd(row) == value.length
+            && rows.compare(row, 0, key) == 0;
+    if (fits) {
+      System.arraycopy(value, 0, rows.bytes(row), rows.keyEnd(row), value.length);
+    }
+    return fits;
   }
 
   /** The row stands alone. */

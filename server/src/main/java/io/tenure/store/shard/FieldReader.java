@@ -23,9 +23,6 @@ final class FieldReader {
   final ByteString bytes;
   final CodedInputStream input;
 
-  /** It is used again for each record, since a builder is larger than most records are. */
-  final KeyRecord.Builder keyRecord = KeyRecord.newBuilder();
-
   private int fieldStart;
 
   private FieldReader(ByteString bytes) {

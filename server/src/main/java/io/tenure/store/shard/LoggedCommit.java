@@ -25,7 +25,7 @@ final class LoggedCommit {
   private long sequence;
   private final List<LoggedWrite> writes = new ArrayList<>(2);
   private List<byte[]> events = List.of();
-  private KeyRecord key;
+  private LoggedKey key;
   private Commit.Builder rest;
 
   static LoggedCommit of(ByteString encoded) {
@@ -45,11 +45,7 @@ final class LoggedCommit {
           events = events.isEmpty() ? new ArrayList<>(1) : events;
           events.add(fields.input.readByteArray());
         }
-        case Commit.KEY_FIELD_NUMBER << 3 | DELIMITED -> {
-          fields.input.readMessage(
-              fields.keyRecord.clear(), ExtensionRegistryLite.getEmptyRegistry());
-          key = fields.keyRecord.build();
-        }
+        case Commit.KEY_FIELD_NUMBER << 3 | DELIMITED -> key = fields.readNested(LoggedKey::new);
         default -> {
           rest = rest != null ? rest : Commit.newBuilder();
           fields.leaveTo(rest);
@@ -79,7 +75,7 @@ final class LoggedCommit {
     return key != null;
   }
 
-  KeyRecord key() {
+  LoggedKey key() {
     return key;
   }
 

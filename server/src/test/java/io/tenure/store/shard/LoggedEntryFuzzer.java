@@ -74,7 +74,7 @@ public final class LoggedEntryFuzzer {
     logged.writes().forEach(write -> commit.addWrites(rebuilt(write)));
     logged.events().forEach(event -> commit.addEvents(ByteString.copyFrom(event)));
     if (logged.hasKey()) {
-      commit.setKey(logged.key());
+      commit.setKey(logged.key().toMessage());
     }
     return commit.setEpoch(logged.epoch()).setSequence(logged.sequence()).build();
   }
