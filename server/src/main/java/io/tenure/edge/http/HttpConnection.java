@@ -19,6 +19,7 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.http.EncodedResponse.Ending;
 import io.tenure.loop.Fatal;
+import io.tenure.payload.BytesJson;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicReference;
@@ -167,7 +168,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
    * connection by seconds, and does not keep it in memory.
    */
   Consumer<Result> expectAnswer() {
-    var answer = new AtomicReference<Consumer<Result>>(this::answer);
+    return expectAnswer(this::answer);
+  }
+
+  /** The same, for a route that makes the response itself. */
+  Consumer<Result> expectAnswer(Consumer<Result> responder) {
+    var answer = new AtomicReference<>(responder);
     expected = answer;
     return result -> answer.getAndSet(null).accept(result);
   }
@@ -184,16 +190,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   void answer(Result result) {
     ByteString value = result.value();
-    if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
+    if (result.code() == Code.OK && BytesJson.isBytes(value)) {
+      answer(result, Responses.linesOf(result), BytesJson.unmarked(value));
+    } else if (result.code() != Code.OK || value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
       respond(Responses.of(result));
-      return;
+    } else {
+      sendLarge(result, Responses.headOf(result), value);
     }
+  }
+
+  private void sendLarge(Result result, EncodedResponse head, ByteString value) {
     ByteBuf body = context.channel().isActive() ? holding.borrow(value) : null;
     if (body == null) {
       respond(Responses.of(result.undeliverable()));
     } else {
-      context.write(encode(Responses.headOf(result)), context.voidPromise());
+      context.write(encode(head), context.voidPromise());
       send(body, _ -> holding.giveBack(value));
+    }
+  }
+
+  /** Answers a call that has succeeded with another head and body than its JSON would have. */
+  void answer(Result result, String lines, ByteString value) {
+    if (value.size() <= Holdings.COPIED_BYTES || !wantsBody) {
+      respond(EncodedResponse.of(lines, value));
+    } else {
+      sendLarge(result, EncodedResponse.headOnly(lines, value.size()), value);
     }
   }
 
