@@ -1,16 +1,16 @@
 package io.tenure.raft.jraft;
 
-import io.tenure.loop.CpuLoad;
-import java.util.function.LongSupplier;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.Message;
+import io.tenure.loop.CpuLoad;
 import io.tenure.loop.Loop;
 import io.tenure.raft.log.Slack;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * JRaft's requests to one peer, on their way to {@link RaftCalls}. JRaft sends each entry as it
@@ -111,8 +111,11 @@ final class Appends {
     waiting.callbacks.add(done);
     long nowNanos = loop.nanoTime();
     boolean isUnneeded =
-        loop.cpuLoad() != CpuLoad.LIGHT && nowNanos - neededUntilNanos >= 0 && slack.isRunnerUp(peer);
-    long waitNanos = sentNanos + (isUnneeded ? Slack.MOST_NANOS : slack.sendIntervalNanos(peer)) - nowNanos;
+        loop.cpuLoad() != CpuLoad.LIGHT
+            && nowNanos - neededUntilNanos >= 0
+            && slack.isRunnerUp(peer);
+    long waitNanos =
+        sentNanos + (isUnneeded ? Slack.MOST_NANOS : slack.sendIntervalNanos(peer)) - nowNanos;
     Joined joined = waiting;
     if (waitNanos < LEAST_WAIT_NANOS || joined.request.getData().size() >= MOST_BYTES) {
       flush();

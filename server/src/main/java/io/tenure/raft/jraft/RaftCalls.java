@@ -124,7 +124,9 @@ public final class RaftCalls {
       }
     }
     appends
-        .computeIfAbsent(peer, _ -> new Appends(peer, this::sendNow, slack, context.loop(), raft::committedIndex))
+        .computeIfAbsent(
+            peer,
+            _ -> new Appends(peer, this::sendNow, slack, context.loop(), raft::committedIndex))
         .send(request, done, timeoutMillis);
   }
 

@@ -72,7 +72,8 @@ public final class Slack {
    * hardly any time to spare, and yet a commit needs it only when something else is slow.
    */
   public synchronized boolean isRunnerUp(String peer) {
-    return roundTripsNanos.getOrDefault(peer, NEAR_NANOS) < NEAR_NANOS && sendIntervalNanos(peer) > 0;
+    return roundTripsNanos.getOrDefault(peer, NEAR_NANOS) < NEAR_NANOS
+        && sendIntervalNanos(peer) > 0;
   }
 
   /** How far apart the leader's own syncs may be. An entry can wait for two such intervals. */

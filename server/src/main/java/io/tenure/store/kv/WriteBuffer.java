@@ -127,7 +127,9 @@ final class WriteBuffer {
   void add(byte[] series, byte[] key, byte[] value) {
     if (value == null) {
       append(DELETION, series, key, DELETED);
-    } else if (key.length > 0 || value.length < LEAST_OVERWRITTEN_BYTES || !tryToOverwrite(series, value)) {
+    } else if (key.length > 0
+        || value.length < LEAST_OVERWRITTEN_BYTES
+        || !tryToOverwrite(series, value)) {
       append(ORDINARY, series, key, value);
     }
   }

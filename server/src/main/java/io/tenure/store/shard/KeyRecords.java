@@ -214,7 +214,10 @@ final class KeyRecords {
     table.put(Rows.keyMark(object, key.getKey()), mark);
     if (key.hasResult()) {
       file(
-          Rows.markedKeyResult(filedMillis, object, key.getKey()), filedMillis, LoggedKey.of(record), table::put);
+          Rows.markedKeyResult(filedMillis, object, key.getKey()),
+          filedMillis,
+          LoggedKey.of(record),
+          table::put);
     }
   }
 

@@ -3,11 +3,9 @@ package io.tenure.store.shard;
 import static io.tenure.store.shard.FieldReader.DELIMITED;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.ExtensionRegistryLite;
 import io.tenure.raft.api.Records;
 import io.tenure.wire.Commit;
 import io.tenure.wire.CommitOrBuilder;
-import io.tenure.wire.KeyRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -28,10 +28,13 @@ final class LoggedKey {
   LoggedKey(FieldReader fields) throws IOException {
     for (int tag = fields.nextTag(); tag != 0; tag = fields.nextTag()) {
       switch (tag) {
-        case KeyRecord.KEY_FIELD_NUMBER << 3 | DELIMITED -> key = fields.input.readStringRequireUtf8();
-        case FINGERPRINT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64 -> fingerprint = fields.input.readFixed64();
+        case KeyRecord.KEY_FIELD_NUMBER << 3 | DELIMITED ->
+            key = fields.input.readStringRequireUtf8();
+        case FINGERPRINT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64 ->
+            fingerprint = fields.input.readFixed64();
         case VALUE_FIELD_NUMBER << 3 | DELIMITED -> value = fields.input.readByteArray();
-        case KeyRecord.RECORDED_MILLIS_FIELD_NUMBER << 3 -> recordedMillis = fields.input.readUInt64();
+        case KeyRecord.RECORDED_MILLIS_FIELD_NUMBER << 3 ->
+            recordedMillis = fields.input.readUInt64();
         default -> {
           rest = rest != null ? rest : KeyRecord.newBuilder();
           fields.leaveTo(rest);
@@ -67,7 +70,8 @@ final class LoggedKey {
       return toBuilder().clearKey().clearMarkerKey().clearRecordedMillis().build().toByteArray();
     }
     byte[] stored =
-        new byte[CodedOutputStream.computeFixed64Size(FINGERPRINT_FIELD_NUMBER, fingerprint)
+        new byte
+            [CodedOutputStream.computeFixed64Size(FINGERPRINT_FIELD_NUMBER, fingerprint)
                 + CodedOutputStream.computeByteArraySize(VALUE_FIELD_NUMBER, value)];
     CodedOutputStream output = CodedOutputStream.newInstance(stored);
     try {

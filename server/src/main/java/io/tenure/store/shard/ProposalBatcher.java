@@ -106,7 +106,8 @@ final class ProposalBatcher {
     nextBytes += command.getSerializedSize();
     if (nextBytes >= ENTRY_BYTES) {
       propose();
-    } else if (next.getCommandsCount() == 1 || (wasSmall && nextBytes >= SMALL_ENTRY_BYTES && followsCommits())) {
+    } else if (next.getCommandsCount() == 1
+        || (wasSmall && nextBytes >= SMALL_ENTRY_BYTES && followsCommits())) {
       // The batches that are waiting behind this one may be all that there is to wait for.
       loop.execute(this::scheduleEntry);
     }
@@ -215,7 +216,11 @@ final class ProposalBatcher {
   }
 
   private void propose() {
-    pacer.restFor(Duration.ofNanos(followsCommits() && nextBytes < SMALL_ENTRY_BYTES ? LEAST_INTERVAL_NANOS : entryPace.intervalNanos()));
+    pacer.restFor(
+        Duration.ofNanos(
+            followsCommits() && nextBytes < SMALL_ENTRY_BYTES
+                ? LEAST_INTERVAL_NANOS
+                : entryPace.intervalNanos()));
     isEntryInFlight = true;
     latency.proposed(next.getNumber(), loop.nanoTime());
     log.propose(next.setTerm(leadership.term()).build().toByteString());

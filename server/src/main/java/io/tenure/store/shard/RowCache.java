@@ -14,7 +14,10 @@ import java.util.function.LongSupplier;
  * in place, so finding it takes two trips to memory and changing it gives the collector no work.
  */
 final class RowCache {
-  /** A key may lie in any of so many neighbouring slots. With fewer, rows push each other out while there is room. */
+  /**
+   * A key may lie in any of so many neighbouring slots. With fewer, rows push each other out while
+   * there is room.
+   */
   private static final int WAYS = 16;
 
   private static final int FIRST_SLOTS = 64;

@@ -1,14 +1,14 @@
 package io.tenure.store.shard;
 
-import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
-import java.lang.invoke.VarHandle;
+import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Keys;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Locale;

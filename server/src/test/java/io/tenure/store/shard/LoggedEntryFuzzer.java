@@ -75,6 +75,8 @@ public final class LoggedEntryFuzzer {
     logged.events().forEach(event -> commit.addEvents(ByteString.copyFrom(event)));
     if (logged.hasKey()) {
       commit.setKey(logged.key().toMessage());
+      var stored = commit.getKey().toBuilder().clearKey().clearMarkerKey().clearRecordedMillis();
+      assertThat(logged.key().toStored()).isEqualTo(stored.build().toByteArray());
     }
     return commit.setEpoch(logged.epoch()).setSequence(logged.sequence()).build();
   }
