@@ -243,6 +243,7 @@ public final class RocksTable implements Table, AutoCloseable {
           () -> {
             Reclaimed report;
             try {
+              NativeHeap.trimIfDue();
               report = reclaimer.run(nanoTime.getAsLong(), merger);
             } finally {
               isReclaiming.set(false);
