@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
+import io.tenure.wire.KeyRecord;
 import java.io.IOException;
 
 /**
@@ -21,6 +22,9 @@ final class FieldReader {
 
   final ByteString bytes;
   final CodedInputStream input;
+
+  /** It is used again for each record, since a builder is larger than most records are. */
+  final KeyRecord.Builder keyRecord = KeyRecord.newBuilder();
 
   private int fieldStart;
 

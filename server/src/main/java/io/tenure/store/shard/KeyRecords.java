@@ -40,6 +40,10 @@ final class KeyRecords {
 
   private final Table table;
   private final HashedKeys hashed;
+
+  /** It is used again for each record, since a builder is larger than most records are. */
+  private final KeyRecord.Builder stored = KeyRecord.newBuilder();
+
   private KeyClock clock;
   private boolean mayHash;
 
@@ -60,31 +64,26 @@ final class KeyRecords {
 
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
   void add(String object, KeyRecord record, Lease.Builder lease) {
-    add(object, LoggedKey.of(record), lease);
-  }
-
-  void add(String object, LoggedKey record, Lease.Builder lease) {
-    if (!record.rest().getMarkerKey().isEmpty()) {
-      add(object, CallerKeys.markerOf(record.toMessage()), lease);
+    if (!record.getMarkerKey().isEmpty()) {
+      add(object, CallerKeys.markerOf(record), lease);
     }
-    String key = record.key();
-    int resultBytes = record.valueBytes();
+    String key = record.getKey();
+    int resultBytes = record.getValue().size();
     if (resultBytes > Math.max(Keys.TINY_RESULT_BYTES, lease.getLargestResultBytes())) {
       lease.setLargestResultBytes(resultBytes);
     }
     long keyMillis = Keys.timeOf(key);
-    if (record.rest().getStatus() == Status.KEY_EXPIRED) {
+    if (record.getStatus() == Status.KEY_EXPIRED) {
       keepRefusing(object, key, lease);
       return;
     }
     long presentMillis =
         clock.getNowMillis() == 0
-            ? record.recordedMillis()
+            ? record.getRecordedMillis()
             : KeyClockKeeper.latestNextMillis(clock);
-    KeyRecord hashable = keyMillis == Keys.NO_TIME && mayHash ? record.toMessage() : null;
-    if (hashable != null && HashedKeys.isFinal(hashable)) {
+    if (keyMillis == Keys.NO_TIME && mayHash && HashedKeys.isFinal(record)) {
       lease.setHasOpaqueKeys(true);
-      addHashed(object, hashed.hashOf(key), hashable, presentMillis, table::putExpiring);
+      addHashed(object, hashed.hashOf(key), record, presentMillis, table::putExpiring);
       return;
     } else if (keyMillis == Keys.NO_TIME) {
       lease.setHasOpaqueKeys(true);
@@ -107,7 +106,7 @@ final class KeyRecords {
           record,
           table::putExpiring);
     } else {
-      boolean isInOrder = Math.abs(keyMillis - record.recordedMillis()) <= IN_ORDER_MILLIS;
+      boolean isInOrder = Math.abs(keyMillis - record.getRecordedMillis()) <= IN_ORDER_MILLIS;
       file(row, keyMillis, record, isInOrder ? table::putExpiring : table::put);
     }
   }
@@ -145,10 +144,19 @@ final class KeyRecords {
     }
   }
 
-  private void file(byte[] row, long millis, LoggedKey record, BiConsumer<byte[], byte[]> put) {
+  private void file(byte[] row, long millis, KeyRecord record, BiConsumer<byte[], byte[]> put) {
     noteKeyAt(millis);
     if (millis >= clock.getHorizonMillis()) {
-      put.accept(row, record.toStored());
+      put.accept(
+          row,
+          stored
+              .clear()
+              .mergeFrom(record)
+              .clearKey()
+              .clearMarkerKey()
+              .clearRecordedMillis()
+              .build()
+              .toByteArray());
     }
   }
 
@@ -214,10 +222,7 @@ final class KeyRecords {
     table.put(Rows.keyMark(object, key.getKey()), mark);
     if (key.hasResult()) {
       file(
-          Rows.markedKeyResult(filedMillis, object, key.getKey()),
-          filedMillis,
-          LoggedKey.of(record),
-          table::put);
+          Rows.markedKeyResult(filedMillis, object, key.getKey()), filedMillis, record, table::put);
     }
   }
 

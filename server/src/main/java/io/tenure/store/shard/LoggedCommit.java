@@ -3,9 +3,11 @@ package io.tenure.store.shard;
 import static io.tenure.store.shard.FieldReader.DELIMITED;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.ExtensionRegistryLite;
 import io.tenure.raft.api.Records;
 import io.tenure.wire.Commit;
 import io.tenure.wire.CommitOrBuilder;
+import io.tenure.wire.KeyRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,7 @@ final class LoggedCommit {
   private long sequence;
   private final List<LoggedWrite> writes = new ArrayList<>(2);
   private List<byte[]> events = List.of();
-  private LoggedKey key;
+  private KeyRecord key;
   private Commit.Builder rest;
 
   static LoggedCommit of(ByteString encoded) {
@@ -43,7 +45,11 @@ final class LoggedCommit {
           events = events.isEmpty() ? new ArrayList<>(1) : events;
           events.add(fields.input.readByteArray());
         }
-        case Commit.KEY_FIELD_NUMBER << 3 | DELIMITED -> key = fields.readNested(LoggedKey::new);
+        case Commit.KEY_FIELD_NUMBER << 3 | DELIMITED -> {
+          fields.input.readMessage(
+              fields.keyRecord.clear(), ExtensionRegistryLite.getEmptyRegistry());
+          key = fields.keyRecord.build();
+        }
         default -> {
           rest = rest != null ? rest : Commit.newBuilder();
           fields.leaveTo(rest);
@@ -73,7 +79,7 @@ final class LoggedCommit {
     return key != null;
   }
 
-  LoggedKey key() {
+  KeyRecord key() {
     return key;
   }
 

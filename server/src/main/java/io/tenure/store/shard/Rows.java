@@ -1,14 +1,11 @@
 package io.tenure.store.shard;
 
-import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
-import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.tenure.store.kv.Table;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Keys;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Locale;
@@ -26,11 +23,6 @@ final class Rows {
 
   /** Comes before the hash of a key. No text has this byte, so no key can pass for a hash. */
   private static final byte HASHED = (byte) 0xfe;
-
-  // Every write makes several keys on each replica, and a ByteBuffer is larger than most keys.
-  private static final VarHandle SHORTS = byteArrayViewVarHandle(short[].class, BIG_ENDIAN);
-  private static final VarHandle INTS = byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
-  private static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
 
   private Rows() {}
 
@@ -117,11 +109,7 @@ final class Rows {
   }
 
   static byte[] lease(String object) {
-    byte[] name = object.getBytes(UTF_8);
-    byte[] row = new byte[1 + Short.BYTES + name.length];
-    row[0] = (byte) LEASE;
-    putWithLength(name, row, 1);
-    return row;
+    return start(LEASE, object, 0).array();
   }
 
   /** A series, by the object's own keys. */
@@ -135,9 +123,7 @@ final class Rows {
   }
 
   static byte[] event(long number) {
-    byte[] key = new byte[Long.BYTES];
-    LONGS.set(key, 0, number);
-    return key;
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }
 
   static long eventNumber(byte[] key) {
@@ -184,12 +170,12 @@ final class Rows {
 
   private static byte[] result(long millis, byte[] key, String object) {
     byte[] name = object.getBytes(UTF_8);
-    byte[] row = new byte[1 + Long.BYTES + key.length + name.length];
-    row[0] = (byte) KEY_RESULT;
-    LONGS.set(row, 1, millis);
-    System.arraycopy(key, 0, row, 1 + Long.BYTES, key.length);
-    System.arraycopy(name, 0, row, row.length - name.length, name.length);
-    return row;
+    return ByteBuffer.allocate(1 + Long.BYTES + key.length + name.length)
+        .put((byte) KEY_RESULT)
+        .putLong(millis)
+        .put(key)
+        .put(name)
+        .array();
   }
 
   /** Of a UUIDv7 as it is usually written, only the ten bytes after its time. */
@@ -216,17 +202,13 @@ final class Rows {
    */
   private static byte[] series(char kind, String object) {
     byte[] name = object.getBytes(UTF_8);
-    byte[] series = new byte[1 + Integer.BYTES + Short.BYTES + name.length + 1];
-    series[0] = (byte) SERIES;
-    INTS.set(series, 1, (int) Hashes.of(object));
-    putWithLength(name, series, 1 + Integer.BYTES);
-    series[series.length - 1] = (byte) kind;
-    return series;
-  }
-
-  private static void putWithLength(byte[] name, byte[] row, int at) {
-    SHORTS.set(row, at, (short) name.length);
-    System.arraycopy(name, 0, row, at + Short.BYTES, name.length);
+    return ByteBuffer.allocate(1 + Integer.BYTES + Short.BYTES + name.length + 1)
+        .put((byte) SERIES)
+        .putInt((int) Hashes.of(object))
+        .putShort((short) name.length)
+        .put(name)
+        .put((byte) kind)
+        .array();
   }
 
   /** The length comes first, or one object's rows could pass for those of a longer name. */

@@ -74,9 +74,7 @@ public final class LoggedEntryFuzzer {
     logged.writes().forEach(write -> commit.addWrites(rebuilt(write)));
     logged.events().forEach(event -> commit.addEvents(ByteString.copyFrom(event)));
     if (logged.hasKey()) {
-      commit.setKey(logged.key().toMessage());
-      var stored = commit.getKey().toBuilder().clearKey().clearMarkerKey().clearRecordedMillis();
-      assertThat(logged.key().toStored()).isEqualTo(stored.build().toByteArray());
+      commit.setKey(logged.key());
     }
     return commit.setEpoch(logged.epoch()).setSequence(logged.sequence()).build();
   }
