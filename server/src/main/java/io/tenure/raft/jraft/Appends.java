@@ -4,35 +4,22 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.Message;
-import io.tenure.loop.CpuLoad;
 import io.tenure.loop.Loop;
 import io.tenure.raft.log.Slack;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /**
  * JRaft's requests to one peer, on their way to {@link RaftCalls}. JRaft sends each entry as it
  * comes. While the peer has {@link Slack}, consecutive appends are joined into one, whose answer
  * stands for them all. Only heartbeats overtake. Any thread may send.
- *
- * <p>Followers that are equally near have no slack. While the cores are idle both get each entry at
- * once, and hide each other's hiccups. Otherwise the {@linkplain Slack#isRunnerUp runner-up}'s
- * appends are joined too, for as long as entries commit promptly without it. See
- * journal/entries-without-distance.md.
  */
 final class Appends {
   private static final int MOST_BYTES = 256 << 10;
 
   /** A timer costs about as much as it could save. */
   private static final long LEAST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
-
-  /** An entry that has not committed after one or two of these goes to the runner-up. */
-  private static final long PATIENCE_NANOS = Duration.ofMillis(5).toNanos();
-
-  /** For so long afterwards, all entries go to it at once. */
-  private static final long NEEDED_NANOS = Duration.ofMillis(20).toNanos();
 
   @FunctionalInterface
   interface Sender {
@@ -53,19 +40,15 @@ final class Appends {
   private final Sender sender;
   private final Slack slack;
   private final Loop loop;
-  private final LongSupplier committedIndex;
-  private long neededUntilNanos;
   private Joined waiting;
   private long sentNanos;
 
-  Appends(String peer, Sender sender, Slack slack, Loop loop, LongSupplier committedIndex) {
+  Appends(String peer, Sender sender, Slack slack, Loop loop) {
     this.peer = peer;
     this.sender = sender;
     this.slack = slack;
     this.loop = loop;
-    this.committedIndex = committedIndex;
     this.sentNanos = loop.nanoTime();
-    this.neededUntilNanos = sentNanos;
   }
 
   /** A probe has no entries either, but it has empty data, where a heartbeat has none. */
@@ -109,19 +92,11 @@ final class Appends {
           .setCommittedIndex(append.getCommittedIndex());
     }
     waiting.callbacks.add(done);
-    long nowNanos = loop.nanoTime();
-    boolean isUnneeded =
-        loop.cpuLoad() != CpuLoad.LIGHT
-            && nowNanos - neededUntilNanos >= 0
-            && slack.isRunnerUp(peer);
-    long waitNanos =
-        sentNanos + (isUnneeded ? Slack.MOST_NANOS : slack.sendIntervalNanos(peer)) - nowNanos;
-    Joined joined = waiting;
-    if (waitNanos < LEAST_WAIT_NANOS || joined.request.getData().size() >= MOST_BYTES) {
+    long waitNanos = sentNanos + slack.sendIntervalNanos(peer) - loop.nanoTime();
+    if (waitNanos < LEAST_WAIT_NANOS || waiting.request.getData().size() >= MOST_BYTES) {
       flush();
-    } else if (isFirst && isUnneeded) {
-      watchCommits(joined);
     } else if (isFirst) {
+      Joined joined = waiting;
       loop.after(waitNanos, () -> flushIfWaiting(joined));
     }
   }
@@ -129,25 +104,6 @@ final class Appends {
   private synchronized void flushIfWaiting(Joined joined) {
     if (joined.equals(waiting)) {
       flush();
-    }
-  }
-
-  private void watchCommits(Joined joined) {
-    long index = joined.lastIndex();
-    loop.after(PATIENCE_NANOS, () -> flushOrWatch(joined, committedIndex.getAsLong() < index));
-  }
-
-  private synchronized void flushOrWatch(Joined joined, boolean isCommitLate) {
-    if (!joined.equals(waiting)) {
-      return;
-    }
-    if (isCommitLate) {
-      neededUntilNanos = loop.nanoTime() + NEEDED_NANOS;
-    }
-    if (isCommitLate || loop.nanoTime() - sentNanos >= Slack.MOST_NANOS) {
-      flush();
-    } else {
-      watchCommits(joined);
     }
   }
 

@@ -124,9 +124,7 @@ public final class RaftCalls {
       }
     }
     appends
-        .computeIfAbsent(
-            peer,
-            _ -> new Appends(peer, this::sendNow, slack, context.loop(), raft::committedIndex))
+        .computeIfAbsent(peer, _ -> new Appends(peer, this::sendNow, slack, context.loop()))
         .send(request, done, timeoutMillis);
   }
 

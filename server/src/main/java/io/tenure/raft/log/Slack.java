@@ -14,12 +14,10 @@ import java.util.Set;
  */
 public final class Slack {
   /** What a commit can lose when the nearest follower fails it. */
-  public static final long MOST_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long MOST_NANOS = Duration.ofMillis(25).toNanos();
 
   /** A round trip is believed at once if it is shorter, and slowly if it is longer. */
   private static final long MOST_RISE_NANOS = Duration.ofMillis(1).toNanos();
-
-  private static final long NEAR_NANOS = Duration.ofMillis(3).toNanos();
 
   private final Map<String, Long> roundTripsNanos = new HashMap<>();
   private final Map<String, Long> savedIndexes = new HashMap<>();
@@ -65,15 +63,6 @@ public final class Slack {
       }
     }
     return Math.min(spareNanos / 2, MOST_NANOS);
-  }
-
-  /**
-   * Whether this peer is near, but another is a little nearer and at least as far on. It then has
-   * hardly any time to spare, and yet a commit needs it only when something else is slow.
-   */
-  public synchronized boolean isRunnerUp(String peer) {
-    return roundTripsNanos.getOrDefault(peer, NEAR_NANOS) < NEAR_NANOS
-        && sendIntervalNanos(peer) > 0;
   }
 
   /** How far apart the leader's own syncs may be. An entry can wait for two such intervals. */

@@ -18,11 +18,6 @@ import java.util.function.LongPredicate;
 /**
  * Gathers a leader's commands into log entries. It knows which batches are on their way through the
  * log, so that a slow log is not made slower by resends, or by batches that could only be refused.
- *
- * <p>Timers say when an entry leaves, as {@link EntryPace} decides. But where the replicas are so
- * near that a commit takes about as long as those timers, a small entry instead leaves when the one
- * before it has been applied. That gathers more as the cores fill, and never leaves the log idle.
- * See journal/entries-without-distance.md.
  */
 final class ProposalBatcher {
   enum Offer {
@@ -36,17 +31,6 @@ final class ProposalBatcher {
   // All tenancies send on this node's beat. Their batches arrive together, give or take this.
   private static final Duration WAIT_FOR_OTHER_LOOPS = Duration.ofNanos(300_000);
   private static final Duration WAIT_FOR_OTHER_HOSTS = Duration.ofNanos(1_200_000);
-
-  private static final long QUICK_COMMIT_NANOS = Duration.ofMillis(4).toNanos();
-
-  /** It bounds the entries that confirm reads, which wait for no commit. */
-  private static final long LEAST_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
-
-  /** The log may have dropped the entry before, which is then never applied. */
-  private static final long LONGEST_HOLD_NANOS = Duration.ofMillis(20).toNanos();
-
-  /** The commits of a larger entry cost more than the entry itself does. */
-  private static final int SMALL_ENTRY_BYTES = 16 << 10;
 
   private static final int ENTRY_BYTES = 1 << 20;
   private static final int MOST_BARRIERS = 100_000;
@@ -69,8 +53,6 @@ final class ProposalBatcher {
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private CommitLatency latency = new CommitLatency();
   private int nextBytes;
-  private boolean isEntryInFlight;
-  private boolean hasHoldTimer;
 
   ProposalBatcher(Log log, Loop loop, Leadership leadership) {
     this.log = log;
@@ -102,12 +84,10 @@ final class ProposalBatcher {
   void add(Command.Builder builder) {
     Command command = builder.build();
     next.addCommands(command);
-    boolean wasSmall = nextBytes < SMALL_ENTRY_BYTES;
     nextBytes += command.getSerializedSize();
     if (nextBytes >= ENTRY_BYTES) {
       propose();
-    } else if (next.getCommandsCount() == 1
-        || (wasSmall && nextBytes >= SMALL_ENTRY_BYTES && followsCommits())) {
+    } else if (next.getCommandsCount() == 1) {
       // The batches that are waiting behind this one may be all that there is to wait for.
       loop.execute(this::scheduleEntry);
     }
@@ -119,28 +99,9 @@ final class ProposalBatcher {
   }
 
   private void scheduleEntry() {
-    if (next.getCommandsCount() == 0) {
-      return;
-    }
-    if (!followsCommits()) {
+    if (next.getCommandsCount() > 0) {
       pacer.requestAfter(waitForOthers());
-    } else if (!isEntryInFlight || nextBytes >= SMALL_ENTRY_BYTES) {
-      pacer.request();
-    } else if (!hasHoldTimer) {
-      hasHoldTimer = true;
-      long held = next.getNumber();
-      loop.after(LONGEST_HOLD_NANOS, () -> endHold(held));
     }
-  }
-
-  private boolean followsCommits() {
-    return pace() == Pace.USUAL && latency.leastNanos() < QUICK_COMMIT_NANOS;
-  }
-
-  private void endHold(long held) {
-    hasHoldTimer = false;
-    isEntryInFlight &= held != next.getNumber();
-    scheduleEntry();
   }
 
   /**
@@ -174,10 +135,6 @@ final class ProposalBatcher {
       latestByTenancy.values().removeIf(logged -> logged.entry() <= entry.getNumber());
       while (!barriers.isEmpty() && barriers.element().entry() <= entry.getNumber()) {
         barriers.remove().then().run();
-      }
-      if (entry.getNumber() == next.getNumber() - 1) {
-        isEntryInFlight = false;
-        scheduleEntry();
       }
     }
   }
@@ -216,12 +173,7 @@ final class ProposalBatcher {
   }
 
   private void propose() {
-    pacer.restFor(
-        Duration.ofNanos(
-            followsCommits() && nextBytes < SMALL_ENTRY_BYTES
-                ? LEAST_INTERVAL_NANOS
-                : entryPace.intervalNanos()));
-    isEntryInFlight = true;
+    pacer.restFor(Duration.ofNanos(entryPace.intervalNanos()));
     latency.proposed(next.getNumber(), loop.nanoTime());
     log.propose(next.setTerm(leadership.term()).build().toByteString());
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);

@@ -34,9 +34,7 @@ class AppendsTest {
             open.add(done);
           },
           slack,
-          loop,
-          () -> this.committedIndex);
-  private long committedIndex;
+          loop);
 
   @BeforeEach
   void giveSlack() {
@@ -95,37 +93,6 @@ class AppendsTest {
     send(append(1, 11, "b"));
 
     assertThat(sent).hasSize(2);
-  }
-
-  @Test
-  void followersAreEquallyNear_theRunnerUpWaitsWhileEntriesCommitWithoutIt() {
-    removeTheDistance();
-
-    for (int index = 4; index < 9; index++) {
-      assertThat(sent).isEmpty();
-      send(append(1, index, "a"));
-      committedIndex = index + 1;
-      loop.runFor(5);
-    }
-
-    assertThat(sent).containsExactly(append(1, 4, "a", "a", "a", "a", "a"));
-  }
-
-  @Test
-  void anEntryDoesNotCommitWithoutTheRunnerUp_itGetsThatSoon_andTheNextAtOnce() {
-    removeTheDistance();
-    committedIndex = 4;
-
-    send(append(1, 4, "a"));
-    loop.runFor(5);
-    send(append(1, 5, "b"));
-
-    assertThat(sent).containsExactly(append(1, 4, "a"), append(1, 5, "b"));
-  }
-
-  private void removeTheDistance() {
-    slack.answeredHeartbeat("near", 300_000);
-    slack.answeredHeartbeat("far", 310_000);
   }
 
   private void send(Message... requests) {
