@@ -25,7 +25,10 @@ final class NativeHeap {
       Linker.nativeLinker()
           .defaultLookup()
           .find("malloc_trim")
-          .map(it -> Linker.nativeLinker().downcallHandle(it, FunctionDescriptor.of(JAVA_INT, JAVA_LONG)))
+          .map(
+              it ->
+                  Linker.nativeLinker()
+                      .downcallHandle(it, FunctionDescriptor.of(JAVA_INT, JAVA_LONG)))
           .orElse(null);
 
   private static long trimmedNanos = System.nanoTime();

@@ -64,8 +64,8 @@ final class TableFileWriter implements AutoCloseable {
   /** The value follows the key. */
   void put(byte[] bytes, int keyStart, int keyEnd, int valueEnd) {
     long key = pass(bytes, keyStart, valueEnd);
-    long keyBytes = keyEnd - keyStart;
-    long valueBytes = valueEnd - keyEnd;
+    long keyBytes = (long) keyEnd - keyStart;
+    long valueBytes = (long) valueEnd - keyEnd;
     try {
       PUT.invokeExact(writer, key, keyBytes, key + keyBytes, valueBytes, error.address());
     } catch (Throwable e) {
