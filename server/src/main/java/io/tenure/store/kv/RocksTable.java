@@ -23,7 +23,7 @@ import org.rocksdb.RocksDBException;
  */
 public final class RocksTable implements Table, AutoCloseable {
   static final byte[] FORMAT_KEY = {0, 'f'};
-  private static final byte[] APPLIED_KEY = {0, 'i'};
+  static final byte[] APPLIED_KEY = {0, 'i'};
   static final byte[] FIRST_UNRESERVED_KEY = {1};
   private static final byte[] ALONE = {};
   private static final long FORMAT = 3;
@@ -56,7 +56,7 @@ public final class RocksTable implements Table, AutoCloseable {
 
   private RocksTable(Rocks rocks, Path folder) {
     this.database = rocks.openTable(folder);
-    this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBytes());
+    this.rows = new WriteBehind(database, rocks.writers(), rocks.bufferBudget.newShare());
     this.asides = new Asides(rocks.readers());
     this.reclaimer = new Reclaimer(this, database, folder);
     this.reclaiming = new Asides(rocks.reclaiming());
@@ -198,14 +198,14 @@ public final class RocksTable implements Table, AutoCloseable {
     appliedIndex = index;
     // Sealing throws if the last write failed, which should not go unnoticed for long.
     if (rows.isFull() || rows.written().isCompletedExceptionally()) {
-      rows.seal();
+      rows.seal(/* willFlush= */ false);
     }
   }
 
   @Override
   public synchronized Snapshot snapshot() {
     requireOpen();
-    rows.seal();
+    rows.seal(/* willFlush= */ false);
     var snapshot = new RocksSnapshot(database, openSnapshots::remove);
     openSnapshots.add(snapshot);
     snapshot.awaits(rows.afterWriting(snapshot::take));
@@ -225,7 +225,7 @@ public final class RocksTable implements Table, AutoCloseable {
     synchronized (checkpointing) {
       requireOpen();
       unflushed.clear();
-      writeBuffers();
+      writeBuffers(/* willFlush= */ true);
       database.checkpoint(folder);
     }
   }
@@ -243,6 +243,7 @@ public final class RocksTable implements Table, AutoCloseable {
           () -> {
             Reclaimed report;
             try {
+              NativeHeap.trimIfDue();
               report = reclaimer.run(nanoTime.getAsLong(), merger);
             } finally {
               isReclaiming.set(false);
@@ -261,7 +262,7 @@ public final class RocksTable implements Table, AutoCloseable {
           return;
         }
         closed = true;
-        rows.written().exceptionally(_ -> null).join();
+        rows.close();
         database.stopBackgroundWork();
       }
     }
@@ -273,11 +274,24 @@ public final class RocksTable implements Table, AutoCloseable {
     database.close();
   }
 
+  /** Afterwards the database has at least every commit that was made before the previous call. */
+  void limitLag() {
+    boolean mayWait;
+    synchronized (this) {
+      mayWait = rows.asksForMoreTime();
+    }
+    if (mayWait) {
+      WriteBehind.await(written());
+    } else {
+      writeBuffers(/* willFlush= */ false);
+    }
+  }
+
   /** Returns once the database has every commit so far, or at once if the table is closed. */
-  void writeBuffers() {
+  void writeBuffers(boolean willFlush) {
     // Sealing would wait for this too, but with the lock held.
     WriteBehind.await(written());
-    WriteBehind.await(seal());
+    WriteBehind.await(seal(willFlush));
   }
 
   void flush() {
@@ -289,7 +303,7 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   private void flushWithBuffers() {
-    writeBuffers();
+    writeBuffers(/* willFlush= */ true);
     flush();
   }
 
@@ -307,14 +321,15 @@ public final class RocksTable implements Table, AutoCloseable {
     return rows.written();
   }
 
-  private synchronized CompletableFuture<Void> seal() {
-    if (!closed && !rows.isEmpty()) {
-      rows.seal();
+  private synchronized CompletableFuture<Void> seal(boolean willFlush) {
+    if (!closed) {
+      rows.seal(willFlush);
     }
     return rows.written();
   }
 
   private void load(Path folder) {
+    database.recover();
     long format = number(get(FORMAT_KEY));
     if (format == 0) {
       rows.add(List.of(buffer -> buffer.add(FORMAT_KEY, ALONE, bytes(FORMAT))));
@@ -345,7 +360,7 @@ public final class RocksTable implements Table, AutoCloseable {
     return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }
 
-  private static long number(byte[] bytes) {
+  static long number(byte[] bytes) {
     return bytes == null ? 0 : ByteBuffer.wrap(bytes).getLong();
   }
 }
