@@ -16,10 +16,13 @@ A limit on the number of writes would have refused turns that work.
 
 With four such turns on one loop and a stub of a shard, a task waited for the loop for at most 3.7, 2.2 and 2.5 s before, and 0.4, 0.4 and 0.7 s after. The runs were made in turn, on three cores of an overloaded machine.
 
+Three real nodes on those three cores then lost no tenancy in two runs. In one, four turns put 200,000 entries each. In the other, two put 370,000, and two more passed their time limit.
+In four earlier runs the nodes were still warming up, and every turn passed its limit. We made no such run of the old code.
+
 ## What is open
 
-- The check has not been run at its full size on free cores since. On three busy cores its turns pass their time limit, and commit nothing.
-- A shard still applies a commit in one step, and renewals wait behind it.
+- The check has not been run at its full size on free cores since. It also passes if all its turns fail.
+- Other objects' writes waited for up to 4.2 and 7.7 s in those two runs. We did not trace that, but a shard still applies a commit in one step.
 - A turn that calls other objects, or is called in a transaction, is still committed in one task.
 
 ## Tests
