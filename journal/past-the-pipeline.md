@@ -41,7 +41,7 @@ Nothing is kept on the direct path, so every limit on memory and time is still t
 | `TCP_QUICKACK` off before each read | Acknowledgements sent within `recv` are 3% of the edge. But a write takes about as long as the kernel delays one, so most would be sent by its timer instead. We did not try it |
 
 We first decoded a whole frame with thirty lines of our own (`86193ce3`). That was a second decoder too, so each thread now has one of Netty's. The figures below are from before that change.
-Netty's decoder took 1% of the edge while each socket had its own.
+In a later profile, Netty's decoder takes 1.3% of the edge.
 
 ## What it gained
 
@@ -72,3 +72,10 @@ The next are single runs of the profile's load, in µs a request. The host's cod
 **Most of the garbage is still there.** It is made by Netty's parser, Jackson's parser and the protobuf `Call`, and we chose to keep those libraries.
 
 Half of what is left is the kernel's.
+
+## TLS and tokens
+
+In one profile with security on, the TLS engine took about 14% of the edge, and Netty's handlers around it now under 2%. Looking tokens up had taken under 1% even before.
+**What security adds to a whole request has not been measured again.**
+
+A compressed message of a WebSocket still goes down the pipeline, and its frame is decoded twice. That has not been timed.
