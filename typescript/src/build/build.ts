@@ -1,4 +1,4 @@
-import { mkdirSync, renameSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
 import { strToU8, zipSync } from "fflate";
@@ -22,12 +22,18 @@ export async function build(folder: string, output: string): Promise<Manifest> {
     "META-INF/tenure/objects.json": strToU8(JSON.stringify(manifest)),
     "META-INF/tenure/objects.js": strToU8(await bundle(folder, entry, manifest)),
   };
-  // Somebody may be watching the file, and must not find half of it.
-  const unfinished = `${output}.${process.pid}`;
-  mkdirSync(path.dirname(output), { recursive: true });
-  writeFileSync(unfinished, zipSync(files, { mtime: NO_TIME }));
-  renameSync(unfinished, output);
+  replace(output, zipSync(files, { mtime: NO_TIME }));
   return manifest;
+}
+
+/** `tenure dev` may be watching the file. It must not find half of it, or a change that is none. */
+function replace(file: string, content: Uint8Array): void {
+  if (!existsSync(file) || !readFileSync(file).equals(content)) {
+    const unfinished = `${file}.${process.pid}`;
+    mkdirSync(path.dirname(file), { recursive: true });
+    writeFileSync(unfinished, content);
+    renameSync(unfinished, file);
+  }
 }
 
 function describe(folder: string, entry: string): Manifest {

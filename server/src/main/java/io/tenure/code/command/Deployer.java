@@ -97,7 +97,7 @@ public final class Deployer {
         .setNumber(Math.max(next.getReplaces(), report.getHighestMark()) + 1);
     Deployment deployment = next.build();
     try {
-      var _ = edge.send(RegistryCalls.ACTIVATE, signer.sign(deployment).toByteString());
+      deployment = store(deployment);
       settle(deployment);
     } catch (EdgeClient.NoAnswer e) {
       throw new EdgeClient.NoAnswer(
@@ -105,6 +105,25 @@ public final class Deployer {
               .formatted(e.getMessage(), deployment.getNumber()));
     }
     return new Done(deployment, types, report.getHostsMap().keySet().stream().sorted().toList());
+  }
+
+  /**
+   * Returns the deployment that is now stored. That is another's if it has come in between with the
+   * very same code, as {@code dev} does when this command has built the project that it watches.
+   */
+  private Deployment store(Deployment wanted) {
+    try {
+      var _ = edge.send(RegistryCalls.ACTIVATE, signer.sign(wanted).toByteString());
+      return wanted;
+    } catch (CodeRefused e) {
+      Deployment other = present();
+      if (other.getNumber() == wanted.getReplaces()
+          || other.getPercent() != wanted.getPercent()
+          || !Deployments.running(other).equals(Deployments.running(wanted))) {
+        throw e;
+      }
+      return other;
+    }
   }
 
   /** Returns once every host that answers, and at least one, has loaded the bundles. */

@@ -1,5 +1,7 @@
 package io.tenure.runtime.script;
 
+import java.time.Duration;
+
 /**
  * Whether one method's calls go into batches. After a run that was wasted, the next calls stay out,
  * and twice as many if that happens again. Threads may race here, which costs only speed.
@@ -8,17 +10,24 @@ final class Batching {
   private static final int LONGEST_PAUSE_CALLS = 4_096;
 
   /** A batch that loses its worker holds up all its calls, for much longer than it could save. */
-  private static final int PAUSE_AFTER_HARM_CALLS = 100_000;
+  private static final Duration PAUSE_AFTER_HARM = Duration.ofSeconds(10);
 
   private int pauseCalls;
   private int callsLeft;
+  private volatile boolean hasLostWorker;
+  private volatile long lostWorkerNanos;
 
   boolean admitsCall() {
-    return isOn() || --callsLeft <= 0;
+    if (hasLostWorker) {
+      hasLostWorker = System.nanoTime() - lostWorkerNanos < PAUSE_AFTER_HARM.toNanos();
+    } else if (callsLeft > 0) {
+      callsLeft--;
+    }
+    return isOn();
   }
 
   boolean isOn() {
-    return callsLeft <= 0;
+    return callsLeft <= 0 && !hasLostWorker;
   }
 
   void succeeded() {
@@ -33,6 +42,7 @@ final class Batching {
   }
 
   void lostWorker() {
-    callsLeft = PAUSE_AFTER_HARM_CALLS;
+    lostWorkerNanos = System.nanoTime();
+    hasLostWorker = true;
   }
 }

@@ -17,12 +17,13 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>An effect that computes without a pause, or fills the heap, would take the others with it. So
  * the worker says whose code it is about to run, whenever that changes. If it then falls silent
- * while it uses CPU, that effect keeps the process to itself. If it dies, that effect has failed.
+ * while it uses CPU, or for long, that effect keeps the process to itself. If it dies, that effect has failed.
  * Either way the others start again in a new process, which does not count as an attempt.
  */
 final class EffectProcess {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
   private static final Duration BLOCKING_CPU = Duration.ofMillis(500);
+  private static final int MOST_SILENT_INTERVALS = 50;
   private static final int MOST_IDLE_INTERVALS = 600;
   private static final int MOST_UNREAD_NEWS = 64;
 
@@ -196,14 +197,16 @@ final class EffectProcess {
   private boolean awaitBlocking() throws InterruptedException {
     long heardBefore = -1;
     long cpuWhenHeardNanos = 0;
+    int silent = 0;
     for (int idle = 0; worker.isUsable() && idle < MOST_IDLE_INTERVALS; ) {
       long heard = signsOfLife.get();
       if (heard != heardBefore) {
         idle = isIdle() && heard == heardBefore + 1 ? idle + 1 : 0;
         heardBefore = heard;
+        silent = 0;
         cpuWhenHeardNanos = worker.totalCpuNanos();
         sendLater(new Frame.Builder("ping"));
-      } else if (worker.totalCpuNanos() - cpuWhenHeardNanos >= BLOCKING_CPU.toNanos()) {
+      } else if (++silent > MOST_SILENT_INTERVALS || worker.totalCpuNanos() - cpuWhenHeardNanos >= BLOCKING_CPU.toNanos()) {
         return true;
       }
       Thread.sleep(PING_INTERVAL);

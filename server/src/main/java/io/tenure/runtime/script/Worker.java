@@ -12,7 +12,7 @@ final class Worker implements TurnThread.Deputy {
   static final int LOWEST_PRIORITY = 19;
 
   private static final long NOT_ASKED = -1;
-  private static final Duration SLOW_CPU = Duration.ofMillis(80);
+  private static final Duration SLOW_CPU = Duration.ofMillis(120);
   private static final Duration SLOW_TIME = Duration.ofMillis(600);
 
   /** A process that a signal has ended has the status 128 plus that signal's number. */
