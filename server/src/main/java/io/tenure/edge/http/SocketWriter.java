@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.tenure.net.DirectSocket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,12 +30,15 @@ final class SocketWriter {
    */
   private static final int GATHERED_BYTES = 4 << 10;
 
+  /** Copying a value this small into its frame costs less than referring to it. */
+  private static final int INLINED_BYTES = 128;
+
   /** The records of a frame that waits for the flush. */
   private static final int FRAME_OVERHEAD_BYTES = 80;
 
   // The first byte of a frame that is a whole message.
-  private static final byte TEXT = (byte) 0x81;
-  private static final byte BINARY = (byte) 0x82;
+  static final byte TEXT = (byte) 0x81;
+  static final byte BINARY = (byte) 0x82;
   private static final byte PING = (byte) 0x89;
   private static final byte PONG = (byte) 0x8a;
 
@@ -48,6 +52,7 @@ final class SocketWriter {
   private final ChannelHandlerContext wire;
   private final Flusher flusher;
   private final Holding holding;
+  private final DirectSocket direct;
   private final Runnable onDrained;
 
   /**
@@ -64,9 +69,13 @@ final class SocketWriter {
   private boolean waitsBehindCrowd;
   private boolean closing;
 
+  /** Something has been written to the pipeline since its last flush. */
+  private boolean needsFlush;
+
   /** Writes through {@code wire} go straight to the socket. */
   SocketWriter(ChannelHandlerContext wire, Flusher flusher, Holding holding, Runnable onDrained) {
     this.holding = holding;
+    this.direct = holding.direct();
     this.wire = wire;
     this.flusher = flusher;
     this.onDrained = onDrained;
@@ -97,7 +106,7 @@ final class SocketWriter {
     return frame.flip();
   }
 
-  private static ByteBuffer header(byte kind, int length, int spareBytes) {
+  static ByteBuffer header(byte kind, int length, int spareBytes) {
     int lengthBytes = length < 126 ? 0 : length <= 0xffff ? Short.BYTES : Long.BYTES;
     ByteBuffer frame = ByteBuffer.allocate(2 + lengthBytes + spareBytes);
     frame.put(kind);
@@ -138,9 +147,20 @@ final class SocketWriter {
   /** Once these frames add up they are passed on, so that they count toward the edge's memory. */
   void writeAnySize(ByteBuffer frame) {
     write(frame);
-    ownBytes += frame.remaining() + FRAME_OVERHEAD_BYTES;
+    countOwn(frame.remaining());
+  }
+
+  private void countOwn(int frameBytes) {
+    ownBytes += frameBytes + FRAME_OVERHEAD_BYTES;
     if (ownBytes > GATHERED_BYTES) {
       passOnOwed();
+      flushPipeline();
+    }
+  }
+
+  private void flushPipeline() {
+    if (needsFlush) {
+      needsFlush = false;
       wire.flush();
       holding.report();
     }
@@ -156,10 +176,23 @@ final class SocketWriter {
 
   /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
   boolean write(String start, ByteString json) {
-    if (json.size() <= Holdings.COPIED_BYTES) {
+    if (json.size() <= INLINED_BYTES) {
       writeAnySize(frame(start, json));
       return true;
     }
+    if (json.size() <= Holdings.COPIED_BYTES) {
+      ByteBuffer head = begin(start, json.size(), 0).flip();
+      write(head);
+      write(json.asReadOnlyByteBuffer());
+      write(END);
+      countOwn(head.remaining() + json.size() + 1);
+      return true;
+    }
+    return writeLarge(begin(start, json.size(), 0).flip(), json, List.of(END));
+  }
+
+  /** The same for a frame in three parts, whose value is too large to copy for each socket. */
+  boolean writeLarge(ByteBuffer head, ByteString json, List<ByteBuffer> end) {
     if (isOpenForMore()) {
       passOnOwed();
     }
@@ -170,7 +203,7 @@ final class SocketWriter {
     if (value == null) {
       return false;
     }
-    passOnCopyOf(List.of(begin(start, json.size(), 0).flip()));
+    passOnCopyOf(List.of(head));
     backlogBytes += json.size();
     wire.write(value)
         .addListener(
@@ -178,7 +211,9 @@ final class SocketWriter {
               holding.giveBack(json);
               sent(json.size());
             });
-    passOnCopyOf(List.of(END));
+    if (!end.isEmpty()) {
+      passOnCopyOf(end);
+    }
     return true;
   }
 
@@ -189,7 +224,7 @@ final class SocketWriter {
     if (owed == null && !closing) {
       if (backlogBytes > MAX_BACKLOG_BYTES) {
         closeAsTooSlow();
-      } else if (wire.channel().isActive()) {
+      } else if (direct.mayWrite() || wire.channel().isActive()) {
         owed = new ArrayList<>(2);
         waitsBehindCrowd = flusher.add(this);
       }
@@ -219,8 +254,7 @@ final class SocketWriter {
       List<ByteBuffer> frames = owed;
       owed = null;
       passOn(frames);
-      wire.flush();
-      holding.report();
+      flushPipeline();
     }
   }
 
@@ -239,6 +273,17 @@ final class SocketWriter {
       return;
     }
     int bytes = sizeOf(frames);
+    ByteBuffer out = direct.beginWrite(bytes);
+    if (out != null) {
+      copy(frames, out);
+      ChannelFuture rest = direct.send(wire);
+      if (rest == null) {
+        sent(bytes);
+      } else {
+        countUntil(rest, bytes);
+      }
+      return;
+    }
     backlogBytes -= bytes;
     if (holding.hasRoomToSend(bytes)) {
       passOnCopyOf(frames);
@@ -249,24 +294,34 @@ final class SocketWriter {
 
   private void passOnCopyOf(List<ByteBuffer> frames) {
     int bytes = sizeOf(frames);
-    ByteBuf copy = wire.alloc().ioBuffer(bytes);
-    for (ByteBuffer frame : frames) {
-      copy.writeBytes(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
-    }
+    ByteBuf copy = wire.alloc().ioBuffer(bytes).writerIndex(bytes);
+    copy(frames, copy.nioBuffer());
     backlogBytes += bytes;
+    countUntil(wire.write(copy), bytes);
+  }
+
+  private void countUntil(ChannelFuture written, int bytes) {
+    needsFlush = true;
     holding.addUnsent(bytes);
-    wire.write(copy)
-        .addListener(
-            _ -> {
-              holding.addUnsent(-bytes);
-              sent(bytes);
-            });
+    written.addListener(
+        _ -> {
+          holding.addUnsent(-bytes);
+          sent(bytes);
+        });
+  }
+
+  private static void copy(List<ByteBuffer> frames, ByteBuffer out) {
+    for (int i = 0; i < frames.size(); i++) {
+      ByteBuffer frame = frames.get(i);
+      out.put(out.position(), frame, frame.position(), frame.remaining());
+      out.position(out.position() + frame.remaining());
+    }
   }
 
   private static int sizeOf(List<ByteBuffer> frames) {
     int bytes = 0;
-    for (ByteBuffer frame : frames) {
-      bytes += frame.remaining();
+    for (int i = 0; i < frames.size(); i++) {
+      bytes += frames.get(i).remaining();
     }
     return bytes;
   }

@@ -22,14 +22,14 @@ final class DeletionRuns {
   private static final long MOST_READING_NANOS = Duration.ofMillis(100).toNanos();
 
   private final RocksDB db;
-  private final RocksBatch batch;
+  private final FamilyChanges batch;
   private final List<byte[]> keys = new ArrayList<>();
   private long readingNanos;
 
   /** How many of the keys are in the batch. */
   private int written;
 
-  DeletionRuns(RocksDB db, RocksBatch batch) {
+  DeletionRuns(RocksDB db, FamilyChanges batch) {
     this.db = db;
     this.batch = batch;
   }
@@ -87,15 +87,14 @@ final class DeletionRuns {
       writeEach(Math.min(keys.size(), written + LEAST_ROWS));
     } else {
       byte[] end = Table.keyAfter(keys.get(checked - 1));
-      batch.deleteRange(RocksBatch.DEFAULT_FAMILY, keys.get(written), end);
+      batch.deleteRange(db.getDefaultColumnFamily(), keys.get(written), end);
       written = checked;
     }
   }
 
   private void writeEach(int end) {
     for (; written < end; written++) {
-      byte[] key = keys.get(written);
-      batch.delete(RocksBatch.DEFAULT_FAMILY, key, 0, key.length);
+      batch.delete(db.getDefaultColumnFamily(), keys.get(written));
     }
   }
 }

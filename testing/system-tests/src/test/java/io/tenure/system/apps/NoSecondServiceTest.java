@@ -8,6 +8,7 @@ import io.tenure.api.WebRequest;
 import io.tenure.client.RemoteObject;
 import io.tenure.client.TenureClient;
 import io.tenure.system.Clusters;
+import io.tenure.system.NodeJs;
 import io.tenure.system.TestJars;
 import io.tenure.testkit.Call;
 import io.tenure.testkit.Client;
@@ -16,6 +17,7 @@ import io.tenure.testkit.Credentials;
 import io.tenure.testkit.Json;
 import io.tenure.testkit.Name;
 import io.tenure.testkit.Patience;
+import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
 import io.tenure.testkit.Socket;
 import java.io.IOException;
@@ -85,6 +87,27 @@ class NoSecondServiceTest {
           .hasMessageContaining("unauthenticated");
       assertThatThrownBy(() -> own.call("note", Map.of("text", "x"), void.class))
           .hasMessageContaining("unknown_method");
+    }
+  }
+
+  @Test
+  void javaScriptClientAndABrowser_getBytesAndCompression_andAServedPageIsSandboxed() {
+    NodeJs.requireTool("Chromium", "command -v chromium || command -v chromium-browser");
+    NodeJs.prepare("clients/typescript");
+    Path script = NodeJs.prepare("examples/quillroom/web-tests").resolve("handler.test.js");
+    List<String> command =
+        List.of(
+            "env",
+            "EDGE=" + cluster.edge("a").url(),
+            "NODE_EXTRA_CA_CERTS=" + security.get("ca").stringValue(),
+            "TOKEN=" + security.get("token").stringValue(),
+            "ADMIN_TOKEN=" + security.get("adminToken").stringValue(),
+            "node",
+            script.toString());
+
+    try (Program node = Program.start(cluster.folder().resolve("handler.log"), command)) {
+      assertThat(node.awaitExit()).as(node.output()).isZero();
+      assertThat(node.output()).contains("pass 3");
     }
   }
 
