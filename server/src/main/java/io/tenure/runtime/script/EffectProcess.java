@@ -17,8 +17,9 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>An effect that computes without a pause, or fills the heap, would take the others with it. So
  * the worker says whose code it is about to run, whenever that changes. If it then falls silent
- * while it uses CPU, or for long, that effect keeps the process to itself. If it dies, that effect has failed.
- * Either way the others start again in a new process, which does not count as an attempt.
+ * while it uses CPU, or for long, that effect keeps the process to itself. If it dies, that effect
+ * has failed. Either way the others start again in a new process, which does not count as an
+ * attempt.
  */
 final class EffectProcess {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
@@ -206,7 +207,8 @@ final class EffectProcess {
         silent = 0;
         cpuWhenHeardNanos = worker.totalCpuNanos();
         sendLater(new Frame.Builder("ping"));
-      } else if (++silent > MOST_SILENT_INTERVALS || worker.totalCpuNanos() - cpuWhenHeardNanos >= BLOCKING_CPU.toNanos()) {
+      } else if (++silent > MOST_SILENT_INTERVALS
+          || worker.totalCpuNanos() - cpuWhenHeardNanos >= BLOCKING_CPU.toNanos()) {
         return true;
       }
       Thread.sleep(PING_INTERVAL);
