@@ -36,6 +36,7 @@ final class Worker implements TurnThread.Deputy {
   private volatile long cpuNanos;
   private volatile long firstAskedNanos;
   private volatile boolean stopsIfSlow;
+  private volatile boolean isSlow;
   private volatile boolean isSpent;
   private volatile int core = SharedCore.ANY;
 
@@ -61,6 +62,7 @@ final class Worker implements TurnThread.Deputy {
   void beginTurn() {
     cpuAtFirstAskNanos = NOT_ASKED;
     stopsIfSlow = false;
+    isSlow = false;
     moveTo(SharedCore.stayHere());
     if (Thread.currentThread() instanceof TurnThread thread) {
       thread.setDeputy(this);
@@ -84,6 +86,11 @@ final class Worker implements TurnThread.Deputy {
       core = wanted;
       SharedCore.confine((int) process.pid(), wanted);
     }
+  }
+
+  /** Whether the watchdog has noticed its present turn. */
+  boolean isSlow() {
+    return isSlow;
   }
 
   /** It gets no further turn. */
@@ -115,6 +122,7 @@ final class Worker implements TurnThread.Deputy {
       stop();
     }
     // The watchdog asks twice only about a slow turn, which should have any core that is free.
+    isSlow = true;
     moveTo(SharedCore.ANY);
     return totalNanos - firstNanos;
   }

@@ -3,7 +3,9 @@ package io.tenure.runtime.script;
 import io.tenure.runtime.ApplicationException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,12 +39,18 @@ final class Workers {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("node-starter").daemon().factory());
 
+  /** The turns of one method that have a worker or wait for one, and the workers that they have. */
+  private static final class Users {
+    final List<Worker> workers = new ArrayList<>();
+    int turns;
+  }
+
   private final NodeProgram program;
 
   /** The first has run the latest turn, and so has the warmest caches. */
   private final ArrayDeque<Worker> idle = new ArrayDeque<>();
 
-  private final Map<String, int[]> usersByMethod = new HashMap<>();
+  private final Map<String, Users> usersByMethod = new HashMap<>();
   private int busy;
   private int starting;
   private int waiting;
@@ -78,26 +86,29 @@ final class Workers {
   }
 
   private synchronized Worker reserve(String method, Worker preferred) {
-    int[] users = usersByMethod.computeIfAbsent(method, _ -> new int[1]);
-    if (users[0] >= MOST_FOR_A_METHOD) {
+    Users users = usersByMethod.computeIfAbsent(method, _ -> new Users());
+    if (users.turns >= MOST_FOR_A_METHOD) {
       return null;
     }
-    users[0]++;
+    users.turns++;
     Worker worker =
         preferred != null && preferred.isUsable() && idle.remove(preferred)
             ? preferred
-            : awaitIdle();
+            : awaitIdle(users);
     if (worker == null) {
-      users[0]--;
+      users.turns--;
       return null;
     }
+    users.workers.add(worker);
     busy++;
     startSpares();
     return worker;
   }
 
   private synchronized void release(String method, Worker worker) {
-    usersByMethod.get(method)[0]--;
+    Users users = usersByMethod.get(method);
+    users.turns--;
+    users.workers.remove(worker);
     busy--;
     if (worker.isUsable()) {
       addIdle(worker);
@@ -113,15 +124,15 @@ final class Workers {
     idle.clear();
   }
 
-  private Worker awaitIdle() {
-    Worker worker = pollUsable();
+  private Worker awaitIdle(Users users) {
+    Worker worker = pollUsable(users);
     long endNanos = worker == null ? System.nanoTime() + LONGEST_WAIT.toNanos() : 0;
     waiting++;
     try {
       while (worker == null && endNanos - System.nanoTime() > 0) {
         startSpares();
         TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
-        worker = pollUsable();
+        worker = pollUsable(users);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -131,11 +142,18 @@ final class Workers {
     return worker;
   }
 
-  private Worker pollUsable() {
+  /**
+   * A method with a slow turn leaves the last idle worker to the others, and waits for a new one.
+   */
+  private Worker pollUsable(Users users) {
     while (!idle.isEmpty() && !idle.getFirst().isUsable()) {
       idle.removeFirst().close();
     }
-    return idle.pollFirst();
+    boolean mustLeaveIt =
+        idle.size() == 1
+            && !users.workers.isEmpty()
+            && users.workers.stream().anyMatch(Worker::isSlow);
+    return mustLeaveIt ? null : idle.pollFirst();
   }
 
   private void startSpares() {
