@@ -1,4 +1,5 @@
 package io.tenure.bench;
+import java.util.ArrayList;
 
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
@@ -30,6 +31,9 @@ record Cluster(
   private static final int FEWEST_SPARE = 20;
   // One for the probe, and some for the workload's own calls.
   private static final double SPARE_PER_OBJECT = 1.25;
+
+  /** This part of the spare connections goes to all regions alike, so that each has some. */
+  private static final double DEALT_EVENLY = 0.1;
 
   /** {@code pid} is 0 for a node on another machine. */
   record Node(String id, String region, List<String> roles, URI url, long pid, Path data) {}
@@ -72,24 +76,42 @@ record Cluster(
         geography, edgesInOrder(), clients, victims, spareConnections(workload, victims));
   }
 
-  /** The generators of a region that loses little need few, and edges have few to give. */
-  private int spareConnections(Workload workload, List<Outage.Victims> victims) {
+  /**
+   * By the region of their clients. Most calls to lost objects come from the objects' home, so that
+   * region gets most. A region that loses little needs few, and edges have few to give.
+   */
+  private List<Integer> spareConnections(Workload workload, List<Outage.Victims> victims) {
     int most = victims.isEmpty() ? 0 : workload.fault().connections();
-    if (clientRegions.size() > 1) {
-      return most;
+    double allLost =
+        clientRegions.stream().mapToDouble(region -> shareLost(region, victims, workload)).sum();
+    List<Integer> byRegion = new ArrayList<>();
+    for (int region = 0; region < geography.size(); region++) {
+      double lost = shareLost(geography.name(region), victims, workload);
+      if (!clientRegions.contains(geography.name(region))) {
+        byRegion.add(0);
+      } else if (clientRegions.size() == 1) {
+        double objects = lost * workload.census().active();
+        byRegion.add(Math.min(most, FEWEST_SPARE + (int) (SPARE_PER_OBJECT * objects)));
+      } else {
+        double even = 1.0 / clientRegions.size();
+        double byLoss = allLost == 0 ? even : lost / allLost;
+        byRegion.add((int) Math.ceil(most * (DEALT_EVENLY * even + (1 - DEALT_EVENLY) * byLoss)));
+      }
     }
-    double share = victims.stream().mapToDouble(each -> shareLost(each, workload)).max().orElse(0);
-    return Math.min(
-        most, FEWEST_SPARE + (int) (SPARE_PER_OBJECT * share * workload.census().active()));
+    return byRegion;
   }
 
-  /** Of the objects of a generator in one region, if each region's hosts share them evenly. */
-  private double shareLost(Outage.Victims victims, Workload workload) {
+  private double shareLost(String region, List<Outage.Victims> victims, Workload workload) {
+    return victims.stream().mapToDouble(each -> shareLost(region, each, workload)).max().orElse(0);
+  }
+
+  /** Of the objects that a region's clients call, if each region's hosts share theirs evenly. */
+  private double shareLost(String region, Outage.Victims victims, Workload workload) {
     List<Node> hosts = nodes.stream().filter(node -> node.roles().contains("host")).toList();
     double share = 0;
     for (Node host : hosts) {
       if (victims.nodes().contains(host.id())) {
-        double ofRegion = clientRegions.contains(host.region()) ? 1 : workload.shares().remote();
+        double ofRegion = region.equals(host.region()) ? 1 : workload.shares().remote();
         share += ofRegion / hosts.stream().filter(it -> it.region().equals(host.region())).count();
       }
     }

@@ -1,4 +1,5 @@
 package io.tenure.bench.drive;
+import java.util.Collections;
 
 import io.tenure.bench.check.Answers;
 import io.tenure.bench.check.Ledgers;
@@ -27,16 +28,16 @@ public record Plan(
     Answers answers,
     Ledgers ledgers,
     List<Outage> outages,
-    int spareConnections,
+    List<Integer> spareConnections,
     long scheduleSeed) {
 
-  /** The cluster as one generator sees it, and its connections for the objects that go down. */
+  /** The cluster as one generator sees it, and each region's connections for lost objects. */
   public record Ground(
       Geography geography,
       List<List<URI>> edges,
       List<Integer> clientRegions,
       List<Outage.Victims> victims,
-      int spareConnections) {}
+      List<Integer> spareConnections) {}
 
   public static Plan of(
       Workload workload, Ground ground, Books.Origin origin, Usage earlier, long seed) {
@@ -68,7 +69,12 @@ public record Plan(
   }
 
   public int allConnections() {
-    return workload.connections() + spareConnections;
+    return workload.connections() + spareConnections.stream().mapToInt(each -> each).sum();
+  }
+
+  /** Set-up calls from all regions in equal shares, so the one with the most connections counts. */
+  int callsToOpenAllConnections() {
+    return 2 * (workload.connections() + clientRegions.size() * Collections.max(spareConnections));
   }
 
   /** All, unless a few objects are called only from their homes. */

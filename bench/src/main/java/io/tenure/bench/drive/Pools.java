@@ -1,4 +1,5 @@
 package io.tenure.bench.drive;
+import java.util.function.IntUnaryOperator;
 
 import java.net.URI;
 import java.util.ArrayList;
@@ -30,18 +31,25 @@ final class Pools {
   Pools(Lane lane) {
     this.lane = lane;
     this.plan = lane.plan();
-    usual = open(plan.edges()::get, plan.workload().connections(), plan.edgesInUse());
-    int survivors = plan.clientRegions().stream().mapToInt(i -> refuges(i).size()).sum();
-    forTheDown = open(this::refuges, plan.spareConnections(), survivors);
+    int usualPerEdge = Math.ceilDiv(plan.workload().connections(), plan.edgesInUse());
+    usual = open(plan.edges()::get, _ -> usualPerEdge);
+    forTheDown =
+        open(
+            this::refuges,
+            region -> Math.ceilDiv(plan.spareConnections().get(region), refuges(region).size()));
   }
 
-  private List<List<HttpPool>> open(IntFunction<List<URI>> edges, int connections, int among) {
-    int size = Math.ceilDiv(connections, lane.share().count() * among);
-    return IntStream.range(0, plan.edges().size())
-        .mapToObj(
-            region -> plan.clientRegions().contains(region) ? edges.apply(region) : List.<URI>of())
-        .map(region -> region.stream().map(edge -> new HttpPool(lane, edge, size)).toList())
-        .toList();
+  /** Both functions take the clients' region. All lanes share the connections to an edge. */
+  private List<List<HttpPool>> open(
+      IntFunction<List<URI>> edges, IntUnaryOperator connectionsPerEdge) {
+    List<List<HttpPool>> byRegion =
+        new ArrayList<>(Collections.nCopies(plan.edges().size(), List.of()));
+    for (int region : plan.clientRegions()) {
+      int size = Math.ceilDiv(connectionsPerEdge.applyAsInt(region), lane.share().count());
+      byRegion.set(
+          region, edges.apply(region).stream().map(it -> new HttpPool(lane, it, size)).toList());
+    }
+    return byRegion;
   }
 
   HttpPool pick(Call call) {

@@ -67,7 +67,7 @@ public final class Run implements AutoCloseable {
   /** Reads every active object, so that all are live however long set-up has taken. */
   public void wake() throws InterruptedException {
     // However few they are, there must be reads enough to open every connection.
-    int reads = Math.max(census.active(), 2 * plan.allConnections());
+    int reads = Math.max(census.active(), plan.callsToOpenAllConnections());
     sweep("waking active objects", false, 0, reads);
     // Moves the sockets and ledgers to the old generation now, rather than while being measured.
     System.gc();

@@ -38,7 +38,7 @@ class RecorderTest {
                 List.of(edges, edges, edges),
                 List.of(0, 1, 2),
                 List.of(),
-                0),
+                List.of(0, 0, 0)),
             new Books.Origin("test-", 1),
             Usage.NONE,
             1);
