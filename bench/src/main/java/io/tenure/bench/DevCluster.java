@@ -29,12 +29,13 @@ final class DevCluster implements AutoCloseable {
     command.add(folder.resolve("data").toString());
     // The spare connections that set-up opens must still be there when a fault comes.
     command.add("--node-option=--idle-timeout=1h");
+    // Unless it is told otherwise, dev leaves out what a node does to be quick from the start.
+    command.add("--jvm-option=-Dtenure.heapReserveMib=512");
     Stream.of(options.split("\\s+", -1)).filter(word -> !word.isEmpty()).forEach(command::add);
-    process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(log().toFile())
-            .start();
+    var builder = new ProcessBuilder(command);
+    // A release that has no warm-up ignores the variable, and would refuse a flag.
+    builder.environment().putIfAbsent("TENURE_WARM_UP", "true");
+    process = builder.redirectErrorStream(true).redirectOutput(log().toFile()).start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
   }
 

@@ -63,7 +63,7 @@ record NodeCommands(
       Collections.addAll(flags, "--cores", Long.toString(share));
     }
     // A developer wants the cluster at once, and gives it little load. A later flag overrides this.
-    flags.add("--warm-up=false");
+    flags.add("--warm-up=" + System.getenv().getOrDefault("TENURE_WARM_UP", "false"));
     if (node.isSecure()) {
       flags.addAll(folder.credentials().flagsFor(node));
     }
