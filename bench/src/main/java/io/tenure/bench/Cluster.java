@@ -1,5 +1,4 @@
 package io.tenure.bench;
-import java.util.ArrayList;
 
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
@@ -12,6 +11,7 @@ import io.tenure.bench.workload.Incident;
 import io.tenure.bench.workload.Workload;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,5 +1,4 @@
 package io.tenure.bench.drive;
-import java.util.Collections;
 
 import io.tenure.bench.check.Answers;
 import io.tenure.bench.check.Ledgers;
@@ -11,6 +10,7 @@ import io.tenure.bench.workload.Seating;
 import io.tenure.bench.workload.Usage;
 import io.tenure.bench.workload.Workload;
 import java.net.URI;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 

@@ -1,5 +1,4 @@
 package io.tenure.bench.drive;
-import java.util.function.IntUnaryOperator;
 
 import java.net.URI;
 import java.util.ArrayList;
@@ -7,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

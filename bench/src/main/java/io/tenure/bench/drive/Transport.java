@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -24,6 +25,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.URI;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Netty's set-up: epoll where there is one, whose timers are finer than a millisecond. */
 public final class Transport {
@@ -31,6 +33,8 @@ public final class Transport {
   static final int LARGEST_ANSWER_BYTES = 64 << 20;
 
   private static final int KEEP_ALIVE_SECONDS = 15;
+
+  private static final int LOOPBACK_SOURCES = 4;
 
   private Transport() {}
 
@@ -80,10 +84,24 @@ public final class Transport {
     }
   }
 
+  /**
+   * Once half of the ephemeral ports between two addresses are taken, each connect keeps Linux
+   * searching for 0.4 ms. A dead edge's clients would then make the generator late as they move. So
+   * connections to an edge on this machine come from several loopback addresses.
+   */
+  private static Bootstrap bootstrapFor(URI edge) {
+    if (!Epoll.isAvailable() || !edge.getHost().equals("127.0.0.1")) {
+      return new Bootstrap();
+    }
+    return new Bootstrap()
+        .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+        .localAddress("127.0.0." + (1 + ThreadLocalRandom.current().nextInt(LOOPBACK_SOURCES)), 0);
+  }
+
   public static ChannelFuture connect(EventLoop loop, URI edge, ChannelHandler... handlers) {
     boolean usesTls = edge.getScheme().equals("https");
     int port = edge.getPort() >= 0 ? edge.getPort() : usesTls ? 443 : 80;
-    return new Bootstrap()
+    return bootstrapFor(edge)
         .group(loop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true)
