@@ -17,10 +17,12 @@ public final class ClaimPolicy {
   /** A loop that is late with fewer calls than this has paused, or is running one slow turn. */
   private static final int LEAST_CALLS_WHEN_FULL = 500;
 
-  private static final long LEAST_LAG_WHEN_FULL_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** Beyond this, even a queue that is draining is longer than the way to another region. */
-  private static final long LONGEST_BURST_NANOS = Duration.ofMillis(250).toNanos();
+  /**
+   * A shorter queue is usually a backlog, which every survivor of a failover has, and every host
+   * after a start. Declining makes that worse: the host loses its shares, and calls to the objects
+   * that it does hold go to another region first. See journal/declining-later.md.
+   */
+  private static final long LAG_WHEN_FULL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private BooleanSupplier nodeIsCatchingUp = () -> false;
   private BooleanSupplier nodeIsCold = () -> false;
@@ -91,9 +93,11 @@ public final class ClaimPolicy {
   }
 
   /** Only the loop's own lag counts, since slow commits would be as slow for any other host. */
-  void observeQueue(boolean isStanding, int calls, long lagNanos) {
-    boolean isLasting = isStanding || lagNanos > LONGEST_BURST_NANOS;
-    boolean isCrowded = lagWhileFullNanos > 0 || (isLasting && calls >= LEAST_CALLS_WHEN_FULL);
-    lagWhileFullNanos = isCrowded && lagNanos > LEAST_LAG_WHEN_FULL_NANOS ? lagNanos : 0;
+  void observeQueue(int calls, long lagNanos) {
+    boolean isFull =
+        lagWhileFullNanos > 0
+            ? lagNanos > LAG_WHEN_FULL_NANOS / 2
+            : lagNanos > LAG_WHEN_FULL_NANOS && calls >= LEAST_CALLS_WHEN_FULL;
+    lagWhileFullNanos = isFull ? lagNanos : 0;
   }
 }

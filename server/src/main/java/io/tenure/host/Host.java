@@ -523,7 +523,7 @@ public final class Host implements Receiver {
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());
     admission.tick(residences);
-    admission.describeQueueTo(shared.claimPolicy(), shared.isFull());
+    admission.describeQueueTo(shared.claimPolicy());
     activationCount = residences.values().stream().mapToInt(ShardClient::activationCount).sum();
     hasLeft = admission.isStopping() && residences.values().stream().allMatch(ShardClient::hasLeft);
     if (!residences.isEmpty()) {

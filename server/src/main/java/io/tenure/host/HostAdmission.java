@@ -115,8 +115,8 @@ final class HostAdmission {
         Math.min(overload.pressure(queuedNanos), shares.mostPressure(1)));
   }
 
-  void describeQueueTo(ClaimPolicy policy, boolean isStanding) {
-    policy.observeQueue(isStanding, mailboxLength.getAsInt() + limiter.calls(), lagNanos);
+  void describeQueueTo(ClaimPolicy policy) {
+    policy.observeQueue(mailboxLength.getAsInt() + limiter.calls(), lagNanos);
   }
 
   Deadline deadlineOf(Address edge, Call call) {

@@ -32,7 +32,8 @@ class ClaimPolicyTest {
   @BeforeEach
   void holdOneObject() {
     assertThat(answerTo(callTo("held").setChosen(true), 0)).isEqualTo(Status.OK);
-    host.mailboxLag = ofMillis(300);
+    host.mailboxLag = ofMillis(1300);
+    work(0);
   }
 
   @Test
@@ -63,6 +64,17 @@ class ClaimPolicyTest {
     work(2);
 
     assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 2)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void loopHasABacklogOfUnderASecond_itClaimsAndKeepsItsShares() {
+    host.inheritEverything();
+    host.mailboxLag = ofMillis(700);
+    work(0);
+    work(2);
+
+    assertThat(answerTo(callTo("new").setChosen(true).setMayDecline(true), 2)).isEqualTo(Status.OK);
+    assertThat(host.gaveUpShares).isFalse();
   }
 
   @Test
