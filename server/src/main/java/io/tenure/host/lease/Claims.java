@@ -148,7 +148,7 @@ final class Claims {
     tenancy.ask(
         Question.newBuilder().setLook(question),
         () -> openLooks.contains(look),
-        answer -> answered(look, answer.getLook()));
+        answer -> tenancy.startInSlices(() -> answered(look, answer.getLook())));
   }
 
   /** The answer lists the inherited leases in the order of the question. */

@@ -39,6 +39,9 @@ public final class Tenancy {
   /** For so long a claim that is put off is repeated, although no call waits for it. */
   private static final long UNAWAITED_CLAIM_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A quarter of the messages that the loop takes from its mailbox in one pass. */
+  private static final int TURNS_PER_SLICE = 64;
+
   public final HostContext shared;
   final CommitStream stream;
   final HeldShares shares;
@@ -56,6 +59,11 @@ public final class Tenancy {
   private final OutputGate gate;
   private final StalledObjects stalled = new StalledObjects();
   private volatile boolean isWindowFull;
+
+  // These three belong to startInSlices.
+  private boolean isInSlice;
+  private boolean isNextSliceDue;
+  private int turnsLeftInSlice;
 
   /** The highest index of the log that any of its activations is based on. */
   private long reachedIndex;
@@ -152,6 +160,7 @@ public final class Tenancy {
   /** Whether a turn may start now. If not, the activation is advanced when one may. */
   public boolean mayRun(Activation activation, int expectedBytes) {
     if (mayRun(expectedBytes)) {
+      turnsLeftInSlice -= isInSlice ? 1 : 0;
       return true;
     }
     stalled.add(activation, expectedBytes);
@@ -160,7 +169,30 @@ public final class Tenancy {
 
   private boolean mayRun(int expectedBytes) {
     checkWindow();
-    return mayStart(expectedBytes) && shared.memory().allowsTurns();
+    return (!isInSlice || turnsLeftInSlice > 0)
+        && mayStart(expectedBytes)
+        && shared.memory().allowsTurns();
+  }
+
+  /**
+   * Runs something that may make thousands of objects ready at once, as the answers to an heir's
+   * claims do. Only a slice of their turns starts in each pass of the loop, and the rest are
+   * stalled, so the calls of the host's other objects do not wait behind them all.
+   */
+  void startInSlices(Runnable readying) {
+    turnsLeftInSlice = isNextSliceDue ? 0 : TURNS_PER_SLICE;
+    isInSlice = true;
+    readying.run();
+    isInSlice = false;
+    if (turnsLeftInSlice == 0 && !isNextSliceDue) {
+      isNextSliceDue = true;
+      shared.context().loop().execute(this::startNextSlice);
+    }
+  }
+
+  private void startNextSlice() {
+    isNextSliceDue = false;
+    startInSlices(() -> stalled.wake(this::mayRun));
   }
 
   /**
@@ -217,9 +249,12 @@ public final class Tenancy {
     gate.release();
     recentKeys.forgetOld(stream.lastApplied(), nanoTime());
     claims.applied(result.getNumber());
-    result.getClaimsList().forEach(this::decided);
-    checkWindow();
-    stalled.wake(this::mayRun);
+    startInSlices(
+        () -> {
+          result.getClaimsList().forEach(this::decided);
+          checkWindow();
+          stalled.wake(this::mayRun);
+        });
     if (!isValid()) {
       // The answer took too long to be of use, so renew at once.
       stream.nextBatch();

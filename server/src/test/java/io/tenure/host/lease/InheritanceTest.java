@@ -86,6 +86,24 @@ class InheritanceTest {
   }
 
   @Test
+  void thousandsOfObjectsBecomeReadyAtOnce_aCallToAnotherDoesNotWaitBehindThemAll() {
+    becomeHeir();
+    add("counter/untouched", "");
+    loop.runFor(100);
+    host.lookTime = Duration.ofMillis(10);
+    for (int i = 0; i < 2000; i++) {
+      add("counter/" + i, "");
+    }
+    loop.runFor(0);
+
+    loop.after(host.lookTime.toNanos(), () -> add("counter/untouched", ""));
+    loop.runFor(500);
+
+    assertThat(replies).hasSize(2002);
+    assertThat(replies.subList(0, 200)).map(it -> it.getValue().toStringUtf8()).contains("2");
+  }
+
+  @Test
   void claimLosesAfterItsLook_itsCallIsNotServed() {
     host.claimsLose = true;
     becomeHeir();
