@@ -21,6 +21,7 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Roster;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import java.util.ArrayList;
@@ -218,6 +219,44 @@ class LaneTest {
         .filteredOn(
             each -> each.getValue() instanceof Question question && question.hasReadEvents())
         .hasSizeBetween(1, 1024);
+  }
+
+  @Test
+  void aTenancyEndsUnderThousandsOfCalls_aNewCallDoesNotWaitUntilAllAreSentAgain() {
+    for (int i = 0; i < 2000; i++) {
+      write();
+    }
+    sent.clear();
+    hints.learn("chat/other", new Hint(SHARD, "two", 2, 1));
+
+    hearRoster(Roster.newBuilder().setLastTenancy(2).addAlive(2));
+    var other = new Invocation("chat/other", "post", ByteString.EMPTY, false, "", "", false);
+    lane.call(new Client(), other, results::add);
+    loop.runFor(1);
+
+    assertThat(calls()).hasSize(2001);
+    assertThat(calls().subList(0, 100)).map(Call::getObject).contains("chat/other");
+  }
+
+  @Test
+  void everyHostFindsTheShardUnreachable_theyAreTriedAgainAsSoonAsItHasALeader() {
+    write();
+    for (int turnedAway = 0; turnedAway < 3; turnedAway++) {
+      Reply.Builder reply = Reply.newBuilder().setStatus(Status.SHARD_UNREACHABLE);
+      reply.setId(calls().getLast().getId());
+      List.of("one", "two", "three").forEach(it -> lane.receive(Address.host(it), reply.build()));
+    }
+    loop.runFor(1000);
+    assertThat(calls()).hasSize(3);
+
+    hearRoster(Roster.newBuilder());
+    loop.runFor(400);
+
+    assertThat(calls()).hasSize(4);
+  }
+
+  private void hearRoster(Roster.Builder roster) {
+    lane.receive(Address.replica("store", SHARD), roster.setShard(SHARD).build());
   }
 
   private void hearOtherRepliesFor(int millis, Reply.Builder reply) {

@@ -23,6 +23,10 @@ import java.util.function.Predicate;
  */
 final class Candidates {
   private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Time for a host to find a new leader, and to have one commit answered. */
+  private static final long SHORTEST_SHUN_NANOS = Duration.ofMillis(300).toNanos();
+
   private static final long DECLINE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** All at once, the claims would swamp the host before it could say so. */
@@ -48,10 +52,12 @@ final class Candidates {
 
   private final Context context;
   private final Hosts hosts;
+  private final Rosters rosters;
   private final Map<Seat, Long> shunnedSinceNanos = new HashMap<>();
   private final Map<Seat, Decline> declines = new HashMap<>();
 
-  Candidates(Context context, Hosts hosts) {
+  Candidates(Context context, Hosts hosts, Rosters rosters) {
+    this.rosters = rosters;
     this.context = context;
     this.hosts = hosts;
   }
@@ -69,6 +75,27 @@ final class Candidates {
 
   /** The decliners are the hosts that have declined this very call. */
   Optional<Candidate> choose(String object, int shard, List<String> decliners) {
+    Optional<Candidate> chosen = chooseAmongUsable(object, shard, decliners);
+    return chosen.isEmpty() && liftShuns(shard)
+        ? chooseAmongUsable(object, shard, decliners)
+        : chosen;
+  }
+
+  /**
+   * During a slow election every host finds the shard unreachable. That says nothing against them
+   * once it has a leader. Returns whether any host may be tried again.
+   */
+  private boolean liftShuns(int shard) {
+    Predicate<Map.Entry<Seat, Long>> isOld =
+        shun ->
+            shun.getKey().shard() == shard
+                && context.nanoTime() - shun.getValue() > SHORTEST_SHUN_NANOS;
+    return shunnedSinceNanos.entrySet().stream().anyMatch(isOld)
+        && rosters.isLed(shard)
+        && shunnedSinceNanos.entrySet().removeIf(isOld);
+  }
+
+  private Optional<Candidate> chooseAmongUsable(String object, int shard, List<String> decliners) {
     Crew crew = context.layout().crew(shard);
     long pauseNanos = DECLINE_NANOS + RAMP_NANOS * Shares.of(object) / Shares.COUNT;
     Predicate<String> isWilling =

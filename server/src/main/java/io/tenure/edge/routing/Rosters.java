@@ -23,6 +23,7 @@ public final class Rosters {
     final Set<Long> orphans = new HashSet<>();
     boolean asking;
     long askedNanos;
+    long heardNanos;
   }
 
   private final Context context;
@@ -53,6 +54,12 @@ public final class Rosters {
   boolean isOrphaned(Hint hint) {
     Known known = byShard.get(hint.shard());
     return known != null && known.orphans.contains(hint.tenancy());
+  }
+
+  /** Whether a leader of the shard has lately sent a roster. This also asks for the next one. */
+  boolean isLed(int shard) {
+    check(shard);
+    return context.nanoTime() - knownOf(shard).heardNanos < INTERVAL_NANOS;
   }
 
   public void check(int shard) {
@@ -87,6 +94,7 @@ public final class Rosters {
         roster.getLastTenancy() != known.roster.getLastTenancy()
             || !roster.getAliveList().equals(known.roster.getAliveList());
     known.roster = roster;
+    known.heardNanos = context.nanoTime();
     known.orphans.removeIf(tenancy -> hasEnded(roster, tenancy));
     if (isNews) {
       onNews.run();
@@ -99,6 +107,7 @@ public final class Rosters {
         _ -> {
           var known = new Known();
           known.askedNanos = context.nanoTime() - INTERVAL_NANOS;
+          known.heardNanos = known.askedNanos;
           return known;
         });
   }

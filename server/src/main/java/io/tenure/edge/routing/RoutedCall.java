@@ -413,7 +413,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     router.retries.increment();
     retries++;
     if (retries <= PROMPT_RETRIES) {
-      route();
+      router.resend(this);
     } else if (retries <= MAX_RETRIES) {
       long pauseNanos =
           Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(retries - PROMPT_RETRIES, 5));

@@ -6,15 +6,19 @@ import io.tenure.cluster.Homes;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.ReadQueue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
 /**
  * What a lane's {@link RoutedCall journeys} share, and the place where they wait out a failover.
  */
 public final class Router {
+  private static final int RESENDS_PER_PASS = 64;
+
   public final Context context;
   public final OpenCalls calls;
   public final Hints hints;
@@ -32,6 +36,9 @@ public final class Router {
   /** By the tenancy that they wait for, so that a tick looks at each dead host once. */
   private final Map<Hint, List<RoutedCall>> parked = new LinkedHashMap<>();
 
+  private final Queue<RoutedCall> awaitingResend = new ArrayDeque<>();
+  private int resendsInPass;
+
   public Router(
       Context context,
       OpenCalls calls,
@@ -48,7 +55,7 @@ public final class Router {
     this.homes = homes;
     this.hosts = hosts;
     this.rosters = rosters;
-    this.candidates = new Candidates(context, hosts);
+    this.candidates = new Candidates(context, hosts, rosters);
     this.guesses = new Guesses(context, candidates);
     this.redirects = context.meters().counter("tenure.edge.redirects");
     this.retries = context.meters().counter("tenure.edge.retries");
@@ -78,8 +85,31 @@ public final class Router {
       if (isBlocked(tenancy) && !waiting.isEmpty()) {
         hosts.troubleAt(tenancy.shard());
       } else {
-        parked.remove(tenancy).forEach(RoutedCall::route);
+        parked.remove(tenancy).forEach(this::resend);
       }
+    }
+  }
+
+  /**
+   * A failover frees thousands of calls at once. They go a few in each pass of the loop, so that
+   * the lane goes on serving its other calls.
+   */
+  void resend(RoutedCall call) {
+    if (resendsInPass == RESENDS_PER_PASS) {
+      awaitingResend.add(call);
+      return;
+    }
+    if (resendsInPass++ == 0) {
+      // A loop reads its sockets before it runs a timer, but not before it runs a further task.
+      context.loop().after(1, this::beginPass);
+    }
+    call.route();
+  }
+
+  private void beginPass() {
+    resendsInPass = 0;
+    while (resendsInPass < RESENDS_PER_PASS && !awaitingResend.isEmpty()) {
+      resend(awaitingResend.remove());
     }
   }
 
