@@ -33,6 +33,7 @@ import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import io.tenure.yjs.YjsType;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -193,7 +194,7 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> edgeObstacles() {
-    return isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles(), warmUp.isCold());
+    return isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles());
   }
 
   @Override
@@ -244,11 +245,13 @@ final class Node implements NodeControls {
         troubles.addAll(membership.unreachedSeeds());
       }
     }
-    return orWarmUp(troubles, warmUp.holdsUpReadiness());
+    return orWarmUp(troubles);
   }
 
   /** It passes by itself within seconds, so any other trouble is more worth telling. */
-  private static List<String> orWarmUp(List<String> troubles, boolean isWarmingUp) {
+  private List<String> orWarmUp(List<String> troubles) {
+    Duration uptime = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+    boolean isWarmingUp = warmUp.holdsUpReadiness(uptime);
     return troubles.isEmpty() && isWarmingUp ? List.of("this node is warming up") : troubles;
   }
 

@@ -26,8 +26,8 @@ final class WarmUp {
   private static final int ROUNDS_WHILE_COLD = 80;
   private static final int ENOUGH_REAL_CALLS = 2000;
 
-  /** A node with one core has to be ready within ten seconds of its start, warm or not. */
-  private static final Duration MOST_CPU_PER_CORE = Duration.ofSeconds(8);
+  /** A node has to be ready within ten seconds of its process's start, warm or not. */
+  private static final Duration LONGEST_UNREADY = Duration.ofSeconds(8);
 
   /** For a machine whose cores are taken by other processes. */
   private static final Duration LONGEST_COLD = Duration.ofSeconds(20);
@@ -51,16 +51,13 @@ final class WarmUp {
   }
 
   /**
-   * Whether the node as a whole should wait to say that it is ready. A rolling restart waits for
-   * that, and on a single core the replicas alone take most of the time that it may cost.
+   * Whether the node should wait to say that it is ready. The fewer cores it gets, the longer its
+   * rehearsal takes, and the more its clients and a rolling restart need it back.
+   *
+   * @param uptime how long ago the process was started
    */
-  boolean holdsUpReadiness() {
-    if (!isCold()) {
-      return false;
-    }
-    Duration used = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-    int cores = Runtime.getRuntime().availableProcessors();
-    return used.compareTo(MOST_CPU_PER_CORE.multipliedBy(cores)) < 0;
+  boolean holdsUpReadiness(Duration uptime) {
+    return isCold() && uptime.compareTo(LONGEST_UNREADY) < 0;
   }
 
   /**
