@@ -74,7 +74,7 @@ final class ReachabilityProbe {
 
   private final Context context;
   private Map<Integer, Watched> watched = Map.of();
-  private volatile Reachability reachability = Reachability.ALL;
+  private volatile Reachability reachability = Reachability.UNKNOWN;
 
   ReachabilityProbe(Context context) {
     this.context = context;
@@ -103,7 +103,7 @@ final class ReachabilityProbe {
               .forEach(each -> each.host.heardFrom(from.node()));
       default -> {}
     }
-    if (!reachability.outages().isEmpty()) {
+    if (!reachability.outages().isEmpty() || !reachability.isKnown()) {
       judge();
     }
   }
@@ -160,7 +160,13 @@ final class ReachabilityProbe {
     if (!outages.isEmpty()) {
       outages.add("Run ./tenure status to see why, and what to do.");
     }
-    reachability = new Reachability(down == 0 || 2 * down < shards.size(), List.copyOf(outages));
+    long unheard =
+        shards.stream().filter(it -> it.leader.node.isEmpty() && !it.leader.isDown()).count();
+    reachability =
+        new Reachability(
+            down == 0 || 2 * down < shards.size(),
+            List.copyOf(outages),
+            reachability.isKnown() || 2 * unheard < shards.size());
   }
 
   private void describe(

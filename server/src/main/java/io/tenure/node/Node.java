@@ -251,7 +251,10 @@ final class Node implements NodeControls {
   /** It passes by itself within seconds, so any other trouble is more worth telling. */
   private List<String> orWarmUp(List<String> troubles) {
     Duration uptime = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
-    boolean isWarmingUp = warmUp.holdsUpReadiness(uptime);
+    // After a restart of all nodes, clients that came before the shards had leaders would slow the
+    // stores down, and their objects would go to whichever region's host had caught up first.
+    boolean awaitsShards = options.warmsUp && options.has(Role.EDGE) && !reachability().isKnown();
+    boolean isWarmingUp = awaitsShards || warmUp.holdsUpReadiness(uptime);
     return troubles.isEmpty() && isWarmingUp ? List.of("this node is warming up") : troubles;
   }
 
@@ -268,7 +271,7 @@ final class Node implements NodeControls {
   }
 
   private Reachability reachability() {
-    return cluster.map(ClusterControls::reachability).orElse(Reachability.ALL);
+    return cluster.map(ClusterControls::reachability).orElse(Reachability.UNKNOWN);
   }
 
   @Override

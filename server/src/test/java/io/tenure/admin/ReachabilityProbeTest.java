@@ -76,7 +76,25 @@ class ReachabilityProbeTest {
     assertThat(messages).isEqualTo(2 * ReachabilityProbe.MOST_SHARDS);
   }
 
+  @Test
+  void allNodesRestart_reachIsUnknownUntilMostShardsHaveLeaders() {
+    start(3);
+    leaders.putAll(Map.of(1, "", 2, ""));
+    loop.runFor(5000);
+    assertThat(probe.reachability().isKnown()).isFalse();
+
+    leaders.put(1, "a1");
+    loop.runFor(ReachabilityProbe.ROUND.toMillis());
+    assertThat(probe.reachability().isKnown()).isTrue();
+  }
+
   private void watch(int shards) {
+    start(shards);
+    loop.runFor(10_000);
+    assertThat(probe.reachability()).isEqualTo(Reachability.ALL);
+  }
+
+  private void start(int shards) {
     ClusterMap.Builder map = ClusterMap.newBuilder();
     for (int id = 1; id <= shards; id++) {
       map.addGroupsBuilder()
@@ -93,8 +111,6 @@ class ReachabilityProbeTest {
         new ReachabilityProbe(
             new Context(self, Address.admin("edge"), loop, this::answer, null, () -> layout, null));
     probe.start();
-    loop.runFor(10_000);
-    assertThat(probe.reachability()).isEqualTo(Reachability.ALL);
   }
 
   private void answer(Address to, Message question) {
