@@ -146,7 +146,7 @@ public final class Host implements Receiver {
             asker,
             new Messaging(context, code, fence.stamping(router), effectThreads, memory),
             fence);
-    this.admission = new HostAdmission(shared, this::start);
+    this.admission = new HostAdmission(shared, this::holdsObjectOf, this::start);
     this.methodMeters = new MethodMeters.Index(context.meters());
     this.invitations = new Invitations(context);
     this.hotObjects = new HotObjects(context.nanoTime());
@@ -250,6 +250,11 @@ public final class Host implements Receiver {
     return shard != null
         ? shard.refusalToClaimFor(call)
         : ClaimPolicy.refusalOf(call).filter(_ -> shared.claimPolicy().declines());
+  }
+
+  private boolean holdsObjectOf(Call call) {
+    ShardClient shard = residences.get(call.getShard());
+    return shard != null && shard.holds(call.getObject());
   }
 
   private void release(String object) {

@@ -1,4 +1,5 @@
 package io.tenure.host;
+import java.util.function.Predicate;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -60,6 +61,7 @@ final class HostAdmission {
   private final PauseDetector pauses;
   private final LoadShares shares;
   private final FairIntake intake;
+  private final Predicate<Call> holdsObject;
   private final Consumer<Request> starter;
 
   /** For each shard, how long its commits queue, as it counts against the target. */
@@ -74,7 +76,8 @@ final class HostAdmission {
   private long worstDelayNanos;
   private boolean isStopping;
 
-  HostAdmission(HostContext shared, Consumer<Request> starter) {
+  HostAdmission(HostContext shared, Predicate<Call> holdsObject, Consumer<Request> starter) {
+    this.holdsObject = holdsObject;
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.overload = shared.overload();
@@ -157,7 +160,7 @@ final class HostAdmission {
   void schedule(Request request) {
     boolean isLate = mailboxLagNanos > TARGET.toNanos() || !intake.isEmpty();
     if (isLate && !request.call.hasOrder()) {
-      intake.add(request);
+      intake.add(request, holdsObject.test(request.call));
     } else {
       start(request);
     }

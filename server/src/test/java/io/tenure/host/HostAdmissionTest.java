@@ -110,6 +110,22 @@ class HostAdmissionTest {
   }
 
   @Test
+  void lostObjectsCrowdTheLoop_aCallWithoutAHintToAnObjectThatIsHereDoesNotWaitBehindThem() {
+    add("counter/untouched");
+    passNanos = Duration.ofMillis(40).toNanos();
+    host.mailboxLag = Duration.ofMillis(200);
+    loop.runFor(500);
+    for (int i = 0; i <= 5000; i++) {
+      Call.Builder call = call(i < 5000 ? "counter/" + i : "counter/untouched", "add");
+      host.take(call.setArguments(ADD).setChosen(true).setPriority(Priority.RECOVERY).build());
+    }
+
+    loop.runFor(500);
+
+    assertThat(replies).map(it -> it.getValue().toStringUtf8()).contains("2").hasSizeLessThan(2500);
+  }
+
+  @Test
   void newWorkFloodsTheLoop_itIsLimitedAndShed_andRecoveryIsNot() {
     offerToASlowLoop(/* newWork= */ 40, /* recovery= */ 3);
 
