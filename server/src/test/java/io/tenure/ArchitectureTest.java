@@ -3,6 +3,7 @@ package io.tenure;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -102,8 +103,15 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
-            "java\\.lang\\.(System|Thread)|java\\.time\\.(Clock|Instant)|java\\.util\\..*Random"
+            "java\\.lang\\.Thread|java\\.time\\.(Clock|Instant)|java\\.util\\..*Random"
                 + "|java\\.net\\..*|java\\.nio\\.(file|channels)\\..*")
+        .orShould()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it is any member of System but arraycopy",
+                access ->
+                    access.getTargetOwner().isEquivalentTo(System.class)
+                        && !access.getName().equals("arraycopy")))
         .check(SERVER);
   }
 

@@ -1,6 +1,7 @@
 package io.tenure.edge.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
 import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
@@ -17,6 +18,9 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -42,6 +46,7 @@ import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.net.DirectSocket;
 import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -52,13 +57,16 @@ import java.util.function.Consumer;
  * One WebSocket. It is upgraded only once it has its seat, so most refusals are plain HTTP errors.
  * It speaks JSON; the methods that are not private let a subclass speak something else.
  */
-sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber
-    permits YjsSocket {
+sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
+    implements Subscriber, DirectSocket.Reader permits YjsSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
   /** Beyond this a socket is not read, so that one client's burst is slowed and not refused. */
   private static final int MAX_UNANSWERED = 1024;
+
+  private static final String SUBPROTOCOLS =
+      AccessControl.SUBPROTOCOL + "," + Packing.BINARY_SUBPROTOCOL;
 
   private static final WebSocketCloseStatus STOPPING =
       new WebSocketCloseStatus(
@@ -84,6 +92,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private FullHttpRequest upgrade;
   private HttpConnection connection;
   private SocketWriter writer;
+  private Packing packing = Packing.PLAIN;
   private SocketHeartbeat heartbeat;
   private SocketSession session;
   private RoomMember seat;
@@ -115,6 +124,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private boolean isPausedByRoom;
 
+  /** What the throttle was last told. */
+  private boolean isRead = true;
+
   /**
    * Null until the client has to go to another edge. From then on calls are ignored, so all that go
    * unanswered are safe to send again.
@@ -130,8 +142,15 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
                   + " must pass on the headers Upgrade and Connection, over HTTP/1.1"
               : "this path takes a WebSocket; for a call, add /{method}");
     }
-    this.upgrade = request.replace(Unpooled.EMPTY_BUFFER);
-    this.upgrade.trailingHeaders().clear();
+    this.upgrade =
+        new DefaultFullHttpRequest(
+            request.protocolVersion(),
+            request.method(),
+            request.uri(),
+            Unpooled.EMPTY_BUFFER,
+            request.headers(),
+            EmptyHttpHeaders.INSTANCE,
+            /* validateRequestLine= */ false);
     this.connection = connection;
     this.holding = connection.holding;
     this.channel = connection.context().channel();
@@ -192,11 +211,13 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private void open(Runnable firstWords) {
     ChannelPipeline pipeline = channel.pipeline();
+    HttpHeaders agreed = negotiate();
     // Netty's own close frame would overtake the answers that the writer has gathered.
     WebSocketDecoderConfig decoding =
         WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(maxMessageBytes())
             .closeOnProtocolViolation(false)
+            .allowExtensions(packing.deflates())
             .build();
     if (channel.isActive()) {
       // Bytes sent ahead of our answer go with the decoder. The handshake would read them as
@@ -204,24 +225,32 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       // and fail halfway if they closed the channel. It needs a codec, which it removes afterwards.
       pipeline.remove(RequestDecoder.class);
       pipeline.addAfter(pipeline.context(holding).name(), null, new HttpServerCodec());
-      new WebSocketServerHandshaker13(upgrade.uri(), AccessControl.SUBPROTOCOL, decoding) {
+      new WebSocketServerHandshaker13(upgrade.uri(), SUBPROTOCOLS, decoding) {
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
           return holding.metered(new FrameDecoder(decoding, holding.throttle));
         }
-      }.handshake(channel, upgrade);
+      }.handshake(channel, upgrade, agreed, channel.newPromise());
     }
     if (channel.isActive()) {
       pipeline.remove(connection);
       pipeline.addLast(new FrameAggregator(maxMessageBytes(), holding), this);
+      if (packing.deflates()) {
+        pipeline.addBefore(
+            pipeline.context(this).name(),
+            null,
+            new FrameInflater(maxMessageBytes(), holding.throttle));
+      }
       // Frames that came before the end of the input are still served.
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       holding.taken();
+      holding.throttle.chooseLineBy(() -> BacklogQueue.Line.MULTIPLEXING);
       holding.throttle.setWanted(true);
       ChannelHandlerContext encoder = pipeline.context(WebSocketFrameEncoder.class);
       String throttle = pipeline.context(holding.throttle).name();
       StartGate.forClientOf(upgrade.headers())
           .ifPresent(gate -> pipeline.addBefore(throttle, null, gate));
+      holding.direct().bypass(holding, this);
       writer = new SocketWriter(encoder, flusher, holding, this::drained);
       heartbeat = new SocketHeartbeat(channel, writer, this::closeAsVanished);
       firstWords.run();
@@ -229,6 +258,21 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     }
     forgetRequest();
     connection = null;
+  }
+
+  /**
+   * Chooses the packing, and returns the headers that tell the client. Yjs has frames of its own.
+   */
+  private HttpHeaders negotiate() {
+    HttpHeaders agreed = new DefaultHttpHeaders();
+    if (!(this instanceof YjsSocket)) {
+      Deflate.agreementWith(upgrade.headers())
+          .ifPresent(it -> agreed.add(SEC_WEBSOCKET_EXTENSIONS, it));
+      boolean takesBinary =
+          "".equals(Inputs.subprotocol(upgrade.headers(), Packing.BINARY_SUBPROTOCOL));
+      packing = new Packing(takesBinary, /* deflates= */ !agreed.isEmpty());
+    }
+    return agreed;
   }
 
   /** The close frame is only for a client that was asleep, so nothing waits for its answer. */
@@ -289,9 +333,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   void deliver(Event event) {
-    if (event.json.size() <= Holdings.COPIED_BYTES) {
+    if (event.json.size() <= Holdings.COPIED_BYTES && !packing.changes(event.json)) {
       writer.write(event.encodedBy(Frames::event));
-    } else if (!writer.write(Frames.eventStart(event), event.json)) {
+    } else if (!write(Frames.eventStart(event), event.json)) {
       writer.closeAsTooSlow();
     }
   }
@@ -323,7 +367,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   @Override
   public void message(ByteString json) {
-    if (isListening() && !writer.write(Frames.MESSAGE_START, json)) {
+    if (isListening() && !write(Frames.MESSAGE_START, json)) {
       writer.closeAsTooSlow();
     }
   }
@@ -359,8 +403,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     // If every peer has changed, the whole view is the shorter frame.
     boolean isWritten =
         (wantsChanges && hasViewBefore && view.changed.size() < view.peers.size())
-            ? writer.write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
-            : writer.write(Frames.viewStart(view), view.encodedBy(Frames::peers));
+            ? write(Frames.changesStart(view), view.changesEncodedBy(Frames::changes))
+            : write(Frames.viewStart(view), view.encodedBy(Frames::peers));
     if (!isWritten) {
       writer.closeAsTooSlow();
     }
@@ -383,6 +427,11 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     return writer != null && writer.isReady();
   }
 
+  /** Returns false, and writes nothing, if the edge has no room. */
+  private boolean write(String start, ByteString json) {
+    return packing.changes(json) ? packing.write(writer, start, json) : writer.write(start, json);
+  }
+
   private void write(ByteBuffer frame) {
     if (writer != null) {
       writer.writeAnySize(frame);
@@ -390,9 +439,39 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   @Override
+  public final boolean isBetweenMessages() {
+    return channel.pipeline().get(FrameDecoder.class).isBetweenFrames()
+        && channel.pipeline().get(FrameAggregator.class).isBetweenMessages();
+  }
+
+  @Override
+  public final boolean wantsMessage() {
+    return isRead && !writer.isClosing();
+  }
+
+  @Override
+  public final boolean readWhole(ByteBuf bytes) {
+    WebSocketFrame frame = WholeFrames.parse(bytes);
+    if (frame == null) {
+      return false;
+    }
+    try {
+      serve(frame);
+    } finally {
+      frame.release();
+    }
+    endRead();
+    return true;
+  }
+
+  @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    serve(frame);
+  }
+
+  private void serve(WebSocketFrame frame) {
     switch (frame) {
-      case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
+      case CloseWebSocketFrame _ when writer.isClosing() -> channel.close();
       case CloseWebSocketFrame _ -> answerClose(ByteBufUtil.getBytes(frame.content()));
       case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
       case TextWebSocketFrame _ when seat.isWaiting() && waitUnparsed(frame.content()) -> {}
@@ -418,7 +497,14 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   void receiveBinary(byte[] bytes) {
-    answer("null", Result.refusal(Code.BAD_REQUEST, "frames are JSON text, not binary"));
+    var frame = new CallFrame();
+    try {
+      frame.readBinary(bytes);
+      session.takeFromRate();
+      call(frame, session.caller());
+    } catch (Refusal refusal) {
+      answer(frame.id, refusal.result());
+    }
   }
 
   /** Under a flood most frames are refused, and parsing them would be most of what they cost. */
@@ -596,6 +682,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
    */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    endRead();
+  }
+
+  private void endRead() {
     if (heartbeat != null) {
       heartbeat.heard();
     }
@@ -616,14 +706,18 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private void readIfAllowed() {
     wasWaiting &= seat.isWaiting();
     isPaused &= wasWaiting;
-    holding.throttle.setWanted(
-        !isPaused && !isPausedByRoom && !awaitsTokenCheck && unanswered < MAX_UNANSWERED);
+    boolean isAllowed =
+        !isPaused && !isPausedByRoom && !awaitsTokenCheck && unanswered < MAX_UNANSWERED;
+    if (isAllowed != isRead) {
+      isRead = isAllowed;
+      holding.throttle.setWanted(isAllowed);
+    }
   }
 
   private void answer(String id, Result result) {
     if (result.code() != Code.OK) {
       write(Frames.error(id, result));
-    } else if (!writer.write(Frames.resultStart(id), result.value())) {
+    } else if (!write(Frames.resultStart(id), result.value())) {
       write(Frames.error(id, result.undeliverable()));
     }
     writer.hurry();

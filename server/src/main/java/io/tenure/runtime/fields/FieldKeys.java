@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.values.ByteSpan;
 import java.io.ByteArrayOutputStream;
 
 /**
@@ -69,8 +70,11 @@ final class FieldKeys {
   }
 
   static String mapKey(ByteString prefix, ByteString entry) {
-    ByteString key = entry.substring(prefix.size());
-    return key.isValidUtf8() ? key.toStringUtf8() : decodeWithSurrogates(key);
+    var span = new ByteSpan(entry);
+    int start = span.start() + prefix.size();
+    var key = new String(span.array(), start, span.end() - start, UTF_8);
+    // Java's decoder puts this character in the place of a lone surrogate.
+    return key.indexOf('\ufffd') < 0 ? key : decodeWithSurrogates(entry.substring(prefix.size()));
   }
 
   /** The index takes no more bytes than it needs. Its width comes first, to keep the order. */

@@ -1,6 +1,7 @@
 package io.tenure.runtime.fields;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
@@ -24,6 +25,10 @@ import java.util.function.Supplier;
 public final class GuardedState implements TurnState {
   private final Thread thread = Thread.currentThread();
   private final TurnState state;
+
+  /** Null until the object's code is about to run. */
+  private Arguments arguments;
+
   private boolean writable;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
   private boolean hasWritten;
@@ -42,6 +47,14 @@ public final class GuardedState implements TurnState {
 
   public GuardedState(TurnState state) {
     this.state = state;
+  }
+
+  public void setArguments(Arguments arguments) {
+    this.arguments = arguments;
+  }
+
+  public Arguments arguments() {
+    return arguments;
   }
 
   public boolean belongsToThisThread() {

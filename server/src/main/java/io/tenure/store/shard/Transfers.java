@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
  * has made of that. Afterwards it sweeps. {@link TransferRules} describes the protocol.
  */
 final class Transfers {
+  final Reclaims reclaims;
   private final Machine.Parts parts;
   private final Leadership leadership;
   private final ProposalBatcher batcher;
@@ -49,6 +50,7 @@ final class Transfers {
     this.moves = moves;
     this.rules = moves.ledger.transfers;
     this.trials = trials;
+    this.reclaims = new Reclaims(parts.outbox(), moves.groups);
     this.isHeldForBackup = isHeldForBackup;
   }
 
@@ -84,13 +86,17 @@ final class Transfers {
     }
   }
 
-  /** The target knows nothing of this shard's trial leases, so none may outlast a freeze. */
+  /**
+   * The target knows nothing of this shard's trial leases, so none may outlast a freeze. They run
+   * out before it begins, so that the shares' objects do not have to wait for them.
+   */
   boolean holdsBack(Question question) {
-    return question.getTrialLease().getLengthMillis() != 0 && rules.isFrozen(question.getObject());
+    return question.getTrialLease().getLengthMillis() != 0
+        && rules.isClosingOrFrozen(question.getObject());
   }
 
-  boolean isAnyTrialFrozen() {
-    return trials.mayHoldAny(rules::isFrozen);
+  boolean isAnyTrialRunning() {
+    return trials.mayHoldAny(rules::isClosingOrFrozen);
   }
 
   /** To be called on every replica, once the table has committed an entry. */
@@ -110,6 +116,7 @@ final class Transfers {
 
   /** Only the leader calls this. */
   void tick() {
+    reclaims.tick();
     if (rules.isIdle()) {
       moves
           .groups

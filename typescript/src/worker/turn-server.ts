@@ -1,0 +1,190 @@
+// Runs the host's turns, one at a time. Between two turns the process blocks on its pipe, so no code
+// runs then.
+
+import { Violation } from "../errors.js";
+import { toSentOrBytes } from "../values/encode.js";
+import { argumentOfHook, argumentsOf } from "./arguments.js";
+import { runBatch } from "./batch.js";
+import { endingFor, traceOf } from "./failures.js";
+import { type Field, fromHost, toHost } from "./frames.js";
+import { isBloated } from "./guard.js";
+import { type Kept, KeptInstances } from "./instances.js";
+import * as leftovers from "./leftovers.js";
+import { types } from "./registry.js";
+import { Turn, turns } from "./turn.js";
+import { fieldsOfResponse, requestIn } from "./web.js";
+
+interface Run {
+  readonly turn: Turn;
+  readonly type: string;
+  readonly method: string;
+  result: Field[];
+}
+
+const instances = new KeptInstances();
+const warnedMethods = new Set<string>();
+let running: Run | undefined;
+
+export function serveTurns(): void {
+  leftovers.trackLeftovers();
+  process.on("uncaughtException", strayError);
+  process.on("unhandledRejection", strayError);
+  process.on("beforeExit", () =>
+    fail(running!, new Violation("the method awaits something that can never happen")),
+  );
+  setImmediate(startNext);
+}
+
+/** A turn may run more than once, and before earlier turns are saved. */
+export function forbidFetch(): void {
+  globalThis.fetch = () => Promise.reject(new Violation("only an effect may use fetch"));
+}
+
+export function printInTurn(text: string): boolean {
+  const turn = turns.getStore();
+  if (!turn?.isOpen || turn.isTorn) {
+    return false;
+  }
+  turn.print(text);
+  return true;
+}
+
+function startNext(): void {
+  let request = fromHost.receive();
+  while (request[0] !== "turn" && request[0] !== "batch") {
+    if (request[0] === "check") {
+      toHost.add(check(request));
+      toHost.send();
+    }
+    request = fromHost.receive();
+  }
+  if (request[0] === "turn") {
+    start(request);
+  } else {
+    runBatch(request, startNext);
+  }
+}
+
+function check([, type, method, reading, json]: string[]): Field[] {
+  try {
+    argumentsOf(types.method(type!, method!)!.arguments, reading!, json!);
+    return ["fits"];
+  } catch (error) {
+    return endingFor(error);
+  }
+}
+
+function start(request: string[]): void {
+  const [, type = "", method = "", reading = "", json = "", name = "", number = ""] = request;
+  const inputs = request.slice(8);
+  const kept = instances.find(type, name, number);
+  const turn = new Turn(kept?.owner ?? { name }, inputs);
+  const run: Run = { turn, type, method, result: ["null"] };
+  running = run;
+  leftovers.watchForLeftovers(true);
+  turns.run(turn, () => {
+    try {
+      const args = argumentOf(run, reading, json);
+      const { instance } = kept ?? construct(run, number);
+      turn.tell("method");
+      const result = instance[method]!(args);
+      return method === "onRequest" ? respond(run, result) : settle(run, result);
+    } catch (error) {
+      fail(run, error);
+    }
+  });
+}
+
+function argumentOf({ type, method }: Run, reading: string, json: string): unknown {
+  const schema = types.method(type, method)?.arguments;
+  if (schema) {
+    return argumentsOf(schema, reading, json);
+  }
+  return method === "onRequest" ? requestIn(json) : argumentOfHook(method, json);
+}
+
+function construct({ turn, type }: Run, number: string): Kept {
+  const { objectClass, description } = types.named(type)!;
+  const [instance, hasUsedHost] = turn.construct(objectClass);
+  const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
+  if (description.hasPlainFields || hasUsedHost) {
+    instances.keep(type, kept);
+  }
+  return kept;
+}
+
+function settle(run: Run, result: unknown): void {
+  if (typeof (result as PromiseLike<unknown> | undefined)?.then === "function") {
+    Promise.resolve(result)
+      .then((value) => settle(run, value))
+      .catch((error: unknown) => fail(run, error));
+    return;
+  }
+  if (types.method(run.type, run.method)) {
+    run.result = [toSentOrBytes(result ?? null, "the result")];
+  }
+  close(run);
+}
+
+function respond(run: Run, response: unknown): void {
+  Promise.resolve(response)
+    .then(fieldsOfResponse)
+    .then((fields) => {
+      run.result = fields;
+      close(run);
+    })
+    .catch((error: unknown) => fail(run, error));
+}
+
+function fail(run: Run, error: unknown): void {
+  run.turn.fail(error);
+  close(run);
+}
+
+/** The host hears of the end only after the promises that are due, so their time is the turn's. */
+function close(run: Run): void {
+  if (run.turn.isOpen) {
+    run.turn.isOpen = false;
+    cancelTimers(run);
+    leftovers.watchForLeftovers(false);
+    setImmediate(finish, run);
+    leftovers.watchForLeftovers(true);
+  }
+}
+
+function finish(run: Run): void {
+  const { turn, type, result } = run;
+  leftovers.watchForLeftovers(false);
+  cancelTimers(run);
+  const ending = turn.failure
+    ? endingFor(turn.failure.error, turn.hostErrors)
+    : ["returned", ...result];
+  if (turn.failure) {
+    instances.drop(type, turn.owner.name);
+  }
+  const isSpent = leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated();
+  toHost.add(["end", isSpent, ...ending]);
+  toHost.send();
+  startNext();
+}
+
+function cancelTimers({ turn, type, method }: Run): void {
+  if (leftovers.cancelTimers() && !turn.failure && !warnedMethods.has(`${type}.${method}`)) {
+    warnedMethods.add(`${type}.${method}`);
+    console.warn(
+      `${type}.${method} left a timer, which ended with its turn. Use an alarm instead.`,
+    );
+  }
+}
+
+/** An error that nothing has caught fails its own turn, and no other. */
+function strayError(error: unknown): void {
+  const turn = turns.getStore();
+  if (running && turn === running.turn) {
+    fail(running, error);
+  } else if (turn?.isInBatch) {
+    turn.fail(error);
+  } else {
+    console.error(`Code that belongs to no running turn threw ${traceOf(error)}`);
+  }
+}
