@@ -64,7 +64,9 @@ final class FairIntake {
         call.hasOrigin()
             ? FROM_OBJECTS
             : new Key(
-                LoadShares.isLimited(call), isHeld, MethodBuckets.of(call.getObject(), call.getMethod()));
+                LoadShares.isLimited(call),
+                isHeld,
+                MethodBuckets.of(call.getObject(), call.getMethod()));
     lines.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(new Waiting(request, loop.nanoTime()));
     askForPass();
   }

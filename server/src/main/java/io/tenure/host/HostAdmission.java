@@ -1,5 +1,4 @@
 package io.tenure.host;
-import java.util.function.Predicate;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
  * Bounds the calls that a host holds, from their arrival until their reply. Its loop and its shards

@@ -255,6 +255,21 @@ class LaneTest {
     assertThat(calls()).hasSize(4);
   }
 
+  @Test
+  void aFullHostHasDeclined_callsToItsOwnObjectsStillGoThereFirst() {
+    var post = new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false);
+    hints.learn(OBJECT, new Hint(SHARD, "", 0, 0));
+    lane.call(new Client(), post, results::add);
+    String owner = sent.getLast().getKey();
+    Reply.Builder declined = Reply.newBuilder().setStatus(Status.DECLINED).setLagMillis(1000);
+    lane.receive(Address.host(owner), declined.setId(calls().getLast().getId()).build());
+    assertThat(sent.getLast().getKey()).isNotEqualTo(owner);
+
+    lane.call(new Client(), post, results::add);
+
+    assertThat(sent.getLast().getKey()).isEqualTo(owner);
+  }
+
   private void hearRoster(Roster.Builder roster) {
     lane.receive(Address.replica("store", SHARD), roster.setShard(SHARD).build());
   }

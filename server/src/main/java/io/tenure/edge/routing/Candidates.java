@@ -100,13 +100,24 @@ final class Candidates {
     long pauseNanos = DECLINE_NANOS + RAMP_NANOS * Shares.of(object) / Shares.COUNT;
     Predicate<String> isWilling =
         host ->
-            !hasDeclinedWithin(pauseNanos, shard, host)
+            (!hasDeclinedWithin(pauseNanos, shard, host) || isFullOwner(object, shard, host))
                 && isWorthAsking(host, decliners)
                 && !hosts.isFlapping(host);
     return crew.choose(object, host -> isUsable(shard, host) && isWilling.test(host))
         .map(host -> new Candidate(host, true))
         .or(() -> lastResort(object, shard, decliners).map(host -> new Candidate(host, false)))
         .filter(candidate -> !hosts.isDown(candidate.host()));
+  }
+
+  /**
+   * A full host still serves what it holds, and it probably holds the objects that are its own. Any
+   * other host could only find that out by a claim, and then send the call back.
+   */
+  private boolean isFullOwner(String object, int shard, String host) {
+    Decline decline = declines.get(new Seat(shard, host));
+    return decline.handicapMillis() == 0
+        && decline.lagMillis() < LONGEST_LAG_MILLIS
+        && context.layout().crew(shard).ownerOf(object).filter(host::equals).isPresent();
   }
 
   private Optional<String> lastResort(String object, int shard, List<String> decliners) {
