@@ -42,6 +42,8 @@ Raft's messages are left out, and copying takes only its round trips. CPU is the
 | Its share tables, in kB | 0.07 | 0.18 | 1.7 |
 
 No call reaches a coordinator. Links grow faster than the nodes, 38 times for ten times as many, because an edge has a link to every host that its clients use. That is not fixed.
+An idle link made two `getsockopt` calls each second at both ends, for its round trip and its losses. It now makes them only when something has been sent or heard. Its keep-alive every 10 s stays: an unused link is closed anyway,
+so this is paid only for the links that a failover would need, and finding one of those dead at that moment would cost seconds. We read these costs from the code, and did not time them.
 
 ## Two costs that grew with the square
 
@@ -62,7 +64,8 @@ The one plan that adds 996 shards still takes 0.6 s. A retired shard stays in th
 **Drawing owners.** Whenever a crew changed, each of its hosts drew every share's owner three times, and a draw visits every host. While a thousand nodes arrive, each region has one shard with a hundred hosts, and this took two thirds of the simulation's time.
 A crew now remembers each share's owner. That saves a real host two draws in three. Simulated hosts share their crews, and so gain more.
 
-**Growing and shrinking are linear, and slow.** All old data leaves through the first shard, one transfer at a time, and returns the same way. Going from 33 shards to one takes at least 256 transfers in a row.
+**Growing and shrinking were slow.** All old data left through the first shard, one transfer at a time, and returned the same way. Going from 33 shards to one took at least 256 transfers in a row.
+Shards now [split and merge in rounds](splitting-in-rounds.md). The times above are from before that.
 
 ## New names on six partitions
 

@@ -25,7 +25,8 @@ Writing those at the verdict would have stopped the shard for a time that grows 
 so a lease now notes that number. `crossing.pml` breaks without any of these rules.
 
 **In a backup, the source's snapshot decides.** The model let the highest complete copy count if no snapshot owned the share, which a restore would have had to work out. Instead the command tells each replica which transfers the sources' snapshots
-show as committed, and the replica leaves out what does not count. The files keep their format, and a source may commit while a backup holds it, since it sends no verdict meanwhile. `transfer.pml` still has the first rule, and only the simulation checks the second.
+show as committed, and the replica leaves out what does not count. The files keep their format, and a source may commit while a backup holds it, since it sends no verdict meanwhile. `snapshots.pml` checks this rule with three shards.
+It also shows why a held target must not confirm a verdict: the source would go on to commit a transfer to a third shard, and its snapshot would no longer name the first.
 
 ## What failed
 

@@ -31,10 +31,33 @@ Times include the command's start, and a restore's check of the whole backup. Ev
 **That misses the target of 50 MiB/s.** All four cores were busy during the backups and the moves. A move costs about 0.11 s of processor time for each MiB over the three nodes, so by that figure 50 MiB/s needs two cores in each. We did not try more cores.
 In the last two runs the moving object's longest wait was 211 and 261 ms. The others' p99 rose from about 100 ms to 204 and 240 ms, and in one early run to 1.5 s.
 
-An object of 10 GB was not tried. Its commits still wait in memory until its rows are across, up to 32 MiB. At 40 MiB/s that allows 100 writes a second of about 1.3 kB each.
+## Writes that come during the copy
+
+At first an object's commits waited in memory until all its rows were across, up to 32 MiB. For 10 GB at 40 MiB/s, that allowed 100 writes a second of only 1.3 kB each. Transfers had the same limit at 64 MiB.
+
+Keeping the writes on disk, or reading them back from the log, would lift the limit but leave a long catch-up. Instead the copy takes a new snapshot whenever a page of writes has gathered, sends those, and reads on from where it was (`Backlog`, `copying.pml`).
+The target needed no change. Rows that are written ahead of the reader travel twice.
+
+`./tenure bench large-move` moved an object of random bytes there and back while it took 100 writes of 10 kB a second. Three nodes and the client shared four cores of a busy machine, with 80 ms between all regions.
+
+| Size | MiB/s | Longest wait of a write |
+|---|--:|--:|
+| 763 MiB | 30 and 37 | 0.9 s |
+| 572 MiB, partly under a profiler | 21 and 24 | 0.8 s |
+
+That still misses 50 MiB/s. In the target's leader the compiler had 25% of the samples, RocksDB's flushes 14%, and nothing else over 6%. An object of 10 GB was not tried, for want of disk.
+Those runs wrote under 32 MiB each, so only `HardMovesTest` shows the limit gone: it fails without the new snapshots.
+
+## Backups of data that does not repeat
+
+A backup now leaves out gzip's search for repeats in a file whose samples gain under a tenth by it. The files are still gzip. The smaller object above was backed up in 11.9 and 11.8 s instead of 16.1 s, the command's start included.
+That is 48 MiB/s of its values instead of 36. The command used 24 s of CPU instead of 38, and the files were 2.7% larger. Restores were not measured again.
 
 ## Wrong guesses
 
 - We took the backup to be limited by round trips. With the window it ran at only 13 MiB/s, and over half of its samples in Java were in SHA-256: the script ran every command but `node` without the optimizing compiler.
   What remains is gzip. A faster codec would change the format of the files, and was not tried.
+- The window was measured against the quickest answer ever. Once small pieces of commits were mixed with full pages, every page looked late on a link of 10 MB/s, and the window closed for good. A transfer's first piece is always tiny, so transfers had this fault before.
+  Now only pieces of a like size count, and one that was sent alone sets the standard afresh.
+- A move never repeated a read that its table had dropped, and began again from the start. Only a move of many pages showed that.
 - At first the window opened after any answer that was as quick as the quickest. On a link that needs ten seconds for a piece, the object was then frozen with a piece still crossing, and the move was aborted each time. No window opens now if answers take over 0.75 s.

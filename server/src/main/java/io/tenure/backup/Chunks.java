@@ -23,25 +23,46 @@ public final class Chunks {
   static final int CHUNK_BYTES = 4 << 20;
 
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int SAMPLE_BYTES = 32 << 10;
+  private static final int SAMPLE_EVERY_BYTES = 1 << 20;
 
   /** The default level would set the pace of a backup: see journal/pipelined-transfer.md. */
   private static final class FastGzip extends GZIPOutputStream {
-    FastGzip(OutputStream file) throws IOException {
+    FastGzip(OutputStream file, int strategy) throws IOException {
       super(file, BUFFER_BYTES);
       def.setLevel(Deflater.BEST_SPEED);
+      def.setStrategy(strategy);
     }
   }
 
   private Chunks() {}
 
   public static byte[] compress(byte[] page) {
+    return gzip(page, strategyFor(page));
+  }
+
+  private static byte[] gzip(byte[] page, int strategy) {
     var file = new ByteArrayOutputStream();
-    try (OutputStream out = new FastGzip(file)) {
+    try (OutputStream out = new FastGzip(file, strategy)) {
       out.write(page);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return file.toByteArray();
+  }
+
+  /**
+   * The search for repeats is slowest in just the data that has none, such as encrypted or
+   * compressed values. So it is left out if it saves less than a tenth on samples of the page.
+   */
+  private static int strategyFor(byte[] page) {
+    var samples = new ByteArrayOutputStream();
+    for (int at = 0; at < page.length; at += SAMPLE_EVERY_BYTES) {
+      samples.write(page, at, Math.min(SAMPLE_BYTES, page.length - at));
+    }
+    long withRepeats = gzip(samples.toByteArray(), Deflater.DEFAULT_STRATEGY).length;
+    long without = gzip(samples.toByteArray(), Deflater.HUFFMAN_ONLY).length;
+    return 10 * withRepeats > 9 * without ? Deflater.HUFFMAN_ONLY : Deflater.DEFAULT_STRATEGY;
   }
 
   public static Manifest.Chunk describe(int number, byte[] file) {

@@ -454,8 +454,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
       channel.close();
       return;
     }
-    measureRoundTrip();
-    countPackets();
+    if (!silence.isIdle()) {
+      measureRoundTrip();
+      countPackets();
+    }
     // Only the end that dialled can know that it wants the connection for later.
     if (met != null && !saidFarewell && silence.isLongUnused() && transport.canDoWithout(peer)) {
       sayFarewell();

@@ -95,6 +95,11 @@ final class Silence {
     return silentTicks > 1;
   }
 
+  /** Nothing has gone either way lately, so the kernel has no news of the connection. */
+  boolean isIdle() {
+    return isQuiet() && !sentSinceHeard && unansweredTicks < 0;
+  }
+
   /** The answer has taken longer than any distance explains. */
   boolean isOverdue() {
     return unansweredTicks > 0;

@@ -7,13 +7,19 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
+import io.tenure.wire.Address;
 import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.Question;
 import io.tenure.wire.Role;
+import io.tenure.wire.Wish;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -25,7 +31,6 @@ class GrowthWaitsTest {
   private static final List<Integer> COMMIT_MILLIS = List.of(30, 30, 80);
   private static final int OBJECTS = 1500;
   private static final int BYTES_PER_OBJECT = 50_000;
-  private static final int CALLS_PER_SECOND = OBJECTS / 4;
 
   private final ScaleCluster cluster = new ScaleCluster(1, 3, Duration.ofMinutes(5));
   private final World world = cluster.world;
@@ -34,6 +39,13 @@ class GrowthWaitsTest {
           .map(it -> cluster.add(it, List.of(Role.STORE, Role.HOST, Role.EDGE)))
           .toList();
   private final List<Long> millisAboveFloor = new ArrayList<>();
+
+  // By object: how many writes it has been sent, and the greatest length that it has answered.
+  private final int[] writes = new int[OBJECTS];
+  private final int[] lengths = new int[OBJECTS];
+
+  private int callsPerSecond = OBJECTS / 4;
+  private boolean hasMergedRetiringShards;
 
   @Test
   void nineNodesJoin_theStoresAreSoonLevel_andFewCallsWait() {
@@ -44,9 +56,7 @@ class GrowthWaitsTest {
     long p99AtRest = percentile(99);
     millisAboveFloor.clear();
 
-    for (int i = 0; i < 9; i++) {
-      cluster.add(REGIONS.get(i % 3), List.of(Role.STORE, Role.HOST)).node.start();
-    }
+    addNodes(9);
     int seconds = 0;
     for (; seconds < 120 && !isLevel(small); seconds++) {
       runOneSecond();
@@ -61,20 +71,71 @@ class GrowthWaitsTest {
     assertThat(percentile(100)).isLessThan(1000);
   }
 
+  @Test
+  void manyNodesJoinAndAreDrained_shardsSplitAndMergeInRounds_andEveryWriteIsKept() {
+    foundAndFill();
+    Layout small = cluster.newest();
+    callsPerSecond = 50;
+
+    List<ScaleProcess> added = addNodes(27);
+    runUntil(() -> copiesByStore(small).size() == 30);
+    added.forEach(this::drain);
+    runUntil(() -> cluster.newest().groups(Group.Kind.SHARD).size() == 3);
+    world.runFor(2000);
+    callEveryObject(0);
+
+    assertThat(lengths).isEqualTo(writes);
+    assertThat(hasMergedRetiringShards).isTrue();
+  }
+
+  private List<ScaleProcess> addNodes(int count) {
+    List<ScaleProcess> added =
+        IntStream.range(0, count)
+            .mapToObj(i -> cluster.add(REGIONS.get(i % 3), List.of(Role.STORE, Role.HOST)))
+            .toList();
+    added.forEach(process -> process.node.start());
+    return added;
+  }
+
+  private void drain(ScaleProcess process) {
+    Wish.Builder wish =
+        Wish.newBuilder().setNode(process.node.id()).setState(NodeInfo.State.DRAINING);
+    Address coordinator = Address.replica(cluster.coordinators().leader().id(), Layout.MAP_GROUP);
+    cluster
+        .network
+        .outbox(Address.member(founders.getFirst().node.id()))
+        .send(coordinator, Question.newBuilder().setWish(wish).build());
+  }
+
+  private void runUntil(BooleanSupplier isReached) {
+    for (int seconds = 0; !isReached.getAsBoolean(); seconds++) {
+      assertThat(seconds).isLessThan(90);
+      runOneSecond();
+      Layout layout = cluster.newest();
+      hasMergedRetiringShards |=
+          layout.groups(Group.Kind.SHARD).stream()
+              .anyMatch(it -> layout.group(it.getTransfer().getToShard()).getIsRetiring());
+    }
+  }
+
   private void foundAndFill() {
     cluster.processes.forEach(process -> process.node.start());
     cluster.initUntilFounded();
     world.runFor(15_000);
-    for (int object = 0; object < OBJECTS; object++) {
-      call(object, /* isRead= */ false, BYTES_PER_OBJECT);
-      world.runFor(2);
-    }
-    world.runFor(2000);
+    callEveryObject(BYTES_PER_OBJECT);
     millisAboveFloor.clear();
   }
 
+  private void callEveryObject(int padBytes) {
+    for (int object = 0; object < OBJECTS; object++) {
+      call(object, /* isRead= */ false, padBytes);
+      world.runFor(2);
+    }
+    world.runFor(2000);
+  }
+
   private void runOneSecond() {
-    for (int i = 0; i < CALLS_PER_SECOND; i++) {
+    for (int i = 0; i < callsPerSecond; i++) {
       world.after(
           world.nanosBetween(0, 1000),
           () -> call(world.random.nextInt(OBJECTS), world.chance(0.4), 0));
@@ -96,6 +157,7 @@ class GrowthWaitsTest {
             "",
             REGIONS.get(object % 3),
             false);
+    writes[object] += isRead ? 0 : 1;
     long startNanos = world.nowNanos();
     int floorMillis = isRead ? 0 : COMMIT_MILLIS.get(object % 3);
     founders
@@ -106,11 +168,22 @@ class GrowthWaitsTest {
             invocation,
             result -> {
               assertThat(result.code()).isEqualTo(Code.OK);
+              if (!isRead) {
+                int length = Integer.parseInt(result.value().toStringUtf8());
+                lengths[object] = Math.max(lengths[object], length);
+              }
               millisAboveFloor.add((world.nowNanos() - startNanos) / 1_000_000 - floorMillis);
             });
   }
 
   private boolean isLevel(Layout small) {
+    Map<String, Integer> copies = copiesByStore(small);
+    double mean = 3.0 * OBJECTS / 12;
+    return copies.size() == 12
+        && copies.values().stream().allMatch(it -> Math.abs(it / mean - 1) <= 0.25);
+  }
+
+  private Map<String, Integer> copiesByStore(Layout small) {
     Layout layout = cluster.newest();
     Map<String, Integer> copies = new HashMap<>();
     for (int object = 0; object < OBJECTS; object++) {
@@ -119,9 +192,7 @@ class GrowthWaitsTest {
           layout.group(layout.shardOf(small.shardForNew(name, REGIONS.get(object % 3)), name));
       shard.getMembersList().forEach(store -> copies.merge(store, 1, Integer::sum));
     }
-    double mean = 3.0 * OBJECTS / 12;
-    return copies.size() == 12
-        && copies.values().stream().allMatch(it -> Math.abs(it / mean - 1) <= 0.25);
+    return copies;
   }
 
   private long percentile(double percent) {
