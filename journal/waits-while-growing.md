@@ -35,3 +35,6 @@ Two further changes bound a freeze, and we did not measure them. Trial leases no
 With 100,000 counters the p99 was 2.1 s while the cluster grew and the longest wait 5.8 s, before the claims ahead were built. No answer was wrong.
 
 That run never became level: the founders ended 33% above the mean. A region had only 8 MB, and the planner counts each shard's own empty shares as 1 MiB, for the names that will come.
+
+A second run had both changes, 180,000 counters with names of 250 bytes, and 250 calls a second, while the machine's load average was over 100. The nine nodes took 50 s to start, and the stores were level after 156 s: within 17% in bytes, 15% in calls, and 18% by a sample of the objects.
+Three shards were left 75 s after the drains, a home followed its caller after 14 s, and no answer was wrong. But starved hosts lost tenancies, and the p99 was 7.5 s and the longest wait 14.5 s.
