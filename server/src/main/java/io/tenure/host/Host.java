@@ -520,6 +520,7 @@ public final class Host implements Receiver {
     }
     shared.asker().tick();
     shared.fence().tick();
+    methodMeters.tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
     shared.costlyObjects().tick(context.nanoTime());

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.nio.ByteBuffer;
 
 /**
  * An HTTP response, as the bytes that go out. Nearly all of a head is the same every time, so
@@ -61,12 +62,21 @@ record EncodedResponse(byte[] head, ByteString body) {
         .formatted(HttpResponseStatus.valueOf(status), contentType);
   }
 
+  int size(Ending ending, boolean withBody) {
+    return head.length + ending.bytes.length + (withBody ? body.size() : 0);
+  }
+
+  void copyTo(ByteBuffer out, Ending ending, boolean withBody) {
+    out.put(head).put(ending.bytes);
+    if (withBody) {
+      body.copyTo(out);
+    }
+  }
+
   ByteBuf encode(ByteBufAllocator buffers, Ending ending, boolean withBody) {
-    ByteBuf encoded =
-        buffers
-            .ioBuffer(head.length + ending.bytes.length + (withBody ? body.size() : 0))
-            .writeBytes(head)
-            .writeBytes(ending.bytes);
-    return withBody ? encoded.writeBytes(body.asReadOnlyByteBuffer()) : encoded;
+    int bytes = size(ending, withBody);
+    ByteBuf encoded = buffers.ioBuffer(bytes).writerIndex(bytes);
+    copyTo(encoded.nioBuffer(), ending, withBody);
+    return encoded;
   }
 }
