@@ -103,7 +103,10 @@ final class Patches {
             ".*/ScheduledExecutorService.schedule\\(Ljava/lang/Runnable",
             jdk("scheduleOnNewThread")),
         replaceMethod("java/util/concurrent/CompletableFuture", "arrangeTimeout(", jdk("timeOut")),
-        redirectCalls(SERVER, ".*/CompletableFuture.delayedExecutor", jdk("delayedExecutor")),
+        redirectCalls(
+            SERVER,
+            ".*/CompletableFuture.delayedExecutor\\(JLjava/util/concurrent/TimeUnit;\\)",
+            jdk("delayedExecutor")),
         replaceMethod(JRAFT + "NodeManager", "add(", jdk("returnTrue")));
   }
 
