@@ -57,7 +57,7 @@ Two more things surprised us. RocksDB does not slow down such writes when mergin
 | All threads | 234, 205, 208 | 203, 209, 196 |
 | Warm write's p99 above the floor, ms | 20.2, 16.8, 20.0 | 19.2, 23.0, 13.8 |
 
-The newer commit also applies a write with less work. It decodes a key's record without generated classes, makes rows' keys without buffers, and has a lease cache with 16 ways instead of 8. **Those three gained nothing that these runs can show.** The
+The newer commit also applies a write with less work. It decodes a key's record without generated classes, makes rows' keys without buffers, and has a lease cache with 16 ways instead of 8. **Those three gained nothing that these runs can show,** so we kept only the last. The
 profile of applying has no peak left: finding the lease is a quarter, and so are decoding with the checks, making the rows, and storing them.
 
 ## What it costs

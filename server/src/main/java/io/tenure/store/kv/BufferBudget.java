@@ -13,13 +13,13 @@ final class BufferBudget {
   private static final int KIB = 1024;
   private static final int MIB = 1024 * KIB;
 
-  /** A checkpoint or a snapshot ends a buffer early, so one small buffer says nothing. */
-  private static final int SMALL_BUFFERS_UNTIL_QUIET = 3;
+  /** A busy table has a small buffer too, just after it has sealed a large one. */
+  private static final int LOOKS_UNTIL_QUIET = 3;
 
   /** One table's part. One thread at a time may change it, and any may read it. */
   final class Share {
     private volatile boolean isBusy;
-    private int smallBuffersInARow;
+    private int quietLooks;
 
     /** The table has two buffers of this size. */
     int bufferBytes() {
@@ -37,9 +37,16 @@ final class BufferBudget {
     }
 
     void bufferEnded(long bytes) {
-      smallBuffersInARow = isSmall(bytes) ? smallBuffersInARow + 1 : 0;
-      if (smallBuffersInARow == 0 || smallBuffersInARow == SMALL_BUFFERS_UNTIL_QUIET) {
-        setBusy(smallBuffersInARow == 0);
+      if (!isSmall(bytes)) {
+        quietLooks = 0;
+        setBusy(true);
+      }
+    }
+
+    /** To be called a few times a minute, if the buffer that fills is small then. */
+    void looksQuiet() {
+      if (++quietLooks == LOOKS_UNTIL_QUIET) {
+        setBusy(false);
       }
     }
 

@@ -18,8 +18,8 @@ import java.util.function.Consumer;
  * a time may write, and any may read. The lock is never held while a read waits for the disk.
  */
 final class WriteBehind {
-  /** Each snapshot seals a buffer, however small, and should not wait behind a large one. */
-  private static final int MOST_SEALED = 32;
+  /** Each snapshot seals a buffer, however small, and should not wait behind a large one. A shard may begin 256 moves at once, each with a snapshot. */
+  private static final int MOST_SEALED = 300;
 
   private record Sealed(WriteBuffer rows, long bytes, CompletableFuture<Void> written) {}
 
@@ -58,11 +58,16 @@ final class WriteBehind {
 
   /**
    * Whether the buffer that fills is busy, and should have more time to become worth its files. It
-   * says so only once for each buffer.
+   * says so only once for each buffer. To be called a few times a minute, since this also lets a quiet table give its memory back.
    */
   boolean asksForMoreTime() {
-    boolean asks = !hasHadMoreTime && !budget.isSmall(filling.usedBytes());
-    hasHadMoreTime |= asks;
+    if (budget.isSmall(filling.usedBytes())) {
+      budget.looksQuiet();
+      giveUpUnusedMemory();
+      return false;
+    }
+    boolean asks = !hasHadMoreTime;
+    hasHadMoreTime = true;
     return asks;
   }
 
@@ -81,8 +86,6 @@ final class WriteBehind {
     WriteBuffer full = filling;
     long bytes = full.usedBytes();
     if (full.isEmpty()) {
-      budget.bufferEnded(bytes);
-      giveUpUnusedMemory();
       return;
     }
     for (Sealed oldest; (oldest = oldestIfTooMuchIsSealed()) != null; ) {
@@ -134,10 +137,9 @@ final class WriteBehind {
     }
   }
 
-  /** The buffer that fills must be empty. */
   private synchronized void giveUpUnusedMemory() {
     spare = spare != null && fitsBudget(spare) ? spare : null;
-    filling = fitsBudget(filling) ? filling : new WriteBuffer();
+    filling = !filling.isEmpty() || fitsBudget(filling) ? filling : new WriteBuffer();
   }
 
   /** Its arrays grow by doubling, so they have some room that was never used. */

@@ -18,11 +18,14 @@ class BufferBudgetTest {
     assertThat(other.bufferBytes()).isEqualTo(3 * MIB);
 
     other.bufferEnded(other.bufferBytes());
-    one.bufferEnded(0);
+    one.looksQuiet();
+    for (int snapshots = 0; snapshots < 10; snapshots++) {
+      one.bufferEnded(100);
+    }
     assertThat(one.bufferBytes()).isEqualTo(other.bufferBytes()).isEqualTo(32 * MIB);
 
-    one.bufferEnded(0);
-    one.bufferEnded(0);
+    one.looksQuiet();
+    one.looksQuiet();
     assertThat(one.bufferBytes()).isEqualTo(3 * MIB);
     assertThat(other.bufferBytes()).isEqualTo(64 * MIB);
   }
