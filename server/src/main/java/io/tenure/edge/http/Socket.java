@@ -18,7 +18,9 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -44,6 +46,7 @@ import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.admission.WaitingCall;
 import io.tenure.edge.rooms.RoomMember;
+import io.tenure.net.DirectSocket;
 import io.tenure.wire.CallerInfo;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -54,8 +57,8 @@ import java.util.function.Consumer;
  * One WebSocket. It is upgraded only once it has its seat, so most refusals are plain HTTP errors.
  * It speaks JSON; the methods that are not private let a subclass speak something else.
  */
-sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implements Subscriber
-    permits YjsSocket {
+sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
+    implements Subscriber, DirectSocket.Reader permits YjsSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
@@ -121,6 +124,9 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   private boolean isPausedByRoom;
 
+  /** What the throttle was last told. */
+  private boolean isRead = true;
+
   /**
    * Null until the client has to go to another edge. From then on calls are ignored, so all that go
    * unanswered are safe to send again.
@@ -136,8 +142,15 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
                   + " must pass on the headers Upgrade and Connection, over HTTP/1.1"
               : "this path takes a WebSocket; for a call, add /{method}");
     }
-    this.upgrade = request.replace(Unpooled.EMPTY_BUFFER);
-    this.upgrade.trailingHeaders().clear();
+    this.upgrade =
+        new DefaultFullHttpRequest(
+            request.protocolVersion(),
+            request.method(),
+            request.uri(),
+            Unpooled.EMPTY_BUFFER,
+            request.headers(),
+            EmptyHttpHeaders.INSTANCE,
+            /* validateRequestLine= */ false);
     this.connection = connection;
     this.holding = connection.holding;
     this.channel = connection.context().channel();
@@ -231,11 +244,13 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
       // Frames that came before the end of the input are still served.
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       holding.taken();
+      holding.throttle.chooseLineBy(() -> BacklogQueue.Line.MULTIPLEXING);
       holding.throttle.setWanted(true);
       ChannelHandlerContext encoder = pipeline.context(WebSocketFrameEncoder.class);
       String throttle = pipeline.context(holding.throttle).name();
       StartGate.forClientOf(upgrade.headers())
           .ifPresent(gate -> pipeline.addBefore(throttle, null, gate));
+      holding.direct().bypass(holding, this);
       writer = new SocketWriter(encoder, flusher, holding, this::drained);
       heartbeat = new SocketHeartbeat(channel, writer, this::closeAsVanished);
       firstWords.run();
@@ -424,9 +439,39 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   @Override
+  public final boolean isBetweenMessages() {
+    return channel.pipeline().get(FrameDecoder.class).isBetweenFrames()
+        && channel.pipeline().get(FrameAggregator.class).isBetweenMessages();
+  }
+
+  @Override
+  public final boolean wantsMessage() {
+    return isRead && !writer.isClosing();
+  }
+
+  @Override
+  public final boolean readWhole(ByteBuf bytes) {
+    WebSocketFrame frame = WholeFrames.parse(bytes);
+    if (frame == null) {
+      return false;
+    }
+    try {
+      serve(frame);
+    } finally {
+      frame.release();
+    }
+    endRead();
+    return true;
+  }
+
+  @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    serve(frame);
+  }
+
+  private void serve(WebSocketFrame frame) {
     switch (frame) {
-      case CloseWebSocketFrame _ when writer.isClosing() -> context.close();
+      case CloseWebSocketFrame _ when writer.isClosing() -> channel.close();
       case CloseWebSocketFrame _ -> answerClose(ByteBufUtil.getBytes(frame.content()));
       case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
       case TextWebSocketFrame _ when seat.isWaiting() && waitUnparsed(frame.content()) -> {}
@@ -637,6 +682,10 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
    */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    endRead();
+  }
+
+  private void endRead() {
     if (heartbeat != null) {
       heartbeat.heard();
     }
@@ -657,8 +706,12 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private void readIfAllowed() {
     wasWaiting &= seat.isWaiting();
     isPaused &= wasWaiting;
-    holding.throttle.setWanted(
-        !isPaused && !isPausedByRoom && !awaitsTokenCheck && unanswered < MAX_UNANSWERED);
+    boolean isAllowed =
+        !isPaused && !isPausedByRoom && !awaitsTokenCheck && unanswered < MAX_UNANSWERED;
+    if (isAllowed != isRead) {
+      isRead = isAllowed;
+      holding.throttle.setWanted(isAllowed);
+    }
   }
 
   private void answer(String id, Result result) {
