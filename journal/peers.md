@@ -48,3 +48,15 @@ At commit 156084f, on an idle machine of another kind. These are the middle ones
 - With one name there is no winner: Tenure's rounds ran from 51,926 to 65,260, and etcd's from 54,004 to 61,129. Tenure used
   little more than two of its four cores for that.
 - We did not choose the numbers of clients again for that machine, for any of the systems.
+
+## Rivet 3.0, and newer versions of the others
+
+Rivet 3.0.0, workerd 1.20270101.1 and Restate 1.8.1 all run from their makers' npm packages. We ran each once for 3 s with 200 names, on four cores of an overloaded machine that the client shared. That shows only that they run, and answer rightly.
+
+| Writes/s | Zipf | One name |
+|---|--:|--:|
+| workerd | 2,304 | 1,181 |
+| Restate | 309 | 76 |
+| Rivet | 117 | 102 |
+
+Rivet's makers publish 646 writes a second for one actor and one client, so our set-up or that machine probably does it no justice. In another run, beside a test suite on the same cores, its engine reported that its log had no quorum, and the run did not finish in 30 s.

@@ -66,3 +66,8 @@ The busy tables of a node share a twelfth of its largest heap, with at most 256 
 larger than it was. A table that has been quiet for about a minute gives its share back.
 
 The first snapshot of a busy table waits for its buffer to be written, which may take most of a second. Commits do not wait for that.
+
+## Under faults
+
+The tables of `torture` are too small for such runs, so we ran seed 41 once on a build whose buffers ended at 128 KiB and went into files. Two thirds of its table files were written that way. It had nine faults, among them two power cuts, a full disk and a failing one.
+No answer was wrong, and no write was lost. But after the second power cut a write waited 13 s, which breaks the promise of 10. Three cold nodes and the clients shared four cores of an overloaded machine, where even an empty cluster took 27 s to be ready. We did not run the usual build beside it, so the cause is not established.

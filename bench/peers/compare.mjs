@@ -4,7 +4,7 @@ import { runJob } from "./job.mjs";
 import { Servers } from "./servers.mjs";
 
 const OPTIONS = {
-  systems: ["tenure,workerd,rivet,restate,etcd,etcd-grpc", "which systems to measure"],
+  systems: ["tenure,workerd,restate,etcd,etcd-grpc", "which systems to measure"],
   jobs: ["zipf,hot", "which jobs to measure: many counters, or one"],
   "server-cores": ["0-3", "cores for all of a system's processes"],
   "client-cores": ["4-7", "cores for the client"],

@@ -27,7 +27,10 @@ const counter = actor({
 setup({ use: { counter }, endpoint: "http://127.0.0.1:${port}", token: "${TOKEN}" }).start();`;
 
 export async function start(servers) {
-  const engine = path.join(INSTALLED, "node_modules/@rivetkit/engine-cli-linux-x64-musl/rivet-engine");
+  const engine = path.join(
+    INSTALLED,
+    "node_modules/@rivetkit/engine-cli-linux-x64-musl/rivet-engine",
+  );
   const port = servers.firstPort;
   const listener = (offset) => ({ host: "127.0.0.1", port: port + offset });
   const newFolder = (name) => fs.mkdtempSync(path.join(servers.folder, name));
@@ -40,7 +43,11 @@ export async function start(servers) {
     storage: { log_directory: newFolder("log"), auto_provision_partitions: 1 },
     object_storage: { primary: { file_system: { path: newFolder("objects") } } },
   };
-  servers.start("engine", [engine, "--config", servers.write("engine.json", JSON.stringify(config))]);
+  servers.start("engine", [
+    engine,
+    "--config",
+    servers.write("engine.json", JSON.stringify(config)),
+  ]);
   await servers.until("Rivet's engine", () => accepts(port, "/health"));
   servers.start("actors", [process.execPath, servers.write("actors.mjs", actors(port))], {
     RIVETKIT_STORAGE_PATH: servers.folder,
@@ -48,7 +55,9 @@ export async function start(servers) {
     RIVET_LOG_LEVEL: "error",
   });
   const probe = add("probe");
-  await servers.until("Rivet", () => accepts(port, probe.path, { method: "POST", body: probe.body }));
+  await servers.until("Rivet", () =>
+    accepts(port, probe.path, { method: "POST", body: probe.body }),
+  );
   return [port];
 }
 

@@ -18,7 +18,10 @@ import java.util.function.Consumer;
  * a time may write, and any may read. The lock is never held while a read waits for the disk.
  */
 final class WriteBehind {
-  /** Each snapshot seals a buffer, however small, and should not wait behind a large one. A shard may begin 256 moves at once, each with a snapshot. */
+  /**
+   * Each snapshot seals a buffer, however small, and should not wait behind a large one. A shard
+   * may begin 256 moves at once, each with a snapshot.
+   */
   private static final int MOST_SEALED = 300;
 
   private record Sealed(WriteBuffer rows, long bytes, CompletableFuture<Void> written) {}
@@ -58,7 +61,8 @@ final class WriteBehind {
 
   /**
    * Whether the buffer that fills is busy, and should have more time to become worth its files. It
-   * says so only once for each buffer. To be called a few times a minute, since this also lets a quiet table give its memory back.
+   * says so only once for each buffer. To be called a few times a minute, since this also lets a
+   * quiet table give its memory back.
    */
   boolean asksForMoreTime() {
     if (budget.isSmall(filling.usedBytes())) {

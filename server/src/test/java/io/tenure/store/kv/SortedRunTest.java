@@ -124,10 +124,26 @@ class SortedRunTest {
       database.flush();
     }
 
-    List<Path> files =
-        Folders.list(table).stream().filter(it -> it.toString().endsWith(".sst")).toList();
+    List<Path> files = tableFiles();
     assertThat(files).hasSize(4);
     assertThat(files.stream().map(SortedRunTest::settingsOf).distinct()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRunsFileIsDamaged_theTableIsRefused(int number) throws IOException {
+    Path file = tableFiles().get(number);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[10] ^= 1;
+    Files.write(file, bytes);
+
+    assertThatExceptionOfType(DiskException.class)
+        .isThrownBy(() -> RocksTable.verify(rocks, table))
+        .matches(DiskException::isDamage);
+  }
+
+  private List<Path> tableFiles() throws IOException {
+    return Folders.list(table).stream().filter(it -> it.toString().endsWith(".sst")).toList();
   }
 
   private static List<Object> settingsOf(Path file) {
