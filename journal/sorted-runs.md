@@ -57,7 +57,7 @@ Two more things surprised us. RocksDB does not slow down such writes when mergin
 | All threads | 234, 205, 208 | 203, 209, 196 |
 | Warm write's p99 above the floor, ms | 20.2, 16.8, 20.0 | 19.2, 23.0, 13.8 |
 
-The newer commit also applies a write with less work. It decodes a key's record without generated classes, makes rows' keys without buffers, and has a lease cache with 16 ways instead of 8. **Those three gained nothing that these runs can show.** The
+The newer commit also applies a write with less work. It decodes a key's record without generated classes, makes rows' keys without buffers, and has a lease cache with 16 ways instead of 8. **Those three gained nothing that these runs can show,** so we kept only the last. The
 profile of applying has no peak left: finding the lease is a quarter, and so are decoding with the checks, making the rows, and storing them.
 
 ## What it costs
@@ -66,3 +66,8 @@ The busy tables of a node share a twelfth of its largest heap, with at most 256 
 larger than it was. A table that has been quiet for about a minute gives its share back.
 
 The first snapshot of a busy table waits for its buffer to be written, which may take most of a second. Commits do not wait for that.
+
+## Under faults
+
+The tables of `torture` are too small for such runs, so we ran seed 41 once on a build whose buffers ended at 128 KiB and went into files. Two thirds of its table files were written that way. It had nine faults, among them two power cuts, a full disk and a failing one.
+No answer was wrong, and no write was lost. But after the second power cut a write waited 13 s, which breaks the promise of 10. Three cold nodes and the clients shared four cores of an overloaded machine, where even an empty cluster took 27 s to be ready. We did not run the usual build beside it, so the cause is not established.
