@@ -44,6 +44,9 @@ a and b have the same files and get the same messages in both runs. If they go o
 `testing/models/restart.pml` holds with `LAST_WORD` and with `TRUE_VOUCH`, and finds the second run with both. So the last word would make a `vouch` for a current disk unsafe in later starts too, where P6 gives up only the one start.
 This does not prove that no fix exists. The word could lapse after a time that `vouch` waits out, but then writes would be safe only by the clocks. Or `vouch` could be forbidden until the silent peer's process has ended, which nobody can check in a region that is cut off. We took neither.
 
+A stopping replica could also stay until the third has been silent for 7 s in all, counting the stop itself. That would end the second wait, which is the likelier one, but every pause of over 7 s around a stop would then cause the first.
+`theThirdHasOnlyPaused_…` demands that such a group goes on, so we did not build it.
+
 ## Cost
 
 The second of those waits, which the earlier fix had removed.
