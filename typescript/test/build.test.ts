@@ -30,6 +30,8 @@ test.for([
   [typeWith("add(a: {}, b: {}) {}"), "it must take one object of named arguments"],
   [typeWith("at(args: { time: Date }) {}"), "in 'time', JSON has no Date"],
   [typeWith("all() { return new Map<string, 1>() }"), "its result cannot be sent: JSON has no Map"],
+  [typeWith("put(args: { body: string | Uint8Array }) {}"), "cannot tell a string from"],
+  [typeWith("put(args: { row: [...string[], number] }) {}"), "rest must come last"],
   [typeWith("add = () => 1"), "a property cannot be called"],
   [typeWith("override now() { return new Date() }"), "DurableObject has 'now'"],
   [typeWith("constructor(size: number) { super() }"), "constructor takes no parameters"],

@@ -1,6 +1,7 @@
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Rejected } from "tenure-objects";
 import { setUpTenure } from "tenure-objects/testing";
 import { describe, expect, onTestFinished, test } from "vitest";
@@ -21,15 +22,23 @@ const tenure = setUpTenure({ folder: "test/zoo", config: { colour: "red" } });
 describe("state", () => {
   const shelf = tenure.object(Shelf, "one");
 
-  test.for(["undefined", "NaN", "bigint", "Map", "Date", "bytes", "marks", "null"])(
-    "%s is stored whole",
-    async (kind) => {
-      await shelf.call("store", { kind });
-      await shelf.crashOwner();
+  test.for([
+    "undefined",
+    "NaN",
+    "bigint",
+    "Map",
+    "Date",
+    "bytes",
+    "marks",
+    "null",
+    "dictionary",
+    "emptyDictionary",
+  ])("%s is stored whole", async (kind) => {
+    await shelf.call("store", { kind });
+    await shelf.crashOwner();
 
-      expect(await shelf.call("isWhole", { kind })).toBe(true);
-    },
-  );
+    expect(await shelf.call("isWhole", { kind })).toBe(true);
+  });
 
   test.for([
     ["instance", "its 'at[0]' is of the class Point"],
@@ -175,6 +184,10 @@ describe("other objects", () => {
 
     expect(await balances()).toEqual([90n, 110n]);
     expect(await bob.events()).toEqual(["from ann"]);
+  });
+
+  test("a result is read as the variant that has all its members", async () => {
+    expect(await tenure.object(Form, "one").call("typeOfOthersPrice")).toBe("bigint");
   });
 
   test("an independent call stays done", async () => {
@@ -364,6 +377,14 @@ describe("mistakes", () => {
     await rogue.call("wakeAndWait");
 
     expect(await rogue.call("get")).toBe(0);
+  });
+
+  test("a package's background timer that is due runs before the next turn", async () => {
+    await tenure.runsPerTurn(1);
+    await rogue.call("saveClock");
+    await sleep(50);
+
+    expect(await rogue.call("saveClock")).toBe(false);
   });
 
   test("a promise of an earlier turn cannot write in a later one of the same instance", async () => {

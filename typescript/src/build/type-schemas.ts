@@ -101,6 +101,10 @@ export class TypeSchemas {
         sibling.enum!.push(...schema.enum!);
       }
     }
+    const texts = variants.filter((each) => each.type === "string" && !each.enum);
+    if (texts.some((each) => each.format) && texts.some((each) => !each.format)) {
+      throw new NotJson("JSON cannot tell a string from a Uint8Array; give each its own member");
+    }
     // The first that fits is taken, so those that convert the JSON go last.
     variants.sort((a, b) => Number("format" in a) - Number("format" in b));
     return variants.length === 1 ? variants[0]! : { anyOf: variants };
@@ -150,6 +154,9 @@ export class TypeSchemas {
     const { fixedLength, minLength } = type.target;
     const elements = this.checker.getTypeArguments(type);
     const rest = elements.slice(fixedLength, type.target.elementFlags.length);
+    if (rest.length > 1) {
+      throw new NotJson("a tuple's rest must come last, or it could not be checked");
+    }
     return {
       type: "array",
       prefixItems: elements.slice(0, fixedLength).map((element) => this.of(element)),

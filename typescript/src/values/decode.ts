@@ -52,6 +52,8 @@ function restore(value: any): unknown {
       return BigInt(value.v);
     case "Object":
       return Object.fromEntries(value.v);
+    case "Dictionary":
+      return Object.setPrototypeOf(Object.fromEntries(value.v), null);
     case "Date":
       return new Date(value.v);
     case "Map":

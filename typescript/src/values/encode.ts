@@ -53,10 +53,15 @@ function write(value: unknown, extension: Extension, depth: number): string {
     throw new Unfit("nested too deeply, or contains itself");
   } else if (Array.isArray(value) && Object.getPrototypeOf(value) === Array.prototype) {
     return writeArray(value, extension, depth + 1);
-  } else if (isPlainObject(value) && !(extension === stored && Object.hasOwn(value, "$"))) {
+  } else if (isPlainObject(value) && !(extension === stored && needsMark(value))) {
     return writeObject(value, extension, depth + 1);
   }
   return extension(value, depth + 1);
+}
+
+/** An object without a prototype must not come back with members such as `constructor`. */
+function needsMark(object: object): boolean {
+  return Object.hasOwn(object, "$") || Object.getPrototypeOf(object) === null;
 }
 
 /** A reader takes a long run of digits for a `bigint`, so a large `number` gets an exponent. */
@@ -81,12 +86,16 @@ function writeObject(object: Record<string, unknown>, extension: Extension, dept
       text += `${text && ","}${JSON.stringify(name)}:${writePart(member, name, extension, depth)}`;
     }
   }
+  refuseSymbolKeys(object);
+  return `{${text}}`;
+}
+
+function refuseSymbolKeys(object: object): void {
   for (const symbol of Object.getOwnPropertySymbols(object)) {
     if (Object.prototype.propertyIsEnumerable.call(object, symbol)) {
       throw new Unfit("an object with a symbol for a key");
     }
   }
-  return `{${text}}`;
 }
 
 function writePart(part: unknown, step: string | number, extension: Extension, depth: number) {
@@ -131,7 +140,8 @@ function kindAndContentOf(value: unknown): [string, unknown] {
   if (value === undefined || typeof value === "number" || typeof value === "bigint") {
     return [typeof value, String(value)];
   } else if (isPlainObject(value)) {
-    return ["Object", Object.entries(value)];
+    refuseSymbolKeys(value);
+    return [Object.getPrototypeOf(value) ? "Object" : "Dictionary", Object.entries(value)];
   }
   // An instance of a subclass would come back as one of its parent.
   switch (Object.getPrototypeOf(value)) {

@@ -79,6 +79,16 @@ export class Schemas {
   }
 
   #readUnion(variants: Schema[], value: unknown, unknown: UnknownMembers, depth: number): unknown {
+    if (unknown !== "refuse") {
+      // A variant that lacks some members would leave those unconverted, or drop them.
+      try {
+        return this.#readUnion(variants, value, "refuse", depth);
+      } catch (error) {
+        if (!(error instanceof Misfit)) {
+          throw error;
+        }
+      }
+    }
     const misfits: Misfit[] = [];
     for (const variant of variants) {
       try {

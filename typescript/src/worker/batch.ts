@@ -73,7 +73,12 @@ function finish(runs: Map<number, Turn>, hasLeftTimer: boolean): void {
   leftovers.watchForLeftovers(false);
   const isVoid = leftovers.cancelTimers() || hasLeftTimer;
   const givenUp: string[] = [];
-  runs.forEach((turn, index) => (turn.failure || isVoid) && givenUp.push(String(index)));
+  for (const [index, turn] of runs) {
+    turn.isOver = true;
+    if (turn.failure || isVoid) {
+      givenUp.push(String(index));
+    }
+  }
   toHost.add([leftovers.hasLeftSomethingOpen() || isBloated(), givenUp]);
   toHost.send();
 }

@@ -15,9 +15,13 @@ const BLOATED_BYTES = 384 * MIB;
 
 const CHECK_INTERVAL_MS = 100;
 
+/** What an ended turn has left behind may hold up the running one for so many checks. */
+const MOST_CHECKS_IN_LEFTOVER = 4;
+
 /** It has a thread of its own, since the main one may be in an endless loop. */
 const WATCHER = `
-  const { host, parent, isBloated } = require("node:worker_threads").workerData;
+  const { host, parent, isBloated, isInLeftover } = require("node:worker_threads").workerData;
+  let checksInLeftover = 0;
   const isHostAlive = () => {
     try {
       return process.ppid === parent && process.kill(host, 0);
@@ -26,7 +30,8 @@ const WATCHER = `
     }
   };
   setInterval(() => {
-    if (!isHostAlive()) {
+    checksInLeftover = isInLeftover[0] ? checksInLeftover + 1 : 0;
+    if (!isHostAlive() || checksInLeftover > ${MOST_CHECKS_IN_LEFTOVER}) {
       process.kill(process.pid, "SIGKILL");
     }
     try {
@@ -48,6 +53,13 @@ export function isBloated(): boolean {
   return Atomics.load(bloated, 0) !== 0;
 }
 
+const inLeftover = new Int32Array(new SharedArrayBuffer(4));
+
+/** If this stays true, the process is killed, for which the host blames no object. */
+export function setInLeftover(isInLeftover: boolean): void {
+  inLeftover[0] = Number(isInLeftover);
+}
+
 /** Passes text to the host, and returns false if the calling code belongs to no running turn or effect. */
 type Printer = (text: string) => boolean;
 
@@ -60,7 +72,12 @@ export function guardProcess(hostPid: number, print: Printer): void {
   process.exit = () => {
     throw new Violation("object code may not end the process");
   };
-  const workerData = { host: hostPid, parent: process.ppid, isBloated: bloated };
+  const workerData = {
+    host: hostPid,
+    parent: process.ppid,
+    isBloated: bloated,
+    isInLeftover: inLeftover,
+  };
   new Worker(WATCHER, { eval: true, execArgv: [], workerData }).unref();
 }
 

@@ -1,7 +1,12 @@
 // A turn's timers and sockets would otherwise run their code in the middle of another object's turn.
 // They could not write there, but could take that turn's time and memory.
+//
+// Timers that are marked by `unref` stay, since packages keep their caches right with them. Nor can
+// work in Node's thread pool be cancelled. The code that follows either is watched by the guard.
 
 import { createHook } from "node:async_hooks";
+import { setInLeftover } from "./guard.js";
+import { turns } from "./turn.js";
 
 const TIMERS = ["Timeout", "Immediate"];
 
@@ -10,6 +15,14 @@ let timeouts: NodeJS.Timeout[] = [];
 let immediates: NodeJS.Immediate[] = [];
 let hasOpenedOthers = false;
 let usualResources = 0;
+let hasKeptTimer = false;
+let hasCancelledTimer = false;
+
+/** It slows every promise, so it is enabled only once a turn may have left something running. */
+const leftoverWatch = createHook({
+  before: () => setInLeftover(turns.getStore()?.isOver ?? false),
+  after: () => setInLeftover(false),
+});
 
 function countResources(): number {
   return process.getActiveResourcesInfo().filter((kind) => !TIMERS.includes(kind)).length;
@@ -44,15 +57,37 @@ export function cancelTimers(): boolean {
     return false;
   }
   const before = process.getActiveResourcesInfo().length;
-  timeouts.forEach((timeout) => clearTimeout(timeout));
+  for (const timeout of timeouts) {
+    if (timeout.hasRef()) {
+      clearTimeout(timeout);
+    } else {
+      hasKeptTimer = true;
+      leftoverWatch.enable();
+    }
+  }
   immediates.forEach((immediate) => clearImmediate(immediate));
   timeouts = [];
   immediates = [];
-  return process.getActiveResourcesInfo().length < before;
+  const wasWaiting = process.getActiveResourcesInfo().length < before;
+  hasCancelledTimer ||= wasWaiting;
+  return wasWaiting;
+}
+
+/** Whether any turn of this process has left a timer that was not cancelled. */
+export function hasEverKeptTimer(): boolean {
+  return hasKeptTimer;
+}
+
+/** If so, a module may hold a lock or a queue that only that timer would have released. */
+export function hasEverCancelledTimer(): boolean {
+  return hasCancelledTimer;
 }
 
 /** Whether the turn has left something open that only the end of the process would close. */
 export function hasLeftSomethingOpen(): boolean {
+  if (hasOpenedOthers) {
+    leftoverWatch.enable();
+  }
   const hasLeft = hasOpenedOthers && countResources() > usualResources;
   hasOpenedOthers = false;
   return hasLeft;

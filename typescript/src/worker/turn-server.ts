@@ -6,8 +6,8 @@ import { toSentOrBytes } from "../values/encode.js";
 import { argumentOfHook, argumentsOf } from "./arguments.js";
 import { runBatch } from "./batch.js";
 import { endingFor, traceOf } from "./failures.js";
-import { type Field, fromHost, toHost } from "./frames.js";
-import { isBloated } from "./guard.js";
+import { type Field, fromHost, quit, toHost } from "./frames.js";
+import { isBloated, setInLeftover } from "./guard.js";
 import { type Kept, KeptInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
 import { types } from "./registry.js";
@@ -29,10 +29,17 @@ export function serveTurns(): void {
   leftovers.trackLeftovers();
   process.on("uncaughtException", strayError);
   process.on("unhandledRejection", strayError);
-  process.on("beforeExit", () =>
-    fail(running!, new Violation("the method awaits something that can never happen")),
-  );
+  process.on("beforeExit", endStuckTurn);
   setImmediate(startNext);
+}
+
+function endStuckTurn(): void {
+  if (leftovers.hasEverCancelledTimer()) {
+    // The fault may be an earlier turn's. This way the call can be repeated in another process.
+    console.warn("A turn may be waiting for a timer that ended with an earlier turn.");
+    quit();
+  }
+  fail(running!, new Violation("the method awaits something that can never happen"));
 }
 
 /** A turn may run more than once, and before earlier turns are saved. */
@@ -50,6 +57,7 @@ export function printInTurn(text: string): boolean {
 }
 
 function startNext(): void {
+  setInLeftover(false);
   let request = fromHost.receive();
   while (request[0] !== "turn" && request[0] !== "batch") {
     if (request[0] === "check") {
@@ -58,6 +66,16 @@ function startNext(): void {
     }
     request = fromHost.receive();
   }
+  if (leftovers.hasEverKeptTimer()) {
+    // The timers that fell due while the process was blocked run first.
+    setImmediate(serve, request);
+  } else {
+    serve(request);
+  }
+}
+
+function serve(request: string[]): void {
+  setInLeftover(false);
   if (request[0] === "turn") {
     start(request);
   } else {
@@ -165,6 +183,7 @@ function finish(run: Run): void {
   const isSpent = leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated();
   toHost.add(["end", isSpent, ...ending]);
   toHost.send();
+  turn.isOver = true;
   startNext();
 }
 

@@ -20,6 +20,9 @@ export class Turn {
   /** False once the method has returned or thrown. */
   isOpen = true;
 
+  /** True once the host has heard of its end, and so no longer counts time against it. */
+  isOver = false;
+
   /** Is set if the run has failed, whatever its code goes on to catch or to return. */
   failure: { error: unknown } | undefined;
 

@@ -32,6 +32,15 @@ export class Form extends DurableObject {
     return bytes.reduce((sum, byte) => sum + byte, 0);
   }
 
+  offer(): { text: string } | { text: string; price: bigint } {
+    return { text: "vase", price: 5n };
+  }
+
+  typeOfOthersPrice(): string {
+    const offer = this.object(Form, "other").call("offer");
+    return "price" in offer ? typeof offer.price : "absent";
+  }
+
   async useLibraries({ email }: { email: string }) {
     const [original, copy] = [new Y.Doc(), new Y.Doc()];
     original.getText().insert(0, greeting);

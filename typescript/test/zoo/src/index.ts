@@ -1,6 +1,7 @@
 export { Errand, fetchText } from "./errand.js";
 export { Form } from "./form.js";
 export { Lobby } from "./lobby.js";
+export { Memo } from "./memo.js";
 export { Notes } from "./notes.js";
 export { Rogue } from "./rogue.js";
 export { Shelf } from "./shelf.js";

@@ -29,6 +29,12 @@ export const HARMS: Record<string, () => unknown> = {
 
 let wakeSleeper = () => {};
 
+/** A package such as lru-cache saves a reading of the clock, and has a timer forget it. */
+let hasSavedClock = false;
+
+/** A package such as p-limit starts each task once the one before has ended. */
+let lastTask = Promise.resolve();
+
 /** Code that goes wrong in the ways that a host has to survive. */
 export class Rogue extends DurableObject {
   #count = this.cell("count", 0);
@@ -64,6 +70,28 @@ export class Rogue extends DurableObject {
     setTimeout(() => this.add(), 1);
     setInterval(loop, 50);
     void sleep(50).then(loop);
+  }
+
+  /** Returns whether an earlier turn's reading was still there. */
+  saveClock() {
+    const wasSaved = hasSavedClock;
+    hasSavedClock = true;
+    setTimeout(() => (hasSavedClock = false), 20).unref();
+    return wasSaved;
+  }
+
+  async queueTask({ fails }: { fails: boolean }) {
+    lastTask = lastTask.then(() => sleep(50));
+    if (fails) {
+      throw new RangeError("the task is left behind");
+    }
+    await lastTask;
+  }
+
+  /** The loop begins in the next `wakeAndWait` of this process. */
+  leaveLoop() {
+    const woken = new Promise<void>((wake) => (wakeSleeper = wake));
+    void Promise.all([woken, crypto.subtle.digest("SHA-256", new Uint8Array(1))]).then(loop);
   }
 
   leaveSleeper() {

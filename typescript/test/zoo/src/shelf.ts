@@ -20,6 +20,8 @@ const SAMPLES: Record<string, () => unknown> = {
   marks: () =>
     JSON.parse('{"$": "Date", "v": {"__proto__": {"$": "unset"}}, "\\ud83d": "\\ude00"}'),
   null: () => null,
+  dictionary: () => Object.assign(Object.create(null), JSON.parse('{"__proto__": 1, "$": 2}')),
+  emptyDictionary: () => Object.create(null),
   instance: () => ({ at: [new Point()] }),
   subclass: () => new (class extends Map {})(),
   function: () => ({ run() {} }),

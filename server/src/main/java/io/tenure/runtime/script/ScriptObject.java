@@ -21,7 +21,7 @@ final class ScriptObject extends UserObject {
   private final ScriptType type;
   private final ScriptFields fields;
 
-  /** Has run every turn since the instance got its number. Null if a run has failed since. */
+  /** Has run every turn since the instance got its number. Null after a failure or a batch. */
   private Worker keeper;
 
   /** A worker uses the instance that it has only if that has this number. */
@@ -51,6 +51,10 @@ final class ScriptObject extends UserObject {
       beginRun(guarded, arguments);
       var run = new ScriptRun(this, method, arguments);
       Frame requests = forecast == null ? null : forecast.requestsFor(fields);
+      if (requests != null) {
+        // A batch constructs an instance of its own, so one that a worker keeps misses this turn.
+        keeper = null;
+      }
       Outcome outcome =
           requests == null ? runOnWorker(run, method, arguments) : run.replay(requests);
       if (!(outcome instanceof Outcome.Returned)) {

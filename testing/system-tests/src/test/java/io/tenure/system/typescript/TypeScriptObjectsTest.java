@@ -158,6 +158,34 @@ class TypeScriptObjectsTest {
   }
 
   @Test
+  @Order(2)
+  void singleCallsAlternateWithBatches_aCacheThatTheBuildMissesLosesNoWrite() {
+    List<Integer> totals = new ArrayList<>();
+    try (Socket socket = edge.open(new Name("memo", "busy"))) {
+      for (int round = 0; round < 20; round++) {
+        int calls = round % 2 == 0 ? 1 : 25;
+        for (int id = totals.size(); id < totals.size() + calls; id++) {
+          socket.call(id, "add", "{}", "key-" + id);
+        }
+        for (int i = 0; i < calls; i++) {
+          totals.add(socket.nextAnswer().get("value").intValue());
+        }
+      }
+    }
+    assertThat(totals).doesNotHaveDuplicates().contains(totals.size());
+  }
+
+  @Test
+  @Order(2)
+  void aTurnLeavesAStuckQueueOrALoop_noLaterTurnFailsForIt() {
+    assertThat(call("rogue/untidy/queueTask", "{\"fails\": true}").body()).contains("RangeError");
+    assertThat(call("rogue/untidy/queueTask", "{\"fails\": false}").body()).isEqualTo("null");
+
+    call("rogue/untidy/leaveLoop", "").value();
+    assertThat(call("rogue/untidy/wakeAndWait", "").body()).isEqualTo("[]");
+  }
+
+  @Test
   @Order(3)
   void turnsFillOrEndTheirProcess_eachFailsAloneAndEarnsAStrike() {
     for (String harm : List.of("objects", "buffers", "split", "recurse", "exit", "abort")) {
