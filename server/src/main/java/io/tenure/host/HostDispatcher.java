@@ -41,6 +41,11 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
     }
   }
 
+  @Override
+  public Receiver receiverOf(Message message) {
+    return message instanceof Call call ? hostOf(call.getObject()) : this;
+  }
+
   private void tellAll(Address from, Message message) {
     hosts.forEach(host -> host.receive(from, message));
   }

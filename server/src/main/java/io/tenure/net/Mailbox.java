@@ -1,5 +1,6 @@
 package io.tenure.net;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.Message;
 import io.tenure.flow.ByteBudget;
 import io.tenure.flow.Limiter;
@@ -23,13 +24,13 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
  */
 public final class Mailbox implements Receiver {
   private static final int CAPACITY = 1 << 17;
-  private static final int LETTERS_PER_TASK = 256;
-  private static final int LETTERS_PER_BUNCH = 32;
+  private static final int MESSAGES_PER_TASK = 256;
+  private static final int MESSAGES_PER_BUNCH = 32;
   private static final long RESERVED_BYTES = 1 << 20;
   private static final long RESERVED_URGENT_BYTES = 4 << 20;
 
-  /** With no message, news of a lost link, which has to keep its place among the messages. */
-  private record Letter(Address from, Message message, Limiter countedIn, long bytes) {}
+  /** One message, or those of a {@link Parcel}. With none, it is news of a lost link, which has to keep its place among the messages. */
+  private record Letter(Address from, List<Message> messages, Limiter countedIn, long bytes) {}
 
   private final Drain drain;
   private final Drain urgentDrain;
@@ -38,7 +39,12 @@ public final class Mailbox implements Receiver {
   private final Queue<Letter> urgent = new MpscChunkedArrayQueue<>(1024, CAPACITY);
 
   /** Taken from a queue and not yet delivered. They stay here if the receiver throws. */
-  private final Queue<Letter> bunch = new ArrayDeque<>(LETTERS_PER_BUNCH);
+  private final Queue<Letter> bunch = new ArrayDeque<>(MESSAGES_PER_BUNCH);
+
+  private int deliveredOfFirst;
+
+  /** The limiter counts a parcel as one, and this counts the rest of its messages. */
+  private final AtomicInteger furtherMessages = new AtomicInteger();
 
   private final Set<String> droppedFrom = ConcurrentHashMap.newKeySet();
 
@@ -65,7 +71,7 @@ public final class Mailbox implements Receiver {
   @Override
   public void receive(Address from, Message message) {
     if (!Traffic.isUrgent(message)) {
-      offer(from, message);
+      offer(from, List.of(message), DecodedSize.of(message));
     } else if (offerUrgent(from, message)) {
       urgentDrain.schedule();
       return;
@@ -75,25 +81,32 @@ public final class Mailbox implements Receiver {
     drain.schedule();
   }
 
-  /** How many ordinary messages are waiting. */
-  public int length() {
-    return limiter.calls();
+  void receive(Parcel parcel) {
+    offer(parcel.from, parcel.messages, parcel.bytes());
+    drain.schedule();
   }
 
-  private void offer(Address from, Message message) {
+  /** How many ordinary messages are waiting. */
+  public int length() {
+    return limiter.calls() + furtherMessages.get();
+  }
+
+  private void offer(Address from, List<Message> messages, long bytes) {
     // Large letters may use all of the room, since dropping one costs its sender's whole link.
-    if (limiter.isFull()) {
+    if (limiter.isFull() || length() >= CAPACITY) {
       droppedFrom.add(from.node());
     } else {
-      long bytes = message == null ? 0 : DecodedSize.of(message);
+      if (messages.size() > 1) {
+        furtherMessages.addAndGet(messages.size() - 1);
+      }
       limiter.acquire(bytes);
-      letters.add(new Letter(from, message, limiter, bytes));
+      letters.add(new Letter(from, messages, limiter, bytes));
     }
   }
 
   private boolean offerUrgent(Address from, Message message) {
     if (message instanceof RaftMessage) {
-      return urgent.offer(new Letter(from, message, null, 0));
+      return urgent.offer(new Letter(from, List.of(message), null, 0));
     }
     // A flood of calls fills the process's budget, and must not cost a renewal its place.
     if (urgentLimiter.bytes() > RESERVED_URGENT_BYTES && urgentLimiter.isFull()) {
@@ -101,7 +114,7 @@ public final class Mailbox implements Receiver {
     }
     long bytes = DecodedSize.of(message);
     urgentLimiter.acquire(bytes);
-    boolean isQueued = urgent.offer(new Letter(from, message, urgentLimiter, bytes));
+    boolean isQueued = urgent.offer(new Letter(from, List.of(message), urgentLimiter, bytes));
     if (!isQueued) {
       urgentLimiter.release(bytes);
     }
@@ -115,7 +128,8 @@ public final class Mailbox implements Receiver {
 
   @Override
   public void linkLost(String node) {
-    receive(new Address(node, 0), null);
+    offer(new Address(node, 0), List.of(), 0);
+    drain.schedule();
   }
 
   private boolean deliverSome() {
@@ -133,11 +147,17 @@ public final class Mailbox implements Receiver {
   /** Returns whether more are waiting. */
   private boolean deliverSome(Queue<Letter> queue) {
     deliverBunch();
-    for (int taken = 0; taken < LETTERS_PER_TASK && !queue.isEmpty(); ) {
-      for (; bunch.size() < LETTERS_PER_BUNCH && !queue.isEmpty(); taken++) {
-        bunch.add(queue.remove());
+    for (int taken = 0; taken < MESSAGES_PER_TASK && !queue.isEmpty(); ) {
+      List<Message> coming = new ArrayList<>();
+      while (coming.size() < MESSAGES_PER_BUNCH && bunch.size() < MESSAGES_PER_BUNCH && !queue.isEmpty()) {
+        Letter letter = queue.remove();
+        bunch.add(letter);
+        coming.addAll(letter.messages());
       }
-      announce();
+      taken += Math.max(coming.size(), bunch.size());
+      if (coming.size() > 1) {
+        receiver.expect(coming);
+      }
       deliverBunch();
     }
     return !queue.isEmpty();
@@ -145,30 +165,26 @@ public final class Mailbox implements Receiver {
 
   private void deliverBunch() {
     while (!bunch.isEmpty()) {
-      deliver(bunch.remove());
-    }
-  }
-
-  private void announce() {
-    if (bunch.size() > 1) {
-      List<Message> coming = new ArrayList<>(bunch.size());
-      for (Letter letter : bunch) {
-        if (letter.message() != null) {
-          coming.add(letter.message());
-        }
+      Letter letter = bunch.element();
+      int index = deliveredOfFirst++;
+      if (deliveredOfFirst >= letter.messages().size()) {
+        deliveredOfFirst = 0;
+        release(bunch.remove());
       }
-      receiver.expect(coming);
+      if (letter.messages().isEmpty()) {
+        receiver.linkLost(letter.from().node());
+      } else {
+        receiver.receive(letter.from(), letter.messages().get(index));
+      }
     }
   }
 
-  private void deliver(Letter letter) {
+  private void release(Letter letter) {
     if (letter.countedIn() != null) {
       letter.countedIn().release(letter.bytes());
     }
-    if (letter.message() == null) {
-      receiver.linkLost(letter.from().node());
-    } else {
-      receiver.receive(letter.from(), letter.message());
+    if (letter.messages().size() > 1) {
+      furtherMessages.addAndGet(1 - letter.messages().size());
     }
   }
 }

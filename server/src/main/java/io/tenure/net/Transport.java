@@ -1,5 +1,6 @@
 package io.tenure.net;
 
+import io.tenure.loop.Loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Message;
@@ -135,6 +136,11 @@ public final class Transport {
 
   public void register(Address address, Receiver receiver) {
     receivers.put(address.mailbox(), receiver);
+  }
+
+  /** An outbox that only this loop's tasks may use. */
+  public Outbox outboxOfLoop(Address from, Loop sender) {
+    return new GatheringOutbox(sender, from, outbox(from), receivers::get);
   }
 
   public Outbox outbox(Address from) {

@@ -6,7 +6,6 @@ import io.tenure.cluster.Layout;
 import io.tenure.cluster.Standbys;
 import io.tenure.flow.ByteBudget;
 import io.tenure.loop.Loop;
-import io.tenure.net.GatheringOutbox;
 import io.tenure.net.Mailbox;
 import io.tenure.net.Transport;
 import io.tenure.stalls.StallRecorder;
@@ -82,7 +81,7 @@ final class Wiring {
       UnaryOperator<Outbox> wrapper,
       Function<Context, R> logic) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
-    var outbox = new GatheringOutbox(loop, wrapper.apply(transport.outbox(address)));
+    Outbox outbox = wrapper.apply(transport.outboxOfLoop(address, loop));
     var context =
         new Context(self, address, loop, outbox, random, this::layout, ownMeters, tracing);
     return CompletableFuture.supplyAsync(() -> logic.apply(context), loop).join();

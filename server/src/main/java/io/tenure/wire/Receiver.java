@@ -13,6 +13,11 @@ public interface Receiver {
    */
   default void expect(List<Message> coming) {}
 
+  /** The one receiver to which this one would pass the message, or else this one itself. */
+  default Receiver receiverOf(Message message) {
+    return this;
+  }
+
   /** Messages to or from this node may have been lost. It may or may not be reachable now. */
   default void linkLost(String node) {}
 }

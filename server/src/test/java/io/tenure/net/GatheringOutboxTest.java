@@ -1,5 +1,10 @@
 package io.tenure.net;
 
+import com.google.protobuf.Message;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.google.protobuf.ByteString;
+import io.tenure.flow.ByteBudget;
+import io.tenure.wire.Unsubscribe;
 import static io.tenure.net.GatheringOutbox.MOST_GATHERED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,11 +20,78 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class GatheringOutboxTest {
+  private static final Address SENDER = Address.edgeLane("self", 0);
+  private static final Address HOST = Address.host("self");
+
+  @Test
+  void parcelsAndSingleMessagesToOneMailbox_keepTheirOrderAndAreAllCounted() {
+    var sender = new ManualLoop();
+    var receiver = new ManualLoop();
+    var inbox = new Inbox();
+    var mailbox = new Mailbox(receiver, inbox, Mailbox.newBudget());
+    var outbox = outboxTo(mailbox, sender);
+    List<Message> sent = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      sent.add(
+          i % 50 == 7
+              ? Unsubscribe.newBuilder().setSubscription(i).build()
+              : Call.newBuilder().setId(i).build());
+    }
+
+    sent.forEach(message -> outbox.send(HOST, message));
+    sender.runFor(1);
+    assertThat(mailbox.length()).isEqualTo(sent.size());
+
+    receiver.runFor(1);
+    assertThat(inbox.messages).containsExactlyElementsOf(sent);
+    assertThat(mailbox.length()).isZero();
+  }
+
+  @Test
+  void moreLargeCallsThanFit_overfillAMailboxByOneAtMostAndTheLossIsTold() {
+    var sender = new ManualLoop();
+    var receiver = new ManualLoop();
+    var inbox = new Inbox();
+    var outbox = outboxTo(new Mailbox(receiver, inbox, new ByteBudget(0, 8 << 20, 8 << 20)), sender);
+    Call large = Call.newBuilder().setArguments(ByteString.copyFrom(new byte[1 << 20])).build();
+
+    for (int i = 0; i < 60; i++) {
+      outbox.send(HOST, large);
+    }
+    sender.runFor(1);
+    receiver.runFor(1);
+
+    assertThat(inbox.messages.size()).isEqualTo(8);
+    assertThat(inbox.lostLinks).containsExactly("self");
+  }
+
+  @Test
+  void theReceiverThrowsInAParcel_theRestOfItIsDeliveredOnce() {
+    var loop = new ManualLoop();
+    List<Long> taken = new ArrayList<>();
+    var mailbox =
+        new Mailbox(loop, (_, call) -> taken.add(12 / ((Call) call).getId()), Mailbox.newBudget());
+    var outbox = outboxTo(mailbox, loop);
+    List.of(1, 0, 2).forEach(id -> outbox.send(HOST, Call.newBuilder().setId(id).build()));
+    assertThatThrownBy(() -> loop.runFor(1)).isInstanceOf(ArithmeticException.class);
+
+    outbox.send(HOST, Call.newBuilder().setId(3).build());
+    loop.runFor(1);
+
+    assertThat(taken).containsExactly(12L, 6L, 4L);
+    assertThat(mailbox.length()).isZero();
+  }
+
+  private static GatheringOutbox outboxTo(Mailbox mailbox, ManualLoop sender) {
+    return new GatheringOutbox(
+        sender, SENDER, (_, message) -> mailbox.receive(SENDER, message), _ -> mailbox);
+  }
+
   @Test
   void inALongPass_messagesGoInBunchesAndTheRestAtItsEnd() {
     var loop = new ManualLoop();
     List<Long> sent = new ArrayList<>();
-    var outbox = new GatheringOutbox(loop, (_, call) -> sent.add(((Call) call).getId()));
+    var outbox = new GatheringOutbox(loop, SENDER, (_, call) -> sent.add(((Call) call).getId()), _ -> null);
 
     for (int i = 0; i < MOST_GATHERED + 5; i++) {
       outbox.send(Address.host("one"), Call.newBuilder().setId(i).build());
@@ -35,7 +107,7 @@ class GatheringOutboxTest {
     List<Object> happened = new ArrayList<>();
     var over = new CompletableFuture<Void>();
     try (var loop = new HostLoop("host")) {
-      var outbox = new GatheringOutbox(loop, (_, message) -> happened.add(message));
+      var outbox = new GatheringOutbox(loop, SENDER, (_, message) -> happened.add(message), _ -> null);
       loop.execute(
           () -> {
             loop.execute(() -> happened.add("a task"));
