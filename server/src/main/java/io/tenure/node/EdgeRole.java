@@ -41,7 +41,8 @@ final class EdgeRole {
       lanes.put(loop.events(), lane);
       sockets.allowPauses(loop.events(), lane::patienceNanos);
     }
-    drainer = HttpServer.start(http, loops, lanes, budgets, node, wiring.meters);
+    wiring.sharedLoops = sockets.shared;
+    drainer = HttpServer.start(http, loops, lanes, budgets, node, wiring.meters, sockets.shared.map(it -> it.spreader));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import io.tenure.loop.Poller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,17 @@ final class LoopThread {
   private volatile boolean closed;
   private long passBeganNanos = System.nanoTime();
 
-  LoopThread(String name) {
+  /** Null if the thread serves no sockets. */
+  private final Poller poller;
+
+  private long pollerRanNanos = System.nanoTime();
+
+  boolean isCurrent() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  LoopThread(String name, Poller poller) {
+    this.poller = poller;
     this.name = name;
   }
 
@@ -42,6 +53,9 @@ final class LoopThread {
   void moveToNewThread(Runnable firstTask) {
     var next = new TurnThread(name, () -> carryOn(firstTask));
     thread = next;
+    if (poller != null) {
+      poller.moveTo(next);
+    }
     next.start();
   }
 
@@ -50,8 +64,9 @@ final class LoopThread {
     change(
         () -> {
           if (loops.remove(loop)) {
+            loop.isBetweenThreads = true;
             loop.carrier = next;
-            next.change(() -> next.loops.add(loop));
+            next.change(() -> { next.loops.add(loop); loop.isBetweenThreads = false; });
           }
         });
   }
@@ -62,7 +77,9 @@ final class LoopThread {
   }
 
   void wake() {
-    if (parked.get() && parked.compareAndSet(true, false)) {
+    if (poller != null) {
+      poller.wake();
+    } else if (parked.get() && parked.compareAndSet(true, false)) {
       LockSupport.unpark(thread);
     }
   }
@@ -103,19 +120,30 @@ final class LoopThread {
           return;
         }
       }
-      if (!hasRun) {
+      if (poller != null && (!hasRun || nowNanos - pollerRanNanos > 250_000)) {
+        hasRun |= poller.runSome(nowNanos);
+        pollerRanNanos = System.nanoTime();
+      }
+      if (!hasRun && poller != null) {
+        passBeganNanos += poller.await(() -> idleNanos(System.nanoTime()));
+      } else if (!hasRun) {
         park(nowNanos);
       }
     }
   }
 
-  private void park(long nowNanos) {
-    parked.set(true);
-    // Whoever adds work from here on sees the flag; what was added before is seen here.
+  private long idleNanos(long nowNanos) {
     long idleNanos = changes.isEmpty() && !closed ? Long.MAX_VALUE : 0;
     for (int i = 0; i < loops.size(); i++) {
       idleNanos = Math.min(idleNanos, loops.get(i).idleNanos(nowNanos));
     }
+    return idleNanos;
+  }
+
+  private void park(long nowNanos) {
+    parked.set(true);
+    // Whoever adds work from here on sees the flag; what was added before is seen here.
+    long idleNanos = idleNanos(nowNanos);
     if (idleNanos > 0) {
       Thread.interrupted();
       LockSupport.parkNanos(this, idleNanos);
