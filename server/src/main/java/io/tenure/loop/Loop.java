@@ -20,11 +20,6 @@ public interface Loop extends Executor {
     return cpuLoad() == CpuLoad.LIGHT;
   }
 
-  /** Whether the caller is on the thread that runs this loop. A loop may always deny it. */
-  default boolean isOnThisThread() {
-    return false;
-  }
-
   /** Runs the task after those already waiting. Any thread may call this. */
   @Override
   void execute(Runnable task);

@@ -32,7 +32,6 @@ public final class Mailbox implements Receiver {
   /** One message, or those of a {@link Parcel}. With none, it is news of a lost link, which has to keep its place among the messages. */
   private record Letter(Address from, List<Message> messages, Limiter countedIn, long bytes) {}
 
-  private final Loop loop;
   private final Drain drain;
   private final Drain urgentDrain;
   private final Receiver receiver;
@@ -67,7 +66,6 @@ public final class Mailbox implements Receiver {
     this.drain = new Drain(loop, this::deliverSome);
     this.urgentDrain = new Drain(loop::executeFirst, () -> deliverSome(urgent));
     this.receiver = receiver;
-    this.loop = loop;
   }
 
   @Override
@@ -84,11 +82,7 @@ public final class Mailbox implements Receiver {
   }
 
   void receive(Parcel parcel) {
-    if (loop.isOnThisThread()) {
-      letters.add(new Letter(parcel.from, parcel.messages, null, 0));
-    } else {
-      offer(parcel.from, parcel.messages, parcel.bytes());
-    }
+    offer(parcel.from, parcel.messages, parcel.bytes());
     drain.schedule();
   }
 

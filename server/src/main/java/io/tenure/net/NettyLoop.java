@@ -8,11 +8,6 @@ import io.tenure.loop.SystemLoop;
 /** Lets protocol logic share a thread with the sockets that it serves. */
 public record NettyLoop(EventLoop events) implements SystemLoop {
   @Override
-  public boolean isOnThisThread() {
-    return events.inEventLoop();
-  }
-
-  @Override
   public void execute(Runnable task) {
     events.execute(() -> run(task));
   }

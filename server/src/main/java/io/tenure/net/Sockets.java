@@ -1,6 +1,5 @@
 package io.tenure.net;
 
-import io.netty.channel.IoEventLoop;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -70,16 +69,6 @@ public final class Sockets {
         new DefaultThreadFactory(name, true),
         loop ->
             new PollCoalescer(polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop)));
-  }
-
-  /** These loops have no threads. Each is a {@link io.tenure.loop.Poller} for another's. */
-  public static EventLoopGroup newSharedLoops(int count, ToLongFunction<Executor> patienceNanos) {
-    return new MultiThreadIoEventLoopGroup(count, polling()) {
-      @Override
-      protected IoEventLoop newChild(Executor unused, IoHandlerFactory polling, Object... more) {
-        return new SharedEventLoop(this, polling, patienceNanos);
-      }
-    };
   }
 
   private static IoHandlerFactory polling() {

@@ -41,8 +41,7 @@ final class EdgeRole {
       lanes.put(loop.events(), lane);
       sockets.allowPauses(loop.events(), lane::patienceNanos);
     }
-    wiring.sharedLoops = sockets.shared;
-    drainer = HttpServer.start(http, loops, lanes, budgets, node, wiring.meters, sockets.shared.map(it -> it.spreader));
+    drainer = HttpServer.start(http, loops, lanes, budgets, node, wiring.meters);
   }
 
   /**

@@ -65,7 +65,7 @@ final class HostRole {
       BooleanSupplier isCatchingUp) {
     this.code = code;
     HostOptions own = options.host;
-    int threads = wiring.sharedLoops.map(HostLoops::count).orElse(own.threads(options.cores));
+    int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
     var buffers = HostBudgets.ofHeap();
@@ -73,7 +73,7 @@ final class HostRole {
     var laneBudgets = Budgets.ofHeap();
     var results = new ResultRouter(threads);
     var rollCall = new RollCall(threads);
-    loops = wiring.sharedLoops.orElseGet(() -> new HostLoops("host", threads));
+    loops = new HostLoops("host", threads);
     for (int i = 0; i < threads; i++) {
       int number = i;
       HostLoop loop = loops.get(number);

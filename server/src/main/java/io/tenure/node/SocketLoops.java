@@ -1,10 +1,5 @@
 package io.tenure.node;
 
-import io.tenure.runtime.scheduling.HostLoops;
-import io.tenure.loop.Poller;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -31,7 +26,6 @@ final class SocketLoops {
   final int httpThreads;
   final EventLoopGroup http;
   final EventLoop links;
-  final Optional<HostLoops> shared;
 
   private final Map<Executor, LongSupplier> patience = new ConcurrentHashMap<>();
 
@@ -43,17 +37,8 @@ final class SocketLoops {
     }
     CpuLoad.watch();
     BackgroundThreads.start();
-    List<Poller> pollers = new ArrayList<>();
-    if (options.has(Role.EDGE) && options.has(Role.HOST)) {
-      httpThreads = Integer.getInteger("tenure.loops", Math.ceilDiv(options.cores * 3, 4));
-      http = Sockets.newSharedLoops(httpThreads, this::patienceNanosOf);
-      http.forEach(loop -> pollers.add((Poller) loop));
-      shared = Optional.of(new HostLoops("loop", httpThreads, pollers));
-    } else {
-      httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
-      http = Sockets.newNappingLoops("http", httpThreads, this::patienceNanosOf);
-      shared = Optional.empty();
-    }
+    httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
+    http = Sockets.newNappingLoops("http", httpThreads, this::patienceNanosOf);
     boolean isSmallEdge = httpThreads == 1 && options.roles.stream().allMatch(Role.EDGE::equals);
     links =
         (isSmallEdge ? http : Sockets.newNappingLoops("links", 1, this::patienceNanosOf)).next();

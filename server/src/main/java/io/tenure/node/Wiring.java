@@ -1,7 +1,5 @@
 package io.tenure.node;
 
-import io.tenure.runtime.scheduling.HostLoops;
-import java.util.Optional;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -28,7 +26,6 @@ final class Wiring {
   final Transport transport;
   final MeterRegistry meters;
   final StallRecorder stalls;
-  volatile Optional<HostLoops> sharedLoops = Optional.empty();
   private final Tracing tracing;
 
   private final ByteBudget mailboxes = Mailbox.newBudget();

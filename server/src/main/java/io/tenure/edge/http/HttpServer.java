@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import java.util.Optional;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -39,25 +38,13 @@ public final class HttpServer {
       Budgets budgets,
       NodeControls node,
       MeterRegistry meters) {
-    return start(address, loops, lanes, budgets, node, meters, Optional.empty());
-  }
-
-  /** The spreader is that of the host, if it shares these loops. */
-  public static ConnectionDrainer start(
-      InetSocketAddress address,
-      EventLoopGroup loops,
-      Map<Executor, Lane> lanes,
-      Budgets budgets,
-      NodeControls node,
-      MeterRegistry meters,
-      Optional<LoadSpreader> ofHost) {
     List<EventLoop> all = new ArrayList<>();
     loops.forEach(loop -> all.add((EventLoop) loop));
     List<Routes> routes =
         all.stream().map(loop -> new Routes(node, lanes.get(loop), loop, budgets)).toList();
     measure(routes.stream().map(each -> each.holdings).toList(), meters);
-    var spreader = ofHost.orElseGet(() -> new LoadSpreader(all.size()));
-    if (all.size() > 1 && ofHost.isEmpty()) {
+    var spreader = new LoadSpreader(all.size());
+    if (all.size() > 1) {
       LoopUsage.watch(all, spreader::observe);
     }
     var drainer = new ConnectionDrainer();
@@ -67,14 +54,6 @@ public final class HttpServer {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel channel) {
-            if (ofHost.isPresent()) {
-              channel.pipeline().addLast(new RoomFinder(all, () -> admit(channel)));
-            } else {
-              admit(channel);
-            }
-          }
-
-          private void admit(Channel channel) {
             if (guard.admits(channel)) {
               drainer.watch(channel);
               int home = all.indexOf(channel.eventLoop());

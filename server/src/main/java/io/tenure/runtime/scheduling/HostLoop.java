@@ -1,6 +1,5 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.loop.Poller;
 import io.tenure.loop.SystemLoop;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
@@ -44,7 +43,6 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   /** The thread that runs the loop now. Only that thread changes it, between two tasks. */
   volatile LoopThread carrier;
 
-  volatile boolean isBetweenThreads;
   private volatile boolean closed;
 
   /** Set while a turn is being finished. One that it asks for then is its object's next. */
@@ -61,15 +59,15 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
 
   /** Starts the loop. */
   public HostLoop(String threadName, Duration turnLimit) {
-    this(threadName, turnLimit, SideLimits.LARGEST, new WatchdogThread(threadName + "-watchdog"), null);
+    this(threadName, turnLimit, SideLimits.LARGEST, new WatchdogThread(threadName + "-watchdog"));
   }
 
-  HostLoop(String name, Duration turnLimit, SideLimits limits, WatchdogThread watchdogThread, Poller poller) {
+  HostLoop(String name, Duration turnLimit, SideLimits limits, WatchdogThread watchdogThread) {
     watchdog = new Watchdog(watchdogThread, turnLimit, new Watched());
     var sideThreads = new SideThreads(name + "-side", watchdog, this::endedAside);
     lanes = new SideLanes(this, limits, sideThreads::run, turn -> execute(() -> runSlice(turn)));
     watchdog.start();
-    home = new LoopThread(name, poller);
+    home = new LoopThread(name);
     carrier = home;
     home.start(this);
   }
@@ -80,11 +78,6 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
       tasks.add(task);
       wake();
     }
-  }
-
-  @Override
-  public boolean isOnThisThread() {
-    return carrier.isCurrent() && !isBetweenThreads;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.loop.Poller;
 import io.tenure.loop.LoadSpreader;
 import java.time.Duration;
 import java.util.List;
@@ -15,17 +14,12 @@ public final class HostLoops implements AutoCloseable {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
   private final List<HostLoop> loops;
-  public final LoadSpreader spreader;
+  private final LoadSpreader spreader;
   private long sampledNanos = System.nanoTime();
   private long busyNanos;
 
   /** Starts the loops. */
   public HostLoops(String threadName, int count) {
-    this(threadName, count, List.of());
-  }
-
-  /** Each loop's own thread also serves the poller of the same number, if there is one. */
-  public HostLoops(String threadName, int count, List<Poller> pollers) {
     var watchdogThread = new WatchdogThread(threadName + "-watchdog");
     var limits = SideLimits.ofHeap(Runtime.getRuntime().maxMemory() / count);
     loops =
@@ -33,16 +27,12 @@ public final class HostLoops implements AutoCloseable {
             .mapToObj(
                 i ->
                     new HostLoop(
-                        threadName + "-" + i, HostLoop.DEFAULT_TURN_LIMIT, limits, watchdogThread, i < pollers.size() ? pollers.get(i) : null))
+                        threadName + "-" + i, HostLoop.DEFAULT_TURN_LIMIT, limits, watchdogThread))
             .toList();
     spreader = new LoadSpreader(count);
     if (count > 1) {
       loops.getFirst().every(SAMPLE_INTERVAL, this::spread);
     }
-  }
-
-  public int count() {
-    return loops.size();
   }
 
   public HostLoop get(int number) {

@@ -1,6 +1,5 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.loop.Poller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,17 +30,7 @@ final class LoopThread {
   private volatile boolean closed;
   private long passBeganNanos = System.nanoTime();
 
-  /** Null if the thread serves no sockets. */
-  private final Poller poller;
-
-  private long pollerRanNanos = System.nanoTime();
-
-  boolean isCurrent() {
-    return Thread.currentThread().equals(thread);
-  }
-
-  LoopThread(String name, Poller poller) {
-    this.poller = poller;
+  LoopThread(String name) {
     this.name = name;
   }
 
@@ -53,9 +42,6 @@ final class LoopThread {
   void moveToNewThread(Runnable firstTask) {
     var next = new TurnThread(name, () -> carryOn(firstTask));
     thread = next;
-    if (poller != null) {
-      poller.moveTo(next);
-    }
     next.start();
   }
 
@@ -64,9 +50,8 @@ final class LoopThread {
     change(
         () -> {
           if (loops.remove(loop)) {
-            loop.isBetweenThreads = true;
             loop.carrier = next;
-            next.change(() -> { next.loops.add(loop); loop.isBetweenThreads = false; });
+            next.change(() -> next.loops.add(loop));
           }
         });
   }
@@ -77,9 +62,7 @@ final class LoopThread {
   }
 
   void wake() {
-    if (poller != null) {
-      poller.wake();
-    } else if (parked.get() && parked.compareAndSet(true, false)) {
+    if (parked.get() && parked.compareAndSet(true, false)) {
       LockSupport.unpark(thread);
     }
   }
@@ -120,30 +103,19 @@ final class LoopThread {
           return;
         }
       }
-      if (poller != null && (!hasRun || nowNanos - pollerRanNanos > 250_000)) {
-        hasRun |= poller.runSome(nowNanos);
-        pollerRanNanos = System.nanoTime();
-      }
-      if (!hasRun && poller != null) {
-        passBeganNanos += poller.await(() -> idleNanos(System.nanoTime()));
-      } else if (!hasRun) {
+      if (!hasRun) {
         park(nowNanos);
       }
     }
   }
 
-  private long idleNanos(long nowNanos) {
+  private void park(long nowNanos) {
+    parked.set(true);
+    // Whoever adds work from here on sees the flag; what was added before is seen here.
     long idleNanos = changes.isEmpty() && !closed ? Long.MAX_VALUE : 0;
     for (int i = 0; i < loops.size(); i++) {
       idleNanos = Math.min(idleNanos, loops.get(i).idleNanos(nowNanos));
     }
-    return idleNanos;
-  }
-
-  private void park(long nowNanos) {
-    parked.set(true);
-    // Whoever adds work from here on sees the flag; what was added before is seen here.
-    long idleNanos = idleNanos(nowNanos);
     if (idleNanos > 0) {
       Thread.interrupted();
       LockSupport.parkNanos(this, idleNanos);

@@ -13,7 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
 /** A thread that runs the user's code: the loop's, or one to the side of it. */
-public final class TurnThread extends io.netty.util.concurrent.FastThreadLocalThread {
+public final class TurnThread extends Thread {
   /** Leaves room to read the most deeply nested value that can be stored, from deep in a turn. */
   private static final long STACK_BYTES = 4 << 20;
 
@@ -49,7 +49,7 @@ public final class TurnThread extends io.netty.util.concurrent.FastThreadLocalTh
   }
 
   TurnThread(String name, Runnable work) {
-    super(null, () -> {}, name, STACK_BYTES);
+    super(null, null, name, STACK_BYTES);
     this.work = work;
     setDaemon(true);
   }
