@@ -23,6 +23,7 @@ import io.tenure.host.state.MemoryBudget;
 import io.tenure.host.usage.HotObjects;
 import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
+import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.EffectThreads;
@@ -38,6 +39,7 @@ import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Methods;
+import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Pace;
 import io.tenure.wire.Ping;
 import io.tenure.wire.PresenceReport;
@@ -274,6 +276,11 @@ public final class Host implements Receiver {
     return hotObjects.hottest();
   }
 
+  /** Any thread may ask. */
+  public List<ObjectUse> costliestObjects() {
+    return shared.costlyObjects().costliest();
+  }
+
   /** Each object is constructed afresh in its next turn. Leases and cached state stay. */
   public void dropInstances() {
     residences.values().forEach(shard -> shard.forEachActivation(Activation::discardInstance));
@@ -388,6 +395,7 @@ public final class Host implements Receiver {
       case Methods.END_QUARANTINE -> new Work.EndQuarantine();
       case Methods.DEAD_LETTERS -> new Work.DeadLetters();
       case Methods.QUERY_DATABASE -> new Work.QueryDatabase();
+      case Methods.RESTORE -> new Work.Restore();
       default -> Work.Invoke.METHOD;
     };
   }
@@ -426,6 +434,9 @@ public final class Host implements Receiver {
         || work instanceof Work.Planned
         || work instanceof Work.Signalled) {
       return true;
+    } else if (mistake.getStatus() == Status.FORBIDDEN && WebCalls.isMethod(call.getMethod())) {
+      // Otherwise anybody could have any object loaded, without a token.
+      return false;
     }
     boolean mayBeRepeat =
         !call.getKey().isEmpty() && !call.getEdgeKey() && !call.getOrigin().getReadOnly();
@@ -511,6 +522,7 @@ public final class Host implements Receiver {
     shared.fence().tick();
     guesses.tick();
     hotObjects.tick(context.nanoTime());
+    shared.costlyObjects().tick(context.nanoTime());
     invitations.tick();
     residences.values().forEach(ShardClient::tick);
     shared.memory().tick(residences.values().stream().mapToLong(ShardClient::recentKeyBytes).sum());

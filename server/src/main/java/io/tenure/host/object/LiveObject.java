@@ -7,6 +7,7 @@ import io.tenure.host.state.StateCache;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
+import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Load;
@@ -30,6 +31,9 @@ public final class LiveObject {
 
   /** Whether it is known what earlier owners have left of their transactions. */
   boolean isRecovered;
+
+  /** Whether a restore has to be finished before any turn. See {@link RestoreRows}. */
+  boolean isBeingRestored;
 
   private Quarantine quarantine;
   private boolean isKnownToBeListed;
@@ -76,6 +80,16 @@ public final class LiveObject {
   /** Whether a listing is sure to have the object, once all its commits so far are applied. */
   boolean isKnownToBeListed() {
     return isKnownToBeListed;
+  }
+
+  /**
+   * Whether anything has been written or emitted since the object was last deleted.
+   *
+   * @throws TurnState.NotLoaded if a row has to be fetched first
+   */
+  boolean exists(Turn turn) {
+    return isKnownToBeListed
+        || !turn.range(ByteString.EMPTY, StateKeys.LASTING, 1, /* downwards= */ false).isEmpty();
   }
 
   public int bytes() {
@@ -132,7 +146,11 @@ public final class LiveObject {
       instance = type.newInstance(request.call.getObject());
     }
     ObjectType.Instance target = instance;
-    return () -> target.run(request.call.getMethod(), request.work.arguments(request), turn);
+    return () -> {
+      try (var _ = ObjectLog.enter(request.call.getObject(), request.call.getMethod())) {
+        return target.run(request.call.getMethod(), request.work.arguments(request), turn);
+      }
+    };
   }
 
   /** Its plain fields may hold something that was rolled back. */

@@ -15,6 +15,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
+import io.tenure.wire.Commit;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.OutboxWakes;
@@ -127,6 +128,15 @@ public final class OutboxDispatcher {
     requestBookkeeping();
   }
 
+  /**
+   * Stops the effects that this commit cancels. That need not wait until it is durable: if it is
+   * lost, so is this owner, and the next one runs them again. Later items are read with their
+   * marks.
+   */
+  public void committing(Commit commit) {
+    Cancellations.forEachIn(commit, readThrough, effects::cancel);
+  }
+
   /** Roughly how much memory it takes. */
   public int bytes() {
     return heldBytes + (int) payloads.bytes();
@@ -166,7 +176,7 @@ public final class OutboxDispatcher {
   }
 
   boolean mayRunCode() {
-    return activation.mayRunCode();
+    return !activation.tenancy.shared.holdsSavedWork() && activation.mayRunCode();
   }
 
   boolean isClosed() {
@@ -184,7 +194,9 @@ public final class OutboxDispatcher {
 
   /** A backup holds messages back for a moment. It has no reason to hold or interrupt effects. */
   boolean maySend() {
-    return isOwner() && !activation.tenancy.holdsMessages();
+    return isOwner()
+        && !activation.tenancy.holdsMessages()
+        && !activation.tenancy.shared.holdsSavedWork();
   }
 
   /** How full the stored outbox was at the last bookkeeping, which follows every addition. */
