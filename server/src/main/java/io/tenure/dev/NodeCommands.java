@@ -31,6 +31,9 @@ record NodeCommands(
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + root.resolve("server/jvm.options"));
+    if (System.getProperty("os.name").equals("Linux")) {
+      command.add("@" + root.resolve("server/linux.options"));
+    }
     command.add("-Xmx" + heapMib(machineMib(), shareOf(node)) + "m");
     if (!node.has("host")) {
       command.add("-XX:+ExitOnOutOfMemoryError");
