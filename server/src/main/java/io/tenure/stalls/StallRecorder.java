@@ -117,7 +117,7 @@ public final class StallRecorder implements AutoCloseable {
       if (suspects.isEmpty() && System.nanoTime() - lastReview.atNanos() > REVIEW_INTERVAL_NANOS) {
         review();
       }
-      probes.forEach(Probe::sendUnlessUnderWay);
+      probes.forEach(Probe::sendIfDue);
       long usualNanos = isIdle ? IDLE_LOOK_INTERVAL_NANOS : LOOK_INTERVAL_NANOS;
       sleep(suspects.isEmpty() ? usualNanos : SAMPLE_INTERVAL_NANOS);
     }
@@ -230,6 +230,7 @@ public final class StallRecorder implements AutoCloseable {
     long cpuNanos = system.getProcessCpuTime();
     isIdle = cpuNanos - cpuNanosAtReview < IDLE_CORES * (now.atNanos() - lastReview.atNanos());
     cpuNanosAtReview = cpuNanos;
+    probes.forEach(probe -> probe.review(now.atNanos() - lastReview.atNanos()));
     lastReview = now;
   }
 }
