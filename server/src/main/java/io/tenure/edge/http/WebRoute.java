@@ -18,6 +18,7 @@ import io.tenure.payload.WebCall;
 import io.tenure.payload.WebCalls;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.CallerKeys;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeySpellings;
 import java.util.Locale;
 import java.util.Map;
@@ -47,6 +48,11 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
       return;
     }
     origins.checkHost(request.headers(), access.asksForTokens());
+    if (!edge.hasFormat(Formats.THIRD)) {
+      // A host of an earlier release would tell a stranger which types and methods there are.
+      throw new Refusal(
+          Code.NOT_FOUND, "/v1/http works only once every node runs release 0.3.0 or later");
+    }
     String[] target = request.uri().split("\\?", 2);
     SentPath.check(request, target[0]);
     call(request, target[0], target.length > 1 ? target[1] : "");

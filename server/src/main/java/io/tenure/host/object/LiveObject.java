@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.Request;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.state.StateCache;
+import io.tenure.runtime.Forecast;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
@@ -46,8 +47,8 @@ public final class LiveObject {
   private long lastDeletedEvent;
   private long lastBatch;
 
-  /** For how long its code ran in its last turn, or -1, and when that was. */
-  private int lastTurnMicros = -1;
+  /** The grade of its last turn's cost, or -1, and when that was. */
+  private byte lastCostGrade = -1;
 
   private long lastTurnEndedNanos;
 
@@ -125,14 +126,14 @@ public final class LiveObject {
   }
 
   void hadTurn(long codeNanos, long nowNanos) {
-    lastTurnMicros = Math.clamp(codeNanos / 1000, 0, Integer.MAX_VALUE);
+    lastCostGrade = Habits.costGradeOf(codeNanos);
     lastTurnEndedNanos = nowNanos;
   }
 
   int habit(long nowNanos) {
-    return lastTurnMicros < 0
+    return lastCostGrade < 0
         ? Habits.UNKNOWN
-        : Habits.of(lastTurnMicros * 1000L, nowNanos - lastTurnEndedNanos);
+        : Habits.of(lastCostGrade, nowNanos - lastTurnEndedNanos);
   }
 
   public Turn newTurn() {
@@ -146,11 +147,20 @@ public final class LiveObject {
       instance = type.newInstance(request.call.getObject());
     }
     ObjectType.Instance target = instance;
+    Forecast forecast = request.forecast;
+    request.forecast = null;
     return () -> {
       try (var _ = ObjectLog.enter(request.call.getObject(), request.call.getMethod())) {
-        return target.run(request.call.getMethod(), request.work.arguments(request), turn);
+        return forecast != null && forecast.suits(target)
+            ? forecast.run(target, turn)
+            : target.run(request.call.getMethod(), request.work.arguments(request), turn);
       }
     };
+  }
+
+  /** Null unless a turn has made one, and it has not been discarded since. */
+  ObjectType.Instance instance() {
+    return instance;
   }
 
   /** Its plain fields may hold something that was rolled back. */
@@ -168,11 +178,25 @@ public final class LiveObject {
     return wasAwake;
   }
 
+  boolean isNext(Commit commit) {
+    return commit.getEpoch() == epoch && commit.getSequence() == sequence + 1;
+  }
+
   public Commit.Builder nextCommit() {
     return Commit.newBuilder().setEpoch(epoch).setSequence(sequence + 1);
   }
 
+  StagedWrites stage(Turn turn) {
+    return turn.stage(sequence + 1, cache.copy());
+  }
+
   public void committed(Commit commit, long batch) {
+    committed(commit, batch, null);
+  }
+
+  /** The commit's writes may have been staged. If not, that is null. */
+  void committed(Commit commit, long batch, StagedWrites staged) {
+    assert batch >= lastBatch : "an object's commits travel in the order of their batches";
     sequence = commit.getSequence();
     lastDeletedEvent = commit.getDeletesObject() ? lastEvent : lastDeletedEvent;
     lastEvent += commit.getEventsCount();
@@ -180,6 +204,13 @@ public final class LiveObject {
     isKnownToBeListed = !commit.getDeletesObject() && (isKnownToBeListed || plainlyCreates(commit));
     if (commit.getDeletesObject()) {
       discardInstance();
+    }
+    StateCache prepared = staged == null ? null : staged.cacheAfter(commit, batch);
+    if (prepared != null) {
+      cache = prepared;
+      return;
+    }
+    if (commit.getDeletesObject()) {
       cache.clear(Turn.DELETABLE_KEYS, batch);
     }
     for (int i = 0; i < commit.getClearsCount(); i++) {

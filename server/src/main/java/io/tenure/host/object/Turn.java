@@ -97,12 +97,12 @@ public final class Turn implements TurnState {
   /** What this run has demanded, or what has failed just before it. Mostly null. */
   private Upkeep upkeep;
 
+  /** Null unless the turn has very many writes, and is about to be committed. */
+  private StagedWrites staged;
+
   private Load missing;
   private Outcome failure;
   private boolean calledOff;
-
-  @SuppressWarnings("unused") // Written so that the compiler cannot leave the reads out.
-  private int touched;
 
   Turn(StateCache cache, long lastEventBefore) {
     this.cache = cache;
@@ -167,7 +167,7 @@ public final class Turn implements TurnState {
     byte[] lower = from.toByteArray();
     byte[] upper = to.toByteArray();
     List<Map.Entry<ByteString, ByteString>> found = new ArrayList<>(LEAST_TO_LOAD);
-    touched = cache.touchAround(lower);
+
     boolean hasLoaded = false;
     while (readKnown(lower, upper, Integer.MAX_VALUE, /* downwards= */ false, found) != null) {
       Vicinity around = vicinity.get();
@@ -219,6 +219,11 @@ public final class Turn implements TurnState {
       int limit,
       boolean downwards,
       List<Map.Entry<ByteString, ByteString>> found) {
+    if (writes.isEmpty()) {
+      return downwards
+          ? cache.readDown(lower, upper, limit, found)
+          : cache.readUp(lower, upper, limit, found);
+    }
     NavigableMap<byte[], Entry> written = writes.subMap(lower, true, upper, false);
     int before = found.size();
     // Each write hides at most one stored entry, so this many are enough.
@@ -373,16 +378,17 @@ public final class Turn implements TurnState {
 
   @Override
   public void put(ByteString key, ByteString value) {
-    writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).setValue(value).build());
+    write(Entry.newBuilder().setKey(key).setValue(value).build());
   }
 
   @Override
   public void delete(ByteString key) {
-    writes.put(key.toByteArray(), Entry.newBuilder().setKey(key).build());
+    write(Entry.newBuilder().setKey(key).build());
   }
 
   @Override
   public void clear(ByteString from, ByteString to) {
+    staged = null;
     KeyRange keys = KeyRange.newBuilder().setFrom(from).setTo(to).build();
     writes.subMap(from.toByteArray(), to.toByteArray()).clear();
     if (!deletesObject && !clears.contains(keys)) {
@@ -394,16 +400,38 @@ public final class Turn implements TurnState {
 
   @Override
   public void deleteObject() {
+    staged = null;
     writes.headMap(StateKeys.LASTING.toByteArray()).clear();
     clearInOwnCache(DELETABLE_KEYS);
     clears = Set.of();
     deletesObject = true;
   }
 
+  private void write(Entry write) {
+    writes.put(write.getKey().toByteArray(), write);
+    if (staged != null) {
+      staged.addLater(write);
+    }
+  }
+
+  /** Begins to apply the turn to a copy of its object's cache, for the commit with this number. */
+  StagedWrites stage(long sequence, StateCache copy) {
+    if (deletesObject) {
+      copy.clear(DELETABLE_KEYS, StateCache.NO_BATCH_YET);
+    }
+    clears.forEach(keys -> copy.clear(keys, StateCache.NO_BATCH_YET));
+    staged = new StagedWrites(sequence, copy, writes.values().iterator());
+    return staged;
+  }
+
+  /** Mostly null. */
+  StagedWrites staged() {
+    return staged;
+  }
+
   private void clearInOwnCache(KeyRange keys) {
     cache = hasOwnCache() ? cache : cache.copy();
-    // No batch has this yet, so storage cannot give it back.
-    cache.clear(keys, Long.MAX_VALUE);
+    cache.clear(keys, StateCache.NO_BATCH_YET);
   }
 
   @Override
@@ -480,7 +508,12 @@ public final class Turn implements TurnState {
 
   /** Adds all that the turn has done to the object. */
   public void addTo(Commit.Builder commit) {
-    commit.addAllWrites(writes.values()).addAllEvents(events);
+    if (staged != null && staged.allWrites() != null) {
+      commit.addAllWrites(staged.allWrites());
+    } else {
+      writes.forEach((_, write) -> commit.addWrites(write));
+    }
+    events.forEach(commit::addEvents);
     if (deletesObject || !clears.isEmpty()) {
       commit.setDeletesObject(deletesObject).addAllClears(clears);
     }
@@ -495,6 +528,10 @@ public final class Turn implements TurnState {
         || deletesObject
         || !clears.isEmpty()
         || strikes != null;
+  }
+
+  int writeCount() {
+    return writes.size();
   }
 
   boolean deletesObject() {
@@ -528,7 +565,7 @@ public final class Turn implements TurnState {
       deleteObject();
     }
     commit.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
-    commit.getWritesList().forEach(write -> writes.put(write.getKey().toByteArray(), write));
+    commit.getWritesList().forEach(this::write);
     events.addAll(commit.getEventsList());
     socketOutputs = new ArrayList<>(changes.socketOutputs());
     posted = new ArrayList<>(changes.posted());

@@ -13,6 +13,7 @@ import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.OutboxAllowance;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
@@ -68,6 +69,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   SavedState savedState;
 
   private EventRateLimiter eventRate;
+
+  /** That of the call which came last, or null. */
+  private Forecast latestForecast;
+
   private Phase phase = Phase.READY;
 
   /** Null unless the running code may wait for the loop. */
@@ -80,6 +85,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private int misses;
 
   private long firstLoadNanos;
+
+  /** When the last run came back to the loop. */
+  private long endedNanos;
 
   /** How long the last turn took, until its call is answered. */
   private long turnNanos;
@@ -132,6 +140,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     waiting.add(request, nowNanos);
     if (live != null) {
       lookUpKeyIfNeeded(request);
+    }
+    if (isRecovered && activation.type().makesForecasts()) {
+      latestForecast = Forecasts.of(request, activation, !waiting.hasSeveral(), latestForecast);
+      request.forecast = latestForecast;
     }
     if (isRecovered && request.call.getOrigin().hasAge()) {
       woundWait().arrived(request);
@@ -310,7 +322,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             request.giveUp(Replies.of(outcome));
             ran(turn, turn.callOff());
           } else {
-            turnNanos = tenancy.nanoTime() - startedNanos - waitedNanos;
+            endedNanos = tenancy.nanoTime();
+            turnNanos = endedNanos - startedNanos - waitedNanos;
             codeNanos = Math.max(0, codeNanos - waitedNanos);
             request.turnTook(turnNanos);
             tenancy.shared.costlyObjects().ran(activation.object, codeNanos);
@@ -408,7 +421,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       live.discardInstance();
       callOut(waiting.first(), turn);
     } else if (!turn.wasCalledOff()) {
-      live.hadTurn(codeNanos, tenancy.nanoTime());
+      live.hadTurn(codeNanos, endedNanos);
       end(waiting.first().calls(), turn, outcome);
     }
     activation.advance();
@@ -481,9 +494,33 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (calls != null && outcome instanceof Outcome.Returned && calls.needsVotes()) {
       phase = Phase.CALLING;
       calls.gatherVotes(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
+    } else if (turn.writeCount() > StagedWrites.WRITES_PER_SLICE
+        && calls == null
+        && outcome instanceof Outcome.Returned
+        && !(waiting.first().work instanceof Work.Step)) {
+      phase = Phase.WORKING;
+      commitInSlices(turn, outcome, live.stage(turn));
     } else {
       commit(turn, outcome);
     }
+  }
+
+  /** To all others it looks as if the turn's code were still running. */
+  private void commitInSlices(Turn turn, Outcome outcome, StagedWrites staged) {
+    Runnable slice =
+        () -> {
+          if (activation.isClosed()) {
+            return;
+          }
+          if (staged.stageSlice()) {
+            phase = Phase.READY;
+            commit(turn, outcome);
+            activation.advance();
+          } else {
+            commitInSlices(turn, outcome, staged);
+          }
+        };
+    tenancy.shared.context().loop().execute(slice);
   }
 
   private void resume() {

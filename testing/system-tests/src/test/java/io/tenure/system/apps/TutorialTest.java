@@ -121,12 +121,14 @@ class TutorialTest {
     for (Markdown.Block block : Markdown.blocksOf("docs/messages.md", port)) {
       follow(block);
     }
-    for (Markdown.Block block : Markdown.blocksOf("docs/recipes.md", port)) {
-      if (block.language().equals("java")) {
-        follow(block);
+    for (String page : List.of("docs/http.md", "docs/recipes.md")) {
+      for (Markdown.Block block : Markdown.blocksOf(page, port)) {
+        if (block.language().equals("java")) {
+          follow(block);
+        }
       }
     }
-    terminals.run("mvn --quiet package -Dtest=ShopTest,RecipesTest", List.of());
+    terminals.run("mvn --quiet package -Dtest=ShopTest,InvoiceTest,RecipesTest", List.of());
     terminals.await(List.of("b-node-1 | Reloaded…wallet]", "c-node-1 | Reloaded…wallet]"));
     var edge = new Client(URI.create("http://127.0.0.1:" + (port + 1)));
     var ann = new Name("wallet", "ann");
@@ -147,7 +149,7 @@ class TutorialTest {
         SOURCE_FILE.matcher(block.prose()).results().findFirst().orElseThrow().group(1));
   }
 
-  private static void patch(Path file, String diff) throws IOException {
+  static void patch(Path file, String diff) throws IOException {
     String before = diff.replaceAll("(?m)^\\+.*\\n", "").replaceAll("(?m)^[- ]", "");
     String after = diff.replaceAll("(?m)^-.*\\n", "").replaceAll("(?m)^[+ ]", "");
     assertThat(file).content().containsOnlyOnce(before);
