@@ -33,6 +33,7 @@ import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import io.tenure.yjs.YjsType;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,7 +120,7 @@ final class Node implements NodeControls {
             options.clusterId(),
             new Seeds(options.seeds, transport, links),
             new VitalsMeter(
-                options.cores,
+                coresForCalls(options),
                 meters,
                 new TrafficMeter(
                     meters,
@@ -128,6 +129,13 @@ final class Node implements NodeControls {
                     () -> replicas.stream().flatMap(roles -> roles.shares.largestObjects())),
                 () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
                 () -> code.map(LoadedCode::description).orElse("")));
+  }
+
+  /** A node that is only a host serves calls on its loops and its links' thread, and no others. */
+  private static int coresForCalls(NodeOptions options) {
+    boolean isOnlyHost = options.roles.stream().allMatch(Role.HOST::equals);
+    int threads = options.host.threads(options.cores) + 1;
+    return isOnlyHost ? Math.min(options.cores, threads) : options.cores;
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -193,7 +201,7 @@ final class Node implements NodeControls {
 
   @Override
   public List<String> edgeObstacles() {
-    return isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles(), warmUp.isCold());
+    return isDraining() ? List.of(DRAINING) : orWarmUp(edgeTroubles());
   }
 
   @Override
@@ -244,11 +252,16 @@ final class Node implements NodeControls {
         troubles.addAll(membership.unreachedSeeds());
       }
     }
-    return orWarmUp(troubles, warmUp.holdsUpReadiness());
+    return orWarmUp(troubles);
   }
 
   /** It passes by itself within seconds, so any other trouble is more worth telling. */
-  private static List<String> orWarmUp(List<String> troubles, boolean isWarmingUp) {
+  private List<String> orWarmUp(List<String> troubles) {
+    Duration uptime = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+    // After a restart of all nodes, clients that came before the shards had leaders would slow the
+    // stores down, and their objects would go to whichever region's host had caught up first.
+    boolean awaitsShards = options.warmsUp && options.has(Role.EDGE) && !reachability().isKnown();
+    boolean isWarmingUp = awaitsShards || warmUp.holdsUpReadiness(uptime);
     return troubles.isEmpty() && isWarmingUp ? List.of("this node is warming up") : troubles;
   }
 
@@ -265,7 +278,7 @@ final class Node implements NodeControls {
   }
 
   private Reachability reachability() {
-    return cluster.map(ClusterControls::reachability).orElse(Reachability.ALL);
+    return cluster.map(ClusterControls::reachability).orElse(Reachability.UNKNOWN);
   }
 
   @Override
