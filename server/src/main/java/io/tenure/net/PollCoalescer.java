@@ -11,15 +11,22 @@ import java.util.function.LongSupplier;
 /**
  * Has a busy event loop look at its sockets only now and then, as a network card does with its
  * interrupts. Waking a thread costs more than serving a request, so requests had better share that.
- * Tasks and timers do not wait: only what has come in on sockets does.
+ * Timers never wait. Other threads' tasks wait only on a loop for clients, and only if it is about
+ * to poll anyway. Its answers then go out in the same pass in which it reads.
  */
 final class PollCoalescer implements IoHandler {
   private final IoHandler sockets;
   private final PollPace pace;
+  private final boolean tasksMayWait;
+
+  /** Written before {@link #napping}. A task that comes from this time on does not end the nap. */
+  private volatile long undisturbedFromNanos;
+
   private volatile Thread napping;
 
   /** {@code patienceNanos} says, on the loop's thread, how long a request may be left to wait. */
-  PollCoalescer(IoHandler sockets, LongSupplier patienceNanos) {
+  PollCoalescer(IoHandler sockets, LongSupplier patienceNanos, boolean tasksMayWait) {
+    this.tasksMayWait = tasksMayWait;
     this.sockets = sockets;
     this.pace =
         new PollPace(patienceNanos, () -> CpuLoad.current() == CpuLoad.LIGHT, System.nanoTime());
@@ -30,6 +37,7 @@ final class PollCoalescer implements IoHandler {
     long nowNanos = System.nanoTime();
     long waitNanos = pace.waitNanos(nowNanos);
     if (waitNanos > 0) {
+      undisturbedFromNanos = nowNanos + waitNanos - (tasksMayWait ? pace.taskWaitNanos() : 0);
       nap(loop, Math.min(waitNanos, loop.delayNanos(nowNanos)));
       return 0;
     }
@@ -50,10 +58,10 @@ final class PollCoalescer implements IoHandler {
   @Override
   public void wakeup() {
     Thread thread = napping;
-    if (thread != null) {
-      LockSupport.unpark(thread);
-    } else {
+    if (thread == null) {
       sockets.wakeup();
+    } else if (System.nanoTime() - undisturbedFromNanos < 0) {
+      LockSupport.unpark(thread);
     }
   }
 

@@ -39,6 +39,14 @@ final class PollPace {
     return nextPollNanos - nowNanos;
   }
 
+  /**
+   * How long an answer may wait for the next poll. Polls come more often than each millisecond only
+   * if calls are so quick that their clients would notice a second wait.
+   */
+  long taskWaitNanos() {
+    return beat.periodNanos() >= BUSY_PERIOD_NANOS ? BUSY_PERIOD_NANOS : 0;
+  }
+
   /** Counted from when the poll began, so a loop that has work for a whole period never pauses. */
   void polled(long begunNanos, int events) {
     if (begunNanos - windowBegunNanos >= WINDOW_NANOS) {

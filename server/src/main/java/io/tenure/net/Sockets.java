@@ -64,11 +64,22 @@ public final class Sockets {
    */
   public static EventLoopGroup newNappingLoops(
       String name, int threads, ToLongFunction<Executor> patienceNanos) {
+    return newNappingLoops(name, threads, patienceNanos, /* tasksMayWait= */ false);
+  }
+
+  /** These nap too, and other threads do not wake them in the last millisecond of a nap. */
+  public static EventLoopGroup newLoopsForClients(
+      String name, int threads, ToLongFunction<Executor> patienceNanos) {
+    return newNappingLoops(name, threads, patienceNanos, /* tasksMayWait= */ true);
+  }
+
+  private static EventLoopGroup newNappingLoops(
+      String name, int threads, ToLongFunction<Executor> patienceNanos, boolean tasksMayWait) {
     return new MultiThreadIoEventLoopGroup(
         threads,
         new DefaultThreadFactory(name, true),
         loop ->
-            new PollCoalescer(polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop)));
+            new PollCoalescer(polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop), tasksMayWait));
   }
 
   private static IoHandlerFactory polling() {

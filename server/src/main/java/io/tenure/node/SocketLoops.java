@@ -38,7 +38,7 @@ final class SocketLoops {
     CpuLoad.watch();
     BackgroundThreads.start();
     httpThreads = options.has(Role.EDGE) ? options.edge.threads(options.cores) : 1;
-    http = Sockets.newNappingLoops("http", httpThreads, this::patienceNanosOf);
+    http = Sockets.newLoopsForClients("http", httpThreads, this::patienceNanosOf);
     boolean isSmallEdge = httpThreads == 1 && options.roles.stream().allMatch(Role.EDGE::equals);
     links =
         (isSmallEdge ? http : Sockets.newNappingLoops("links", 1, this::patienceNanosOf)).next();

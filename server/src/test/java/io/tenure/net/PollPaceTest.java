@@ -16,6 +16,18 @@ class PollPaceTest {
   private final PollPace pace = new PollPace(() -> patienceNanos, () -> hasSpareCpu, nowNanos);
 
   @Test
+  void answersWaitForTheNextPoll_onlyIfCallsAreSlowAndForAMillisecondAtMost() {
+    assertThat(pace.taskWaitNanos()).isZero();
+
+    longestPauseWithRequestsEvery(MILLISECOND / 5);
+    assertThat(pace.taskWaitNanos()).isEqualTo(BUSY_PERIOD_NANOS);
+
+    patienceNanos = MILLISECOND / 2;
+    assertThat(longestPauseWithRequestsEvery(MILLISECOND / 100)).isPositive();
+    assertThat(pace.taskWaitNanos()).isZero();
+  }
+
+  @Test
   void whileCoresAreIdle_onlyAHeavyLoadPauses() {
     assertThat(longestPauseWithRequestsEvery(MILLISECOND)).isPositive();
 

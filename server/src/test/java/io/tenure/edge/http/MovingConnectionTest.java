@@ -38,7 +38,7 @@ class MovingConnectionTest {
   private static final String REQUEST = "GET /metrics HTTP/1.1\r\n\r\n";
   private static final int REQUESTS = 2000;
 
-  private final EventLoopGroup loops = Sockets.newNappingLoops("test", 2, _ -> Long.MAX_VALUE);
+  private final EventLoopGroup loops = Sockets.newLoopsForClients("test", 2, _ -> Long.MAX_VALUE);
   private final List<Routes> routes = List.of(routesOn(loops.next()), routesOn(loops.next()));
   private final Queue<EventLoop> servedBy = new ConcurrentLinkedQueue<>();
   private final AtomicInteger served = new AtomicInteger();
