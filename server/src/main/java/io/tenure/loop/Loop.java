@@ -24,6 +24,11 @@ public interface Loop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** As {@link #execute}, but a sleeping loop may first finish its nap. */
+  default void executeSoon(Runnable task) {
+    execute(task);
+  }
+
   /** Runs the task ahead of those that are waiting, if this loop can. Any thread may call this. */
   default void executeFirst(Runnable task) {
     execute(task);

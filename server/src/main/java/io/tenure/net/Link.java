@@ -146,7 +146,7 @@ final class Link {
    */
   private long beatFrom(long nanos) {
     long roundTripNanos = 2 * connections.delayNanos() + connections.current().roundTripNanos();
-    return Beat.atMost(Math.min(roundTripNanos / 100, LONGEST_BEAT_NANOS)).firstAtOrAfter(nanos);
+    return Beat.atMost(io.tenure.loop.Trial.isOn(3) ? 1 << 20 : Math.min(roundTripNanos / 100, LONGEST_BEAT_NANOS)).firstAtOrAfter(nanos);
   }
 
   private boolean isEmpty() {

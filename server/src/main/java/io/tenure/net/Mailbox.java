@@ -63,7 +63,7 @@ public final class Mailbox implements Receiver {
   public Mailbox(Loop loop, Receiver receiver, ByteBudget budget) {
     this.limiter = budget.newLimiter(CAPACITY);
     this.urgentLimiter = budget.newLimiter(CAPACITY);
-    this.drain = new Drain(loop, this::deliverSome);
+    this.drain = new Drain(loop::executeSoon, this::deliverSome);
     this.urgentDrain = new Drain(loop::executeFirst, () -> deliverSome(urgent));
     this.receiver = receiver;
   }

@@ -51,7 +51,9 @@ final class PollCoalescer implements IoHandler {
   public void wakeup() {
     Thread thread = napping;
     if (thread != null) {
-      LockSupport.unpark(thread);
+      if (!io.tenure.loop.Trial.isOn(0) || !thread.getName().startsWith("http")) {
+        LockSupport.unpark(thread);
+      }
     } else {
       sockets.wakeup();
     }

@@ -49,7 +49,8 @@ final class PollPace {
     eventsInWindow += events;
     if (!beat.isNone() && events > 0) {
       // Hosts send their batches on the beat, so this is in time for what it reads to catch one.
-      long aheadNanos = beat.periodNanos() * 3 / 8;
+      Beat beat = io.tenure.loop.Trial.isOn(2) && this.beat.periodNanos() == 1 << 20 ? Beat.atMost(1 << 21) : this.beat;
+      long aheadNanos = beat.periodNanos() * (io.tenure.loop.Trial.isOn(6) ? 6 : 3) / 8;
       nextPollNanos = beat.firstAfter(begunNanos + aheadNanos) - aheadNanos;
     }
   }

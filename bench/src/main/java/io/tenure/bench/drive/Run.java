@@ -87,6 +87,7 @@ public final class Run implements AutoCloseable {
     long measuredFromNanos = startNanos + times.warmUp().toNanos();
     lanes.awaitTime(phase("warming up", startNanos, times.warmUp()), measuredFromNanos);
 
+    System.err.println("bench: measuring");
     CpuMeter servers = new CpuMeter(serverPids, lanes::nowNanos);
     CpuMeter self = new CpuMeter(Map.of(SELF, ProcessHandle.current().pid()), lanes::nowNanos);
     lanes.awaitTime(

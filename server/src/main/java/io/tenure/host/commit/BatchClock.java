@@ -39,7 +39,7 @@ final class BatchClock {
   }
 
   long untilNextBeatNanos(long nowNanos) {
-    long leaderNanos = nowNanos + leaderAheadNanos;
+    long leaderNanos = nowNanos + (io.tenure.loop.Trial.isOn(1) ? 0 : leaderAheadNanos);
     return beat.firstAfter(leaderNanos) - leaderNanos;
   }
 

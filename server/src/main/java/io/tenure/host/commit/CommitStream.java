@@ -74,7 +74,7 @@ public final class CommitStream {
     this.shard = shard;
     Duration targetDelay = Duration.ofNanos(context.layout().timeouts().commitNanos());
     this.window = new DelayWindow(BATCH_BYTES, WINDOW_BYTES, targetDelay);
-    this.pacer = new Pacer(context.loop(), Duration.ZERO, this::sealIfAwaited);
+    this.pacer = new Pacer(context.loop(), Duration.ZERO, this::beat);
     this.batchClock = new BatchClock(context.nanoTime());
     this.open = Batch.newBuilder().setTenancy(tenancy).setNumber(1);
     this.renewalNanos = context.layout().timeouts().renewalNanos();
@@ -225,6 +225,15 @@ public final class CommitStream {
     lossSuspected = false;
     lastResentNanos = context.nanoTime();
     inFlight.forEach(sent -> send(sent.batch()));
+  }
+
+  private void beat() {
+    if (io.tenure.loop.Trial.isOn(1)) {
+      pacer.restFor(Duration.ofNanos(batchClock.untilNextBeatNanos(context.nanoTime())));
+      context.loop().execute(() -> context.loop().execute(this::sealIfAwaited));
+    } else {
+      sealIfAwaited();
+    }
   }
 
   private void sealIfAwaited() {

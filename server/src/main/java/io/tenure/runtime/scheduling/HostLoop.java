@@ -81,6 +81,14 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   }
 
   @Override
+  public void executeSoon(Runnable task) {
+    tasks.add(task);
+    if (!carrier.naps) {
+      wake();
+    }
+  }
+
+  @Override
   public void executeFirst(Runnable task) {
     after(0, task);
   }

@@ -27,6 +27,7 @@ final class LoopThread {
   private final AtomicBoolean parked = new AtomicBoolean();
   private final AtomicLong busyNanos = new AtomicLong();
   private volatile TurnThread thread;
+  volatile boolean naps;
   private volatile boolean closed;
   private long passBeganNanos = System.nanoTime();
 
@@ -110,11 +111,15 @@ final class LoopThread {
   }
 
   private void park(long nowNanos) {
+    naps = io.tenure.loop.Trial.isOn(1) && !loops.isEmpty();
     parked.set(true);
     // Whoever adds work from here on sees the flag; what was added before is seen here.
     long idleNanos = changes.isEmpty() && !closed ? Long.MAX_VALUE : 0;
     for (int i = 0; i < loops.size(); i++) {
       idleNanos = Math.min(idleNanos, loops.get(i).idleNanos(nowNanos));
+    }
+    if (naps) {
+      idleNanos = Math.min(idleNanos, io.tenure.loop.Beat.atMost(1 << 20).firstAfter(nowNanos) - nowNanos);
     }
     if (idleNanos > 0) {
       Thread.interrupted();

@@ -43,12 +43,12 @@ final class EntryPace {
   }
 
   Pace pace() {
-    return pace;
+    return io.tenure.loop.Trial.isOn(5) ? Pace.QUICK : Pace.USUAL;
   }
 
   /** The least time between two entries. */
   long intervalNanos() {
-    return switch (pace) {
+    return switch (pace()) {
       case AT_ONCE -> 0;
       case QUICK -> USUAL_INTERVAL_NANOS / 2;
       case USUAL, UNRECOGNIZED -> USUAL_INTERVAL_NANOS;

@@ -122,6 +122,9 @@ final class ProposalBatcher {
             .allMatch(logged -> logged.entry() == next.getNumber())) {
       return Duration.ZERO;
     }
+    if (io.tenure.loop.Trial.isOn(4)) {
+      return WAIT_FOR_OTHER_LOOPS;
+    }
     String one = latestByTenancy.values().iterator().next().host();
     return latestByTenancy.values().stream().allMatch(logged -> logged.host().equals(one))
         ? WAIT_FOR_OTHER_LOOPS
