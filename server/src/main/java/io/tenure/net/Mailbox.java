@@ -1,6 +1,5 @@
 package io.tenure.net;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.Message;
 import io.tenure.flow.ByteBudget;
 import io.tenure.flow.Limiter;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jctools.queues.MpscChunkedArrayQueue;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
@@ -29,7 +29,10 @@ public final class Mailbox implements Receiver {
   private static final long RESERVED_BYTES = 1 << 20;
   private static final long RESERVED_URGENT_BYTES = 4 << 20;
 
-  /** One message, or those of a {@link Parcel}. With none, it is news of a lost link, which has to keep its place among the messages. */
+  /**
+   * One message, or those of a {@link Parcel}. With none, it is news of a lost link, which has to
+   * keep its place among the messages.
+   */
   private record Letter(Address from, List<Message> messages, Limiter countedIn, long bytes) {}
 
   private final Drain drain;
@@ -149,7 +152,9 @@ public final class Mailbox implements Receiver {
     deliverBunch();
     for (int taken = 0; taken < MESSAGES_PER_TASK && !queue.isEmpty(); ) {
       List<Message> coming = new ArrayList<>();
-      while (coming.size() < MESSAGES_PER_BUNCH && bunch.size() < MESSAGES_PER_BUNCH && !queue.isEmpty()) {
+      while (coming.size() < MESSAGES_PER_BUNCH
+          && bunch.size() < MESSAGES_PER_BUNCH
+          && !queue.isEmpty()) {
         Letter letter = queue.remove();
         bunch.add(letter);
         coming.addAll(letter.messages());

@@ -79,7 +79,8 @@ public final class Sockets {
         threads,
         new DefaultThreadFactory(name, true),
         loop ->
-            new PollCoalescer(polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop), tasksMayWait));
+            new PollCoalescer(
+                polling().newHandler(loop), () -> patienceNanos.applyAsLong(loop), tasksMayWait));
   }
 
   private static IoHandlerFactory polling() {

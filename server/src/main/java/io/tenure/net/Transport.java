@@ -1,6 +1,5 @@
 package io.tenure.net;
 
-import io.tenure.loop.Loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Message;
@@ -13,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.AttributeKey;
 import io.tenure.flow.Limiter;
+import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;

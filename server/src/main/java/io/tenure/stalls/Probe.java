@@ -1,10 +1,10 @@
 package io.tenure.stalls;
 
-import java.time.Duration;
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import io.tenure.loop.Stopwatch;
 import io.tenure.loop.Stopwatch.Worker;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /**

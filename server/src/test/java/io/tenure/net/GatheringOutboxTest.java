@@ -1,19 +1,19 @@
 package io.tenure.net;
 
-import com.google.protobuf.Message;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import com.google.protobuf.ByteString;
-import io.tenure.flow.ByteBudget;
-import io.tenure.wire.Unsubscribe;
 import static io.tenure.net.GatheringOutbox.MOST_GATHERED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.tenure.flow.ByteBudget;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.scheduling.HostLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Unsubscribe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +52,8 @@ class GatheringOutboxTest {
     var sender = new ManualLoop();
     var receiver = new ManualLoop();
     var inbox = new Inbox();
-    var outbox = outboxTo(new Mailbox(receiver, inbox, new ByteBudget(0, 8 << 20, 8 << 20)), sender);
+    var outbox =
+        outboxTo(new Mailbox(receiver, inbox, new ByteBudget(0, 8 << 20, 8 << 20)), sender);
     Call large = Call.newBuilder().setArguments(ByteString.copyFrom(new byte[1 << 20])).build();
 
     for (int i = 0; i < 60; i++) {
@@ -91,7 +92,8 @@ class GatheringOutboxTest {
   void inALongPass_messagesGoInBunchesAndTheRestAtItsEnd() {
     var loop = new ManualLoop();
     List<Long> sent = new ArrayList<>();
-    var outbox = new GatheringOutbox(loop, SENDER, (_, call) -> sent.add(((Call) call).getId()), _ -> null);
+    var outbox =
+        new GatheringOutbox(loop, SENDER, (_, call) -> sent.add(((Call) call).getId()), _ -> null);
 
     for (int i = 0; i < MOST_GATHERED + 5; i++) {
       outbox.send(Address.host("one"), Call.newBuilder().setId(i).build());
@@ -107,7 +109,8 @@ class GatheringOutboxTest {
     List<Object> happened = new ArrayList<>();
     var over = new CompletableFuture<Void>();
     try (var loop = new HostLoop("host")) {
-      var outbox = new GatheringOutbox(loop, SENDER, (_, message) -> happened.add(message), _ -> null);
+      var outbox =
+          new GatheringOutbox(loop, SENDER, (_, message) -> happened.add(message), _ -> null);
       loop.execute(
           () -> {
             loop.execute(() -> happened.add("a task"));
