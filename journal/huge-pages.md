@@ -31,3 +31,5 @@ We did not time this change alone in repeated runs. `counters` at 20,000/s, whos
 In the one run in which we collapsed the heaps under `peak`, the p99 of a second was 22 to 29 ms afterwards, and 28 to 212 before. But those were also the run's last seconds.
 
 A rising load with the edges apart, which had shown stalls of a second, was not run again.
+
+Compiled code is [in huge pages too](light-loads.md#the-jvms-options), by the JVM's own option.

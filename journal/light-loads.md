@@ -7,7 +7,7 @@ A counter's write costs about 900 µs at 3,000 a second, and several millisecond
 ## What wakes
 
 Three nodes with one write a second woke 3,200 times a second: the links 600 times, the lanes 570, Raft 310, ZGC's director 290, the stall recorder 280, and hosts and logs 220 each.
-Each further write adds about 20 wake-ups, since [it waits for no timer](batching.md#the-leader-sets-the-pace) and so has a log entry of its own. At 3,000/s, seven tenths of the CPU went to the threads that replicate those entries.
+Each further write adds about 20 wake-ups, since [it waits for no timer](batching.md#the-leader-sets-the-pace) and so has a log entry of its own. At 3,000/s, six tenths of the CPU went to the threads that replicate those entries.
 Fewer entries would mean a longer wait, and the p99 there is at its limit already.
 
 The recorder's probes were most of what woke a spare lane or host loop, 40 times a second. A loop that uses under 1.5% of a core now gets two a second. We did not measure that by itself.
