@@ -3,6 +3,7 @@
 Each file here says why a part of Tenure is built as it is: the problem, the options that were tried, and the choice.
 The accounts of single bugs are in [bugs/](bugs).
 
+- [What a call costs its host](a-call-at-the-host.md)
 - [A rush: storing flat out, and a thousand nodes at once](a-rush.md)
 - [Alarms](alarms.md)
 - [Applying the log](applying.md)
@@ -14,7 +15,9 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Messages and calls between objects](between-objects.md)
 - [Big rooms](big-rooms.md)
 - [No read may stop a shard](bounded-scans.md)
+- [Bytes and compression are the edge's business](bytes-and-compression.md)
 - [Bounding bytes for each process](bytes-per-process.md)
+- [Cancelling an effect marks its row](cancelling-effects.md)
 - [Checking atomic calls](checking-atomic-calls.md)
 - [Checks that could not fail](checks-that-could-not-fail.md)
 - [Clients are told the truth by default](clients-are-told-the-truth.md)
@@ -38,6 +41,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The edge's speed](edge-speed.md)
 - [Effects on the outside world](effects.md)
 - [The engine: JRaft on our transport](engine.md)
+- [Cheaper entries where the replicas are near](entries-without-distance.md)
 - [Keeping key results out of compaction](expiring-rows.md)
 - [Failover time](failover-time.md)
 - [Finding an object from 300 edges](finding-objects.md)
@@ -54,6 +58,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Sharing a loss by the survivors' room](heirs-by-room.md)
 - [A host's speed and memory](host-speed.md)
 - [Hosts beside their leader, or apart](hosts-and-stores.md)
+- [An HTTP request is an ordinary call](http-handlers.md)
 - [The heap's memory, early and in huge pages](huge-pages.md)
 - [Idempotency](idempotency.md)
 - [What an idle cluster costs](idle-cost.md)
@@ -64,6 +69,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Leases](leases.md)
 - [Nodes that leave](leaving.md)
 - [Libraries in an application](libraries.md)
+- [What a light load costs](light-loads.md)
 - [What a log entry costs](log.md)
 - [Loading a cluster from many machines](many-generators.md)
 - [Many machines](many-machines.md)
@@ -75,16 +81,22 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Noticing a failure sooner](noticing-sooner.md)
 - [Old and empty disks](old-and-empty-disks.md)
 - [A node on one core](one-core.md)
+- [One loop for each core, and fewer wake-ups](one-loop-per-core.md)
 - [One model of flow](one-model-of-flow.md)
 - [Overload](overload.md)
 - [Where packets are the cost](packets.md)
 - [Admitting sockets, and sending to one](particular-sockets.md)
+- [Reading and writing past the pipeline](past-the-pipeline.md)
 - [Measuring the peers](peers.md)
 - [Keeping many pages on their way](pipelined-transfer.md)
 - [Where replicas and objects go](placement.md)
+- [The owner rings near alarms itself](punctual-alarms.md)
+- [A random id is a keyed hash of its turn's key](random-ids.md)
 - [Refilling a replica](refilling.md)
 - [Renamed classes](renamed-classes.md)
+- [Debugging and repairing one object](repairing-one-object.md)
 - [Replica identities, and changes of voters](replica-identities.md)
+- [Why resident memory rose in a soak](resident-memory.md)
 - [A review of refuges, leeway and pings](review-of-failover.md)
 - [A review of where the new features meet](review-of-features.md)
 - [A review of growing and shrinking](review-of-growing.md)
@@ -100,6 +112,8 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Shares as the unit of leases and of placement](shares-as-the-unit.md)
 - [Sockets behind proxies, and the client under bundlers](sockets-behind-proxies.md)
 - [Sockets through a failover](sockets-through-failover.md)
+- [Writing sorted runs straight into table files](sorted-runs.md)
+- [Splitting and merging shards in rounds](splitting-in-rounds.md)
 - [A SQLite database for every object](sql.md)
 - [Stalls](stalls.md)
 - [Standing heirs](standing-heirs.md)
@@ -112,8 +126,10 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Tokens of identity providers](tokens-of-providers.md)
 - [Two processes with one id](two-processes-one-id.md)
 - [Two voters while a region is away](two-voters.md)
+- [Objects in TypeScript](typescript.md)
 - [A cluster of d105f5d5 can be upgraded, and its backups restored](upgrade-from-d105f5d5.md)
 - [Waiting for admission](waiting-for-admission.md)
+- [The waits while a cluster grows](waits-while-growing.md)
 - [Warming a node up](warming-up.md)
 - [Where a write's wait goes, on real machines](where-the-wait-goes.md)
 - [Whose time is a failover at peak?](whose-time.md)
