@@ -211,7 +211,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private void open(Runnable firstWords) {
     ChannelPipeline pipeline = channel.pipeline();
-    HttpHeaders agreed = negotiate();
+    // A client that has just hung up has no request any more, and its room has yet to hear of that.
+    HttpHeaders agreed = channel.isActive() ? negotiate() : EmptyHttpHeaders.INSTANCE;
     // Netty's own close frame would overtake the answers that the writer has gathered.
     WebSocketDecoderConfig decoding =
         WebSocketDecoderConfig.newBuilder()
