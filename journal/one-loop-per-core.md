@@ -7,7 +7,7 @@ Putting the same code on fewer threads had [gained nothing](cpu-per-request.md#w
 
 **The single loop lost.** What we kept is that a lane which is about to poll is not woken, and that local messages travel in parcels.
 
-All runs here are `peak --scale 0.7` with fewer objects and none dormant, with the servers on 24 cores of a machine of their own. None was at the full rate.
+All runs but the last table's are `peak --scale 0.7` with fewer objects and none dormant, with the servers on 24 cores of a machine of their own. None was at the full rate.
 
 ## The single loop (`90f15b1c`)
 
@@ -51,7 +51,7 @@ That is six runs with 40,000 objects and 120 seconds in all. Other tenants took 
 
 The first is by far the best trade, and we kept it (`PollCoalescer`). A lane now writes its answers in the pass in which it reads.
 Its figure is a mean over naps of 1 and 2 ms, so with today's 1 ms it is probably somewhat less. As kept, an answer waits for 1 ms at most, and not at all if calls take under 8 ms, so that clients without distance lose nothing.
-That form was not timed again.
+That form was timed only together with the other changes, below.
 
 Polling each 2 ms also saves much, but reads would pay for it twice, and the write's p99 is still above its target. The hosts' beat would need a rule for light loads, for 3 µs. The links' beat was too near the noise.
 
@@ -65,4 +65,18 @@ Both sides of every comparison above had parcels, so what they gain by themselve
 
 ## The collector
 
-A node collected its young objects every 6 to 9 s, which took 0.1 to 1 s and 2 to 3 µs a request. In the first table's runs, the p99 of single measured seconds lay between 10 and 24 ms. We left its pacing alone, and did not run `peak-changing`.
+A node collected its young objects every 6 to 9 s, which took 0.1 to 1 s and 2 to 3 µs a request. In the first table's runs, the p99 of single measured seconds lay between 10 and 24 ms. We left its pacing alone.
+
+## All together, under a changing load
+
+This is `peak-changing --scale 0.5` with the edges apart, 15,000 objects and one surge, for 14 s after 12, three runs each in turn. The newer commit also has [the JVM's options](light-loads.md).
+Other tenants disturbed the first run of each, and the older commit's more.
+
+| | `bbd268eb` | `fa521f89` |
+|---|---|---|
+| CPU for a request, µs | 349; 314; 303 | 300; 274; 283 |
+| Warm write above the floor, p50, ms | 12.6; 7.8; 7.3 | 8.3; 7.5; 7.8 |
+| &emsp;p99 of the worst ten seconds | 33.5; 15.5; 14.9 | 19.6; 14.4; 15.0 |
+| &emsp;the longest | 71; 58; 51 | 52; 62; 45 |
+
+Neither had the stalls of a second that a rising load once caused, but these runs are short and at half the rate.
