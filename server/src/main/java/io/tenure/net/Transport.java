@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.AttributeKey;
 import io.tenure.flow.Limiter;
+import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
@@ -135,6 +136,11 @@ public final class Transport {
 
   public void register(Address address, Receiver receiver) {
     receivers.put(address.mailbox(), receiver);
+  }
+
+  /** An outbox that only this loop's tasks may use. */
+  public Outbox outboxOfLoop(Address from, Loop sender) {
+    return new GatheringOutbox(sender, from, outbox(from), receivers::get);
   }
 
   public Outbox outbox(Address from) {
