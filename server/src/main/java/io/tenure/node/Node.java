@@ -120,7 +120,7 @@ final class Node implements NodeControls {
             options.clusterId(),
             new Seeds(options.seeds, transport, links),
             new VitalsMeter(
-                coresForCalls(options),
+                options.cores,
                 meters,
                 new TrafficMeter(
                     meters,
@@ -129,13 +129,6 @@ final class Node implements NodeControls {
                     () -> replicas.stream().flatMap(roles -> roles.shares.largestObjects())),
                 () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
                 () -> code.map(LoadedCode::description).orElse("")));
-  }
-
-  /** A node that is only a host serves calls on its loops and its links' thread, and no others. */
-  private static int coresForCalls(NodeOptions options) {
-    boolean isOnlyHost = options.roles.stream().allMatch(Role.HOST::equals);
-    int threads = options.host.threads(options.cores) + 1;
-    return isOnlyHost ? Math.min(options.cores, threads) : options.cores;
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
