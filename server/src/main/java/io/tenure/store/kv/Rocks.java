@@ -1,6 +1,7 @@
 package io.tenure.store.kv;
 
 import java.io.IOException;
+import java.lang.foreign.SymbolLookup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +61,6 @@ public final class Rocks implements AutoCloseable {
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter bloomFilter;
-  private final SstFileManager deletions;
   private final DBOptions forDatabases;
   private final ColumnFamilyOptions forLasting;
   private final ColumnFamilyOptions forExpiring;
@@ -90,7 +90,6 @@ public final class Rocks implements AutoCloseable {
     cache = new LRUCache(cacheBytes);
     writeBuffers = new WriteBufferManager(cacheBytes / 2, cache);
     bloomFilter = new BloomFilter(FILTER_BITS_PER_KEY);
-    deletions = gentleDeletions();
     forDatabases = databaseOptions();
     forLasting = lastingOptions(memtableBytesOf(cacheBytes));
     forExpiring = expiringOptions(memtableBytesOf(cacheBytes));
@@ -146,7 +145,6 @@ public final class Rocks implements AutoCloseable {
     forExpiring.close();
     forLasting.close();
     forDatabases.close();
-    deletions.close();
     bloomFilter.close();
     writeBuffers.close();
     cache.close();
@@ -161,7 +159,12 @@ public final class Rocks implements AutoCloseable {
     env.lowerThreadPoolCPUPriority(Priority.LOW).lowerThreadPoolCPUPriority(Priority.BOTTOM);
   }
 
-  /** A disk that is told to free much at once keeps the logs' syncs waiting meanwhile. */
+  /**
+   * A disk that is told to free much at once keeps the logs' syncs waiting meanwhile.
+   *
+   * <p>Databases must not share one of these, since it also recovers them from a full disk, and then
+   * deadlocks. See journal/bugs/full-disk-stops-all-flushes.md.
+   */
   private static SstFileManager gentleDeletions() {
     long bytesPerSecond = 256 * MIB;
     double mostTrashPerLiveByte = 1;
@@ -178,7 +181,6 @@ public final class Rocks implements AutoCloseable {
 
   private DBOptions databaseOptions() {
     return new DBOptions()
-        .setSstFileManager(deletions)
         .setWriteBufferManager(writeBuffers)
         .setCreateIfMissing(true)
         // There is no write-ahead log, so only this keeps the column families at the same commit.
@@ -270,7 +272,12 @@ public final class Rocks implements AutoCloseable {
           .forEach(name -> families.add(new ColumnFamilyDescriptor(name, forExpiring)));
     }
     List<ColumnFamilyHandle> handles = new ArrayList<>();
-    RocksDB db = opener.open(forDatabases, folder.toString(), families, handles);
+    RocksDB db;
+    // The database keeps its own reference to the manager, until it is closed.
+    try (SstFileManager deletions = gentleDeletions();
+        var options = new DBOptions(forDatabases)) {
+      db = opener.open(options.setSstFileManager(deletions), folder.toString(), families, handles);
+    }
     // Opening has enlarged this pool to what one database may use.
     Env.getDefault().setBackgroundThreads(1, Priority.LOW);
     return new Database(db, forExpiring, handles.subList(1, handles.size()));
@@ -296,5 +303,11 @@ public final class Rocks implements AutoCloseable {
       // The disk is full, or mounted noexec. The next line falls back on the temporary folder.
     }
     RocksDB.loadLibrary();
+    // TableFileWriter would find this out only under load, and on every replica at once.
+    if (SymbolLookup.loaderLookup().find("rocksdb_sstfilewriter_delete_range").isEmpty()) {
+      throw new IllegalStateException(
+          "the RocksDB library that was loaded lacks its C interface; run stores on Linux or macOS,"
+              + " with no other librocksdbjni on the library path");
+    }
   }
 }

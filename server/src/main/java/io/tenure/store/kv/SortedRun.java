@@ -91,9 +91,11 @@ final class SortedRun implements FamilyChanges, AutoCloseable {
     }
   }
 
+  /** Deletes a run that was not committed. It may hold the space that the next start needs. */
   @Override
-  public void close() {
+  public void close() throws IOException {
     files.values().forEach(TableFileWriter::close);
+    Folders.delete(folder);
   }
 
   /**

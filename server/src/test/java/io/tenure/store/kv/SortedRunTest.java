@@ -82,6 +82,19 @@ class SortedRunTest {
   }
 
   @Test
+  void aRunFailsBeforeItIsCommitted_itGivesItsSpaceBackAtOnce() throws IOException {
+    try (Database database = open()) {
+      Path obstacle = Files.createDirectories(table.resolve("run-after-1/taken")).getParent();
+
+      assertThatExceptionOfType(DiskException.class)
+          .isThrownBy(() -> database.writeToFiles(commit(2)));
+
+      assertThat(Folders.list(table)).filteredOn(Files::isDirectory).containsExactly(obstacle);
+    }
+    assertOpensAt(1);
+  }
+
+  @Test
   void aRunFollowsAWriteToTheMemtables_theFilesHaveBoth() throws RocksDBException {
     try (Database database = open()) {
       database.write(commit(2));
