@@ -70,4 +70,12 @@ The first snapshot of a busy table waits for its buffer to be written, which may
 ## Under faults
 
 The tables of `torture` are too small for such runs, so we ran seed 41 once on a build whose buffers ended at 128 KiB and went into files. Two thirds of its table files were written that way. It had nine faults, among them two power cuts, a full disk and a failing one.
-No answer was wrong, and no write was lost. But after the second power cut a write waited 13 s, which breaks the promise of 10. Three cold nodes and the clients shared four cores of an overloaded machine, where even an empty cluster took 27 s to be ready. We did not run the usual build beside it, so the cause is not established.
+No answer was wrong, and no write was lost. But after the second power cut a write waited 13 s, which breaks the promise of 10. Three cold nodes and the clients shared four cores of an overloaded machine, where even an empty cluster took 27 s to be ready.
+
+The usual build broke that promise too, with the same seed and as few cores. After two of its three restarts of all nodes, [a node halted](bugs/abandoned-upgrade-halts-an-edge.md). After the third, every group had a leader within 3 s of being let in. But for the next 15 s
+the cold nodes served few calls, with a median wait of 2 to 6 s, and one probe saw no write for 8 s. So a shortage of cores is the likely cause of the 13 s. That run's logs were not kept, so this is not proven.
+
+We also recorded a table's folder at each sync, rename, link and deletion of 1,500 random commits, with checkpoints and snapshots among them. From that record we built the folder as a crash would leave it, with and without its unsynced bytes and names.
+All 1,397 different folders opened at a whole commit, and agreed with a model. Of those, 775 had the folder of a committed run.
+
+One failure is worse for a run than for a flush. If the sync of the manifest fails while RocksDB takes a file in, it deletes the file, although the manifest may name it. The table then opens as damaged, and a replica builds such a table again from its checkpoint and its log.
