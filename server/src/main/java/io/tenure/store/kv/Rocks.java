@@ -162,8 +162,8 @@ public final class Rocks implements AutoCloseable {
   /**
    * A disk that is told to free much at once keeps the logs' syncs waiting meanwhile.
    *
-   * <p>Databases must not share one of these, since it also recovers them from a full disk, and then
-   * deadlocks. See journal/bugs/full-disk-stops-all-flushes.md.
+   * <p>Databases must not share one of these, since it also recovers them from a full disk, and
+   * then deadlocks. See journal/bugs/full-disk-stops-all-flushes.md.
    */
   private static SstFileManager gentleDeletions() {
     long bytesPerSecond = 256 * MIB;
