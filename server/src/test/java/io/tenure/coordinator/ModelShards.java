@@ -112,6 +112,7 @@ final class ModelShards {
     int to = target.getId();
     List<SharesOfShard> lineage = ShareTables.lineageOf(from, tableOf(from), shares);
     assertThat(target.getHome()).isEqualTo(source.getHome());
+    assertThat(target.getFounded()).as("an unfounded shard retires unemptied").isTrue();
     assertThat(ShareTables.mayAccept(to, tableOf(to), lineage)).isTrue();
     List<Part> moved = partsOf(source).stream().filter(it -> shares.get(it.share())).toList();
     moved.forEach(partsOf(source)::remove);
