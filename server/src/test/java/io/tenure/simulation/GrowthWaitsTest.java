@@ -88,6 +88,29 @@ class GrowthWaitsTest {
     assertThat(hasMergedRetiringShards).isTrue();
   }
 
+  @Test
+  void shardsHaveRetired_newNamesAreCreatedEvenIfTheEdgeMakesNoGuess() {
+    foundAndFill();
+    callsPerSecond = 0;
+    List<ScaleProcess> added = addNodes(3);
+    runUntil(() -> cluster.newest().homes().size() == 6);
+    added.forEach(this::drain);
+    runUntil(() -> cluster.newest().groups(Group.Kind.SHARD).size() == 3);
+    world.runFor(2000);
+
+    int names = 40;
+    List<Code> codes = new ArrayList<>();
+    ByteString arguments = ByteString.copyFromUtf8("{\"mark\":1,\"padBytes\":0,\"refuse\":false}");
+    for (int i = 0; i < names; i++) {
+      // This edge is in region a, and never guesses at a name that is wanted elsewhere.
+      var write = new Invocation("tape/new-" + i, "append", arguments, false, "", "b", false);
+      founders.getFirst().lane().call(new Client(), write, result -> codes.add(result.code()));
+    }
+    world.runFor(15_000);
+
+    assertThat(codes).hasSize(names).containsOnly(Code.OK);
+  }
+
   private List<ScaleProcess> addNodes(int count) {
     List<ScaleProcess> added =
         IntStream.range(0, count)

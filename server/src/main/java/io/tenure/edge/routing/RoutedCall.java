@@ -160,8 +160,10 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
       router.homes.confirm(object(), () -> !isFinished(), this::settleOrRefuseRegion);
     } else {
       // Only a host can tell whether the call is sound, and whether it writes.
-      String here = router.context.self().getRegion();
-      sendToCandidate(router.context.layout().shardForNew(object(), here), 0);
+      Layout layout = router.context.layout();
+      int nearHome = layout.shardForNew(object(), router.context.self().getRegion());
+      // That home may have retired, and then has no hosts.
+      sendToCandidate(layout.shardOf(nearHome, object()), 0);
     }
   }
 
