@@ -46,10 +46,14 @@ final class BackedUpObject {
     this.moved = backup.verify();
   }
 
-  /** Visits the rows that are not lasting, in no particular order. It needs a file for them. */
+  /**
+   * Visits the rows that are not lasting, in no particular order. It writes the scratch file, and
+   * may write others beside it.
+   */
   void forEachRow(Path scratch, Visitor visitor)
       throws BackupException, IOException, InterruptedException {
     SortedMap<ByteString, ByteString> prepared = new TreeMap<>(ORDER);
+    var restore = new UnfinishedRestore(scratch);
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(scratch))) {
       forEachStoredRow(
           object,
@@ -58,22 +62,36 @@ final class BackedUpObject {
               row.writeDelimitedTo(out);
             } else if (row.getKey().byteAt(0) == StateKeys.PREPARED) {
               prepared.put(row.getKey(), row.getValue());
+            } else if (row.getKey().startsWith(StateKeys.RESTORE_HEAD)) {
+              restore.add(row);
             }
           });
+    }
+    if (restore.isDecided()) {
+      restore.forEachRow(each -> forEachRowIn(scratch, each), visitor);
+      return;
     }
     Commit last = decidedCommitIn(ByteString.copyFrom(prepared.values()));
     Map<ByteString, Entry> lastWrites = new HashMap<>();
     last.getWritesList().forEach(write -> lastWrites.put(write.getKey(), write));
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(scratch))) {
-      for (Entry row; (row = Entry.parseDelimitedFrom(in)) != null; ) {
-        if (!lastWrites.containsKey(row.getKey()) && !clears(last, row.getKey())) {
-          visitor.visit(row);
-        }
-      }
-    }
+    forEachRowIn(
+        scratch,
+        row -> {
+          if (!lastWrites.containsKey(row.getKey()) && !clears(last, row.getKey())) {
+            visitor.visit(row);
+          }
+        });
     for (Entry write : lastWrites.values()) {
       if (write.hasValue() && !StateKeys.isLasting(write.getKey())) {
         visitor.visit(write);
+      }
+    }
+  }
+
+  private static void forEachRowIn(Path file, Visitor visitor) throws BackupException, IOException {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      for (Entry row; (row = Entry.parseDelimitedFrom(in)) != null; ) {
+        visitor.visit(row);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.tenure.wire;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 
 /** What the command that restores an object and that object's host both know of the pieces. */
 public final class RestorePieces {
@@ -13,6 +14,17 @@ public final class RestorePieces {
   public static final int MOST = 1 << 17;
 
   private RestorePieces() {}
+
+  public static ByteString keyOf(int index) {
+    return StateKeys.RESTORE_HEAD.concat(
+        ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(index).flip()));
+  }
+
+  /** Whether all pieces have arrived, and some have yet to be copied into place. */
+  public static boolean isDecided(RestoreHead head) {
+    return head.getStage() == RestoreHead.Stage.DECIDED
+        || head.getStage() == RestoreHead.Stage.COPYING;
+  }
 
   /** Whether a shard is sure to take the rows. That has to be known before the old state goes. */
   public static boolean isSound(RestoreRequest request) {

@@ -14,6 +14,10 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.PreparedCommit;
+import io.tenure.wire.RestoreHead;
+import io.tenure.wire.RestoreHead.Stage;
+import io.tenure.wire.RestorePiece;
+import io.tenure.wire.RestorePieces;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.TransactionId;
 import java.nio.ByteBuffer;
@@ -26,7 +30,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An object's state in backups that were taken in the middle of a transaction or a move. */
+/** An object's state in backups that were taken in the middle of a transaction, move or restore. */
 class BackedUpObjectTest {
   private static final MessageId ATTEMPT = MessageId.newBuilder().setEpoch(1).setNumber(5).build();
   private static final Lease LEASE = Lease.newBuilder().setEpoch(1).setHasEagerRows(true).build();
@@ -58,6 +62,38 @@ class BackedUpObjectTest {
             Map.of(bytes("b"), bytes("old")));
 
     assertThat(stateIn(source, target)).isEqualTo(Map.of("a", "new"));
+  }
+
+  @Test
+  void aRestoreIsBeingUploaded_theOldStateCounts() throws Exception {
+    assertThat(stateIn(beingRestored(Stage.UPLOADING, 0, Map.of("z", "old"))))
+        .isEqualTo(Map.of("z", "old"));
+  }
+
+  @Test
+  void aRestoreIsDecided_onlyItsPiecesCount() throws Exception {
+    assertThat(stateIn(beingRestored(Stage.DECIDED, 0, Map.of("z", "old"))))
+        .isEqualTo(Map.of("a", "1", "b", "234", "c", "5"));
+  }
+
+  @Test
+  void aRestoreHasCopiedHalfOfAValue_theRemainingPiecesCompleteTheState() throws Exception {
+    assertThat(stateIn(beingRestored(Stage.COPYING, 2, Map.of("a", "1", "b", "2"))))
+        .isEqualTo(Map.of("a", "1", "b", "234", "c", "5"));
+  }
+
+  private static ObjectPiece beingRestored(Stage stage, int copied, Map<String, String> inPlace) {
+    List<String> keys = List.of("a", "b", "b", "b", "c");
+    Map<ByteString, ByteString> rows = new HashMap<>();
+    inPlace.forEach((key, value) -> rows.put(bytes(key), bytes(value)));
+    var head = RestoreHead.newBuilder().setStage(stage).setPieces(keys.size()).setCopied(copied);
+    rows.put(StateKeys.RESTORE_HEAD, head.build().toByteString());
+    for (int index = copied; index < keys.size(); index++) {
+      var part = RestorePiece.newBuilder().setContinuesValue(keys.indexOf(keys.get(index)) < index);
+      part.addRowsBuilder().setKey(bytes(keys.get(index))).setValue(bytes("" + (index + 1)));
+      rows.put(RestorePieces.keyOf(index), part.build().toByteString());
+    }
+    return piece("t/callee", LEASE, rows);
   }
 
   private static ObjectPiece preparedCallee() {

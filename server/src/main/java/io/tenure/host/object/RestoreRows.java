@@ -14,7 +14,6 @@ import io.tenure.wire.RestorePieces;
 import io.tenure.wire.RestoreRequest;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Optional;
 
@@ -44,8 +43,7 @@ record RestoreRows(Turn turn) {
   }
 
   boolean isDecided() {
-    Stage stage = head().getStage();
-    return stage == Stage.DECIDED || stage == Stage.COPYING;
+    return RestorePieces.isDecided(head());
   }
 
   /** Answers with the head, from which the command sees whether its piece was taken. */
@@ -74,7 +72,7 @@ record RestoreRows(Turn turn) {
   }
 
   private void store(RestoreRequest request, RestoreHead.Builder head) {
-    turn.put(keyOfPiece(request.getIndex()), request.getPiece().toByteString());
+    turn.put(RestorePieces.keyOf(request.getIndex()), request.getPiece().toByteString());
     BitSet arrived = BitSet.valueOf(head.getArrived().toByteArray());
     arrived.set(request.getIndex());
     put(
@@ -88,7 +86,7 @@ record RestoreRows(Turn turn) {
     RestoreHead head = head();
     if (head.getStage() == Stage.UPLOADING) {
       BitSet.valueOf(head.getArrived().toByteArray()).stream()
-          .forEach(index -> turn.delete(keyOfPiece(index)));
+          .forEach(index -> turn.delete(RestorePieces.keyOf(index)));
       put(head.toBuilder().clearArrived().setStage(Stage.NONE));
     }
   }
@@ -105,7 +103,7 @@ record RestoreRows(Turn turn) {
     }
     int index = head.getCopied();
     RestorePiece piece =
-        parse(RestorePiece.parser(), turn.get(keyOfPiece(index)))
+        parse(RestorePiece.parser(), turn.get(RestorePieces.keyOf(index)))
             .orElse(RestorePiece.getDefaultInstance());
     if (index == 0) {
       turn.deleteObject();
@@ -114,18 +112,13 @@ record RestoreRows(Turn turn) {
       ByteString begun = piece.getContinuesValue() ? turn.get(row.getKey()) : null;
       turn.put(row.getKey(), begun == null ? row.getValue() : begun.concat(row.getValue()));
     }
-    turn.delete(keyOfPiece(index));
+    turn.delete(RestorePieces.keyOf(index));
     head.setCopied(index + 1);
     put(head.getCopied() < head.getPieces() ? head : head.setStage(Stage.DONE));
   }
 
   private void put(RestoreHead.Builder head) {
     turn.put(StateKeys.RESTORE_HEAD, head.build().toByteString());
-  }
-
-  private static ByteString keyOfPiece(int index) {
-    return StateKeys.RESTORE_HEAD.concat(
-        ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(index).flip()));
   }
 
   /** Storage has checksums, so only a forged row is unreadable. It must not stop the host. */
