@@ -22,6 +22,7 @@
     <module>server</module>
     <module>clients/java</module>
     <module>junit</module>
+    <module>examples/shop</module>
     <module>examples/tracker</module>
     <module>tools</module>
     <module>testing/testkit</module>

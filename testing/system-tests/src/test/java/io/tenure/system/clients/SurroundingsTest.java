@@ -35,17 +35,29 @@ class SurroundingsTest {
 
     Path script = NodeJs.prepare("testing/system-tests/javascript").resolve("nginx.test.js");
 
-    assertThat(run(script)).contains("pass 6");
+    assertThat(run(script, cluster)).contains("pass 6");
   }
 
   @Test
   void theTypeScriptClientIsBundled_itCallsAndSubscribes() throws IOException {
     Path script = NodeJs.prepare("testing/bundlers").resolve("bundlers.test.js");
 
-    assertThat(run(script)).contains("pass 12");
+    assertThat(run(script, cluster)).contains("pass 12");
   }
 
-  private String run(Path script) throws IOException {
+  @Test
+  void nginxIsInFrontOfTheShop_aSignedWebhookNeedsNoToken() throws IOException {
+    NodeJs.requireTool("nginx", "PATH=$PATH:/usr/sbin command -v nginx");
+    Path script = NodeJs.prepare("testing/system-tests/javascript").resolve("shop.test.js");
+    Path jar = Program.repository().resolve("examples/shop/target/shop.jar");
+
+    try (Cluster shop =
+        Clusters.start("shop", "--secure", "--app=" + jar, "--config=webhook-secret=s3cret")) {
+      assertThat(run(script, shop)).contains("pass 1");
+    }
+  }
+
+  private static String run(Path script, Cluster cluster) throws IOException {
     JsonNode security =
         Json.parse(Files.readString(cluster.folder().resolve("cluster.json"))).get("security");
     List<String> command =
