@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
  * Bounds the calls that a host holds, from their arrival until their reply. Its loop and its shards
@@ -60,6 +61,7 @@ final class HostAdmission {
   private final PauseDetector pauses;
   private final LoadShares shares;
   private final FairIntake intake;
+  private final Predicate<Call> holdsObject;
   private final Consumer<Request> starter;
 
   /** For each shard, how long its commits queue, as it counts against the target. */
@@ -74,7 +76,8 @@ final class HostAdmission {
   private long worstDelayNanos;
   private boolean isStopping;
 
-  HostAdmission(HostContext shared, Consumer<Request> starter) {
+  HostAdmission(HostContext shared, Predicate<Call> holdsObject, Consumer<Request> starter) {
+    this.holdsObject = holdsObject;
     this.subscriptions = shared.subscriptions();
     this.context = shared.context();
     this.overload = shared.overload();
@@ -115,8 +118,8 @@ final class HostAdmission {
         Math.min(overload.pressure(queuedNanos), shares.mostPressure(1)));
   }
 
-  void describeQueueTo(ClaimPolicy policy, boolean isStanding) {
-    policy.observeQueue(isStanding, mailboxLength.getAsInt() + limiter.calls(), lagNanos);
+  void describeQueueTo(ClaimPolicy policy) {
+    policy.observeQueue(mailboxLength.getAsInt() + limiter.calls(), lagNanos);
   }
 
   Deadline deadlineOf(Address edge, Call call) {
@@ -157,7 +160,7 @@ final class HostAdmission {
   void schedule(Request request) {
     boolean isLate = mailboxLagNanos > TARGET.toNanos() || !intake.isEmpty();
     if (isLate && !request.call.hasOrder()) {
-      intake.add(request);
+      intake.add(request, holdsObject.test(request.call));
     } else {
       start(request);
     }
