@@ -6,6 +6,7 @@ import io.tenure.store.shard.PieceState;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
+import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.PreparedCommit;
 import io.tenure.wire.StateKeys;
@@ -37,6 +38,7 @@ final class BackedUpObject {
   private final BackupReader backup;
   private final String object;
   private final MovedObjects moved;
+  private long lastEvent;
 
   /** Checks the whole backup. */
   BackedUpObject(BackupReader backup, String object)
@@ -69,9 +71,11 @@ final class BackedUpObject {
     }
     if (restore.isDecided()) {
       restore.forEachRow(each -> forEachRowIn(scratch, each), visitor);
+      lastEvent = Math.max(lastEvent, restore.lastEvent());
       return;
     }
     Commit last = decidedCommitIn(ByteString.copyFrom(prepared.values()));
+    lastEvent += last.getEventsCount();
     Map<ByteString, Entry> lastWrites = new HashMap<>();
     last.getWritesList().forEach(write -> lastWrites.put(write.getKey(), write));
     forEachRowIn(
@@ -86,6 +90,11 @@ final class BackedUpObject {
         visitor.visit(write);
       }
     }
+  }
+
+  /** The number of the object's last event. It is known once the rows have been visited. */
+  long lastEvent() {
+    return lastEvent;
   }
 
   private static void forEachRowIn(Path file, Visitor visitor) throws BackupException, IOException {
@@ -138,6 +147,9 @@ final class BackedUpObject {
 
   private synchronized void visitAll(ObjectPiece piece, Visitor visitor)
       throws BackupException, IOException {
+    if (piece.getObject().equals(object)) {
+      lastEvent = Math.max(lastEvent, Lease.parseFrom(piece.getLease()).getLastEvent());
+    }
     for (Entry row : PieceState.of(piece)) {
       visitor.visit(row);
     }

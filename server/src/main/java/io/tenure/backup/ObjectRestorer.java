@@ -42,7 +42,7 @@ record ObjectRestorer(
       } else if (pieces > RestorePieces.MOST) {
         throw new BackupException("the object is too large to be restored by itself");
       }
-      upload(files, pieces);
+      upload(files, pieces, object.lastEvent());
     }
     progress.accept("Restored %s as of %s.".formatted(target.object(), backup.manifest.takenAt()));
   }
@@ -75,13 +75,14 @@ record ObjectRestorer(
         .replaceAll("\\p{Cc}", "?");
   }
 
-  private void upload(PieceFiles files, int pieces)
+  private void upload(PieceFiles files, int pieces, long lastEvent)
       throws BackupException, IOException, InterruptedException {
     RestoreRequest restore =
         RestoreRequest.newBuilder()
             .setNumber(ask(RestoreRequest.getDefaultInstance()).getNumber() + 1)
             .setId(ThreadLocalRandom.current().nextLong())
             .setPieces(pieces)
+            .setLastEvent(lastEvent)
             .build();
     var _ =
         Parallel.map(

@@ -45,7 +45,11 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     boolean hasBegun = !begun.getBackup().isEmpty();
     Restore wanted = hasBegun ? begun : RestorePlan.propose(manifest, awaitShards(), renaming);
     RestorePlan.requireSame(wanted, manifest, renaming);
-    if (begun.getIsComplete()) {
+    if (begun.getIsComplete() && holds && !begun.getHoldsWork()) {
+      throw new BackupException(
+          "this cluster took this backup earlier, and its alarms, messages and effects run already."
+              + " To hold them, start a new cluster with --await-restore");
+    } else if (begun.getIsComplete()) {
       progress.accept(
           "Nothing was changed: this cluster took this backup earlier, and has kept what was written"
               + " since. To go back to the backup, start a new cluster with --await-restore.");

@@ -47,6 +47,10 @@ final class UnfinishedRestore {
     return RestorePieces.isDecided(head);
   }
 
+  long lastEvent() {
+    return head.getLastEvent();
+  }
+
   /** Visits the rows that the object has once this restore is done. */
   void forEachRow(Rows inPlace, Visitor visitor) throws BackupException, IOException {
     // The old state is deleted together with the copying of the first piece.

@@ -13,6 +13,9 @@ public final class RestorePieces {
   /** That is 64 GiB, or half a billion rows. */
   public static final int MOST = 1 << 17;
 
+  /** No object gets this far, and the numbers that follow cannot overflow. */
+  private static final long EVENT_NUMBER_LIMIT = 1L << 52;
+
   private RestorePieces() {}
 
   public static ByteString keyOf(int index) {
@@ -31,6 +34,7 @@ public final class RestorePieces {
     return request.getIndex() >= 0
         && request.getIndex() < request.getPieces()
         && request.getPieces() <= MOST
+        && Long.compareUnsigned(request.getLastEvent(), EVENT_NUMBER_LIMIT) < 0
         && request.getPiece().getRowsCount() <= ROWS
         && request.getPiece().getRowsList().stream()
             .allMatch(row -> isSound(row, request.getPiece()));

@@ -198,13 +198,14 @@ public final class LiveObject {
   void committed(Commit commit, long batch, StagedWrites staged) {
     assert batch >= lastBatch : "an object's commits travel in the order of their batches";
     sequence = commit.getSequence();
-    lastDeletedEvent = commit.getDeletesObject() ? lastEvent : lastDeletedEvent;
+    if (commit.getDeletesObject()) {
+      lastEvent = Math.max(lastEvent, commit.getSkipsEventsThrough());
+      lastDeletedEvent = lastEvent;
+      discardInstance();
+    }
     lastEvent += commit.getEventsCount();
     lastBatch = batch;
     isKnownToBeListed = !commit.getDeletesObject() && (isKnownToBeListed || plainlyCreates(commit));
-    if (commit.getDeletesObject()) {
-      discardInstance();
-    }
     StateCache prepared = staged == null ? null : staged.cacheAfter(commit, batch);
     if (prepared != null) {
       cache = prepared;

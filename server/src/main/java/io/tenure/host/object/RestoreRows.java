@@ -59,6 +59,7 @@ record RestoreRows(Turn turn) {
               .setNumber(request.getNumber())
               .setId(request.getId())
               .setPieces(request.getPieces())
+              .setLastEvent(request.getLastEvent())
               .setStage(Stage.UPLOADING));
     }
     RestoreHead head = head();
@@ -106,7 +107,8 @@ record RestoreRows(Turn turn) {
         parse(RestorePiece.parser(), turn.get(RestorePieces.keyOf(index)))
             .orElse(RestorePiece.getDefaultInstance());
     if (index == 0) {
-      turn.deleteObject();
+      // The backup is ahead of this cluster if that has been restored from an older one.
+      turn.deleteObjectAndSkipEventsThrough(head.getLastEvent() + 1);
     }
     for (Entry row : piece.getRowsList()) {
       ByteString begun = piece.getContinuesValue() ? turn.get(row.getKey()) : null;

@@ -87,6 +87,7 @@ public final class Turn implements TurnState {
   private Cancellations cancellations;
 
   private boolean deletesObject;
+  private long skipsEventsThrough;
 
   /** Null unless the turn changes the strikes in the lease. */
   private Strikes strikes;
@@ -407,6 +408,12 @@ public final class Turn implements TurnState {
     deletesObject = true;
   }
 
+  /** Also uses up the event numbers up to this one. Such a turn must emit nothing. */
+  void deleteObjectAndSkipEventsThrough(long number) {
+    deleteObject();
+    skipsEventsThrough = number;
+  }
+
   private void write(Entry write) {
     writes.put(write.getKey().toByteArray(), write);
     if (staged != null) {
@@ -516,6 +523,7 @@ public final class Turn implements TurnState {
     events.forEach(commit::addEvents);
     if (deletesObject || !clears.isEmpty()) {
       commit.setDeletesObject(deletesObject).addAllClears(clears);
+      commit.setSkipsEventsThrough(skipsEventsThrough);
     }
     if (strikes != null) {
       commit.setStrikes(strikes);

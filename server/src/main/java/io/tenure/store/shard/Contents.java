@@ -32,6 +32,7 @@ final class Contents {
   /** Notes on the lease what it has to know of the object's state and events. */
   void write(String object, LoggedCommit commit, Lease.Builder lease) {
     if (commit.deletesObject()) {
+      lease.setLastEvent(Math.max(lease.getLastEvent(), commit.rest().getSkipsEventsThrough()));
       delete(object, lease);
     }
     for (KeyRange keys : commit.rest().getClearsList()) {

@@ -43,6 +43,7 @@ class RepairTest {
   private final String backup = work.resolve("backup").toString();
   @AutoClose private Cluster cluster = Clusters.start("repair", "--secure", "--app=" + app);
   private int commands;
+  private long lastEventOfTheOriginal;
 
   RepairTest() throws IOException {}
 
@@ -144,6 +145,11 @@ class RepairTest {
     }
     assertThat(summary()).startsWith("7 cents, 20000 issues");
     assertThat(tenure(1, "restore", backup, "--object=customer/typo")).contains("has no state");
+    for (int i = 0; i < 5; i++) {
+      write("pay", "{\"cents\": 1}");
+    }
+    lastEventOfTheOriginal = lastEvent();
+    tenure(0, "backup", backup + "-later");
   }
 
   @Test
@@ -163,6 +169,7 @@ class RepairTest {
     Patience.await("the held work").until(() -> diary().size() == 4);
     assertThat(diary()).containsExactlyInAnyOrder("joined", "alarm", "message", "effect");
     assertThat(tenure(0, "logs", OBJECT)).contains("Charge: charging");
+    assertThat(tenure(1, "restore", backup, "--hold")).contains("run already");
   }
 
   @Test
@@ -179,6 +186,27 @@ class RepairTest {
 
     tenure(0, "restore", place, "--object", OBJECT, "--due-alarms=ring");
     Patience.await("the alarm").until(() -> diary().equals(List.of("joined", "alarm")));
+  }
+
+  @Test
+  @Order(8)
+  void backupIsAheadOfTheCluster_noneOfItsEventNumbersIsUsedAgain() {
+    assertThat(lastEvent()).isLessThan(lastEventOfTheOriginal);
+
+    try (Socket open = edge().open(ann)) {
+      assertThat(open.nextInFeed().get("t").asString()).isEqualTo("hello");
+      tenure(0, "restore", backup + "-later", "--object", OBJECT);
+      write("pay", "{\"cents\": 1}");
+
+      assertThat(open.nextInFeed().get("t").asString()).isEqualTo("reset");
+      assertThat(open.nextInFeed().get("seq").asLong()).isEqualTo(lastEventOfTheOriginal + 2);
+    }
+  }
+
+  private long lastEvent() {
+    try (Socket socket = edge().open(ann)) {
+      return socket.nextInFeed().get("seq").asLong();
+    }
   }
 
   private Client edge() {
