@@ -6,6 +6,7 @@ import io.tenure.store.shard.PieceState;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.KeyRange;
+import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.PreparedCommit;
 import io.tenure.wire.StateKeys;
@@ -37,6 +38,7 @@ final class BackedUpObject {
   private final BackupReader backup;
   private final String object;
   private final MovedObjects moved;
+  private long lastEvent;
 
   /** Checks the whole backup. */
   BackedUpObject(BackupReader backup, String object)
@@ -46,10 +48,14 @@ final class BackedUpObject {
     this.moved = backup.verify();
   }
 
-  /** Visits the rows that are not lasting, in no particular order. It needs a file for them. */
+  /**
+   * Visits the rows that are not lasting, in no particular order. It writes the scratch file, and
+   * may write others beside it.
+   */
   void forEachRow(Path scratch, Visitor visitor)
       throws BackupException, IOException, InterruptedException {
     SortedMap<ByteString, ByteString> prepared = new TreeMap<>(ORDER);
+    var restore = new UnfinishedRestore(scratch);
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(scratch))) {
       forEachStoredRow(
           object,
@@ -58,22 +64,43 @@ final class BackedUpObject {
               row.writeDelimitedTo(out);
             } else if (row.getKey().byteAt(0) == StateKeys.PREPARED) {
               prepared.put(row.getKey(), row.getValue());
+            } else if (row.getKey().startsWith(StateKeys.RESTORE_HEAD)) {
+              restore.add(row);
             }
           });
     }
+    if (restore.isDecided()) {
+      restore.forEachRow(each -> forEachRowIn(scratch, each), visitor);
+      lastEvent = Math.max(lastEvent, restore.lastEvent());
+      return;
+    }
     Commit last = decidedCommitIn(ByteString.copyFrom(prepared.values()));
+    lastEvent += last.getEventsCount();
     Map<ByteString, Entry> lastWrites = new HashMap<>();
     last.getWritesList().forEach(write -> lastWrites.put(write.getKey(), write));
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(scratch))) {
-      for (Entry row; (row = Entry.parseDelimitedFrom(in)) != null; ) {
-        if (!lastWrites.containsKey(row.getKey()) && !clears(last, row.getKey())) {
-          visitor.visit(row);
-        }
-      }
-    }
+    forEachRowIn(
+        scratch,
+        row -> {
+          if (!lastWrites.containsKey(row.getKey()) && !clears(last, row.getKey())) {
+            visitor.visit(row);
+          }
+        });
     for (Entry write : lastWrites.values()) {
       if (write.hasValue() && !StateKeys.isLasting(write.getKey())) {
         visitor.visit(write);
+      }
+    }
+  }
+
+  /** The number of the object's last event. It is known once the rows have been visited. */
+  long lastEvent() {
+    return lastEvent;
+  }
+
+  private static void forEachRowIn(Path file, Visitor visitor) throws BackupException, IOException {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      for (Entry row; (row = Entry.parseDelimitedFrom(in)) != null; ) {
+        visitor.visit(row);
       }
     }
   }
@@ -120,6 +147,9 @@ final class BackedUpObject {
 
   private synchronized void visitAll(ObjectPiece piece, Visitor visitor)
       throws BackupException, IOException {
+    if (piece.getObject().equals(object)) {
+      lastEvent = Math.max(lastEvent, Lease.parseFrom(piece.getLease()).getLastEvent());
+    }
     for (Entry row : PieceState.of(piece)) {
       visitor.visit(row);
     }
