@@ -23,13 +23,13 @@ final class StateRoute {
 
   static CompletableFuture<EncodedResponse> serve(
       String object, Map<String, String> query, NodeControls node) throws Refusal {
-    ClusterControls cluster = clusterOf(node);
     String from = query.getOrDefault("from", "");
     if (from.length() % 2 != 0 || from.startsWith("ff") || !from.matches("[0-9a-f]*")) {
       throw Refusal.badRequest("'from' is the 'next' of the page before");
     }
     StateSelection wanted = selectionIn(query).from(ByteString.fromHex(from));
-    return responseTo(cluster.state(object, wanted, Inputs.limit(query)));
+    int limit = Inputs.limit(query);
+    return responseTo(clusterOf(node).state(object, wanted, limit));
   }
 
   private static StateSelection selectionIn(Map<String, String> query) throws Refusal {
@@ -51,10 +51,10 @@ final class StateRoute {
 
   static CompletableFuture<EncodedResponse> serveLog(
       String object, Map<String, String> query, NodeControls node) throws Refusal {
-    ClusterControls cluster = clusterOf(node);
     try {
-      byte[] after = Base64.getUrlDecoder().decode(query.getOrDefault("after", ""));
-      return responseTo(cluster.log(object, LogPosition.parseFrom(after)));
+      var after =
+          LogPosition.parseFrom(Base64.getUrlDecoder().decode(query.getOrDefault("after", "")));
+      return responseTo(clusterOf(node).log(object, after));
     } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
       throw Refusal.badRequest("'after' is the 'next' of the page before");
     }

@@ -387,7 +387,7 @@ public final class RestartGate {
     String waiting =
         "Not going on, because %s has entries up to index %d that no voter has, and cannot pass them"
                 .formatted(copy.holder().node(), copy.log().index())
-            + " on. To keep them, copy its folder of this group to a voter: see docs/operating.md.";
+            + " on. To keep them, copy its folder of this group to a voter: see docs/failures.md.";
     return copy.isSilentAt(probesThisRound)
         ? waiting + " That node is silent now. To lose them, run ./tenure vouch again."
         : waiting + " To lose them, stop that node, and vouch again once this asks for it.";

@@ -25,7 +25,6 @@ final class TurnBudget {
 
   private static final Duration UPKEEP_LIMIT = Duration.ofHours(1);
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long STOPPING_CPU_NANOS = Duration.ofMillis(5).toNanos();
 
   /**
    * Priority goes by the CPU that a kind's slow turns have used together, not by the clock. A turn
@@ -54,7 +53,7 @@ final class TurnBudget {
   private boolean fresh = true;
   private int niceness;
   private String stopReason;
-  private long cpuAtStopNanos;
+  private long cpuAtLastTickNanos;
   private long stoppingNanos;
 
   TurnBudget(TurnExecution turn, Duration limit, Watchdog.Watched watched) {
@@ -91,12 +90,13 @@ final class TurnBudget {
     if (stopReason == null) {
       stopReason = closing ? "the host is closing" : overdraft();
       appetite.toldToStop();
-      cpuAtStopNanos = cpuNanos();
     } else {
-      // One that gets no core cannot notice that it is told to stop. But it may be in native I/O.
-      boolean starved = !isWaiting() && cpuNanos() - cpuAtStopNanos < STOPPING_CPU_NANOS;
-      stoppingNanos += starved ? elapsedNanos / 4 : elapsedNanos;
+      // Leaving a deep stack takes CPU, of which a busy machine gives this thread little. So the
+      // grace passes as it computes. It never stands still, since the thread may be in native I/O.
+      long usedNanos = Math.clamp(cpuNanos() - cpuAtLastTickNanos, elapsedNanos / 4, elapsedNanos);
+      stoppingNanos += isWaiting() ? elapsedNanos : usedNanos;
     }
+    cpuAtLastTickNanos = cpuNanos();
     if (stopReason != null) {
       turn.stop(stopReason, !closing && isToBlame(), appetite.threatensHeap());
     }
