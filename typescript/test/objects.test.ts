@@ -46,6 +46,8 @@ describe("state", () => {
     ["function", "its 'run' is a function"],
     ["symbol", "a symbol for a key"],
     ["ring", "contains itself"],
+    ["match", "holes or named members"],
+    ["holes", "holes or named members"],
   ] as const)("%s cannot be stored", async ([kind, why]) => {
     await expect(shelf.call("store", { kind })).rejects.toThrow(why);
   });
@@ -122,6 +124,7 @@ describe("arguments", () => {
       shapes: [{ kind: "dot" as const, at: [1, 2] as [number, number] }],
       tree: { children: [{ children: [] }] },
       nullable: null,
+      byId: { 7: "x", [-1.5]: "y" },
       any: { digits: 2n ** 64n, text: "12345678901234567890" },
     };
 
@@ -140,6 +143,7 @@ describe("arguments", () => {
     [{ shapes: [{ kind: "dot", at: [1] }] }, "argument 'shapes[0].at' needs 2 elements"],
     [{ tree: { children: [{ children: 1 }] } }, "'tree.children[0].children' must be an array"],
     [{ nullable: 1 }, "argument 'nullable' must be null or a string"],
+    [{ byId: { seven: "x" } }, "is not a number, as every key here must be"],
     [{ colour: "red" }, "argument 'colour' is unknown"],
     [{ toString: 1 }, "argument 'toString' is unknown"],
   ] as const)("%o is refused", async ([args, why]) => {

@@ -126,12 +126,15 @@ export class TypeSchemas {
     members.sort(
       (a, b) => Number(b.schema.enum?.length === 1) - Number(a.schema.enum?.length === 1),
     );
-    const others = this.checker.getIndexInfosOfType(type)[0]?.type;
+    const [index, ...further] = this.checker.getIndexInfosOfType(type);
+    const others = index?.type;
+    const hasNumberKeys = further.length === 0 && index?.keyType === this.checker.getNumberType();
     return {
       type: "object",
       properties: Object.fromEntries(members.map(({ name, schema }) => [name, schema])),
       required: members.filter((member) => member.isRequired).map((member) => member.name),
       additionalProperties: others !== undefined && this.of(others),
+      ...(hasNumberKeys && { propertyNames: { pattern: "^-?\\d+(\\.\\d+)?(e[+-]\\d+)?$" } }),
     };
   }
 

@@ -74,6 +74,15 @@ function writeArray(array: unknown[], extension: Extension, depth: number): stri
   for (let index = 0; index < array.length; index++) {
     text += (index === 0 ? "" : ",") + writePart(array[index], index, extension, depth);
   }
+  // Indexes come first among the keys.
+  const keys = Object.keys(array);
+  if (
+    keys.length !== array.length ||
+    (keys.length > 0 && keys.at(-1) !== String(keys.length - 1))
+  ) {
+    throw new Unfit("an array with holes or named members; use Array.from() of it");
+  }
+  refuseSymbolKeys(array);
   return `[${text}]`;
 }
 

@@ -14,6 +14,7 @@ export interface Schema {
   properties?: Record<string, Schema>;
   required?: string[];
   additionalProperties?: Schema | false;
+  propertyNames?: { pattern: string };
 }
 
 export const REFERENCE_PREFIX = "#/components/schemas/";
@@ -140,6 +141,8 @@ export class Schemas {
     for (const name of Object.keys(value)) {
       if (Object.hasOwn(properties, name)) {
         continue;
+      } else if (schema.propertyNames && !name.match(schema.propertyNames.pattern)) {
+        throw at(name, new Misfit("is not a number, as every key here must be"));
       } else if (additionalProperties) {
         result[name] = this.#readPart(additionalProperties, value[name], name, unknown, depth);
       } else if (unknown === "dropIfNull" && value[name] === null) {

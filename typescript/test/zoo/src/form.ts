@@ -24,6 +24,7 @@ export class Form extends DurableObject {
     tree?: Tree;
     nullable?: string | null;
     any?: Json;
+    byId?: Record<number, string>;
   }) {
     return args;
   }

@@ -27,6 +27,8 @@ const SAMPLES: Record<string, () => unknown> = {
   function: () => ({ run() {} }),
   symbol: () => ({ [Symbol("key")]: 1 }),
   ring,
+  match: () => /a/.exec("a"),
+  holes: () => new Array(2),
 };
 
 /** Cells, maps and logs. */
