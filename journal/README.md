@@ -31,6 +31,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [What 0.3.0 does for the main job](cost-of-0.3.0.md)
 - [CPU for a request at moderate load](cpu-per-request.md)
 - [Dead letters](dead-letters.md)
+- [Declining later, and the seconds of a region's loss](declining-later.md)
 - [Decoding commits](decoding-commits.md)
 - [Deleting and listing objects, and counting a map](deleting-and-listing.md)
 - [Rehearsing the runbook](deployment.md)

@@ -47,7 +47,7 @@ On a slower machine, where ZGC gave 849, G1 gave 215 and Serial 164; Shenandoah 
 It costs an idle node 500 MiB, and a start on one core 0.4 to 0.9 s of about 7. `dev` on six cores started in 5.6 and 6.2 s with it, and 5.9 and 6.0 without; with fewer than two cores a node it leaves it out.
 
 **The JVM's own flags do better.** With the reserve, the first collection comes only when all of it is used, and one second has waits of 400 to 700 ms. Beginning earlier only moved that second to when the heap
-next grew, and further collections at the start changed nothing. But a JVM refuses an `-Xms` above its `-Xmx`, so no one figure suits every machine. The reserve is the default, and [the flags](../docs/operating.md#memory) are for whoever knows the machine.
+next grew, and further collections at the start changed nothing. But a JVM refuses an `-Xms` above its `-Xmx`, so no one figure suits every machine. The reserve is the default, and [the flags](../docs/tuning.md#memory) are for whoever knows the machine.
 
 ## What we left out
 

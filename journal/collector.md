@@ -58,7 +58,7 @@ on one core paused as long as Serial did. Overloaded on one core, ZGC kept up: n
 | 8 GiB, touched in advance | 0.95 | 28,000 | 8.4 | 9.5 s |
 | **Sized as it goes** | 1.01 | 34,000 | 2.2 | 4.0 s |
 
-Touching in advance is the cheapest to run, and [an operator can ask for it](../docs/operating.md#memory). As a default it would
+Touching in advance is the cheapest to run, and [an operator can ask for it](../docs/tuning.md#memory). As a default it would
 make a `dev` that nobody calls take 24 GiB. A fixed smaller size is wrong for either an idle node or a busy one: a request of `peak`
 allocates about 30 kB over all its nodes, and no one place more than 4% of that.
 

@@ -22,7 +22,24 @@ A light load was timed on a quieter machine: `counters` at 3,000 writes a second
 So waiting for no timer saves about 3 ms, and nearly doubles the CPU of a light load. It stops once half of the cores are busy.
 
 Local changes have now been tried along the whole path: [the edge](the-edges-path.md), [the commit's decoding](decoding-commits.md) and [replication](the-tail-at-peak.md). None gained more than a few percent.
-A [failover at peak](whose-time.md) did not get faster either, probably because it is limited by the cost of the backlog's calls, and not by claims. What has not been tried is one loop for each core that owns its sockets, objects and batches.
+A [failover at peak](whose-time.md) did not get faster either, probably because it is limited by the cost of the backlog's calls, and not by claims.
+
+## After the shorter paths
+
+`peak` in full for 40 s, on the quiet machine, with the two commits in turn. fe17ccb1 has the edge's direct sockets, the host's packed cache, sorted runs and parcels.
+
+| | 0af4bc01 | fe17ccb1 | Target |
+|---|---|---|---|
+| CPU for a request, µs | 170.7; 170.4; 171.9 | 157.1; 156.6; 154.0 | 0.7 of the first: missed |
+| Warm write above the floor, p50, ms | 18.6; 17.7; 17.2 | 8.2; 7.7; 13.1 | |
+| The same, p99 | 283; 50; 142 | 24.1; 19.3; 34.6 | 12: missed |
+| The same, worst ten seconds | 414; 59; 217 | 27.9; 23.3; 41.2 | |
+| Delivery, p99 | 220; 51; 152 | 24.5; 19.9; 36.1 | |
+| Read, p99 | 238; 92; 142 | 81; 80; 87 | |
+| Core-seconds that the hypervisor took | 94; 89; 76 | 23; 14; 148 | |
+
+Every request succeeded. The old commit lost more time to the hypervisor in two of the three pairs, so its tails overstate the gain.
+One loop for each core, which owns its sockets, objects and batches, was built too (90f15b1c). It saved 2 to 3% of the CPU and added 1.2 ms to the median, so it was taken out.
 
 ## A short soak
 

@@ -55,7 +55,7 @@ Applying also edits a counter's state in its encoded form (`SmallState`), and re
 | Serial with a young generation of 16 MiB, which fits the cache | 194, of which 23 in pauses. Garbage in cold memory is not the main cost |
 | ZGC held to 256 MiB | 270: it collects all the time |
 | Warming up for 100 s, or compiling ten times sooner | 178 and 180. Only the compiler's own time falls, so an AOT cache could save no more than that, about 7 µs |
-| ZGC with huge pages, after `shmem_enabled` was set to `advise` | 184 beside 198 and 187. It needs a setting of the kernel, so it is [advice](../docs/operating.md#memory) and not a default |
+| ZGC with huge pages, after `shmem_enabled` was set to `advise` | 184 beside 198 and 187. It needs a setting of the kernel, so it is [advice](../docs/tuning.md#memory) and not a default |
 | Huge pages without that setting, by `MADV_COLLAPSE` on a running cluster | The code cache: nothing. The heap: 168 instead of 185 in the same run. But collapsing 4.9 GiB took 20 s, or 8 ms a page, and the heap keeps growing. We did not build it |
 | An edge's event loops share a thread, WebSockets and all (`25f1bd8`) | On `peak` the edges took 115 and 121 µs with it, and 120 and 122 without. See below |
 | A queue of answers, whose connections are prefetched (`cd8a667`) | The edges took 47.3 and 42.6 with it, and 43.8 and 45.5 without |

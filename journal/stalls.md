@@ -65,7 +65,7 @@ The surge gave 6.6 and 6.8 ms, with 1.28 and 1.31 cores.
 - **Gradual growth** is what we kept. The heap grows at once to hold two seconds of garbage, and then by an eighth of what is allocated. It is the simplest, removes nearly all of these stalls, and left the nodes with 4.0 and 5.5 GiB after a
   rush instead of 7.2 to 8.1. It did not help in the surge, and may cost a few milliseconds there, since the collector runs more often for the first minute.
 
-We did not make a touched heap the default. It needs a size that suits the machine, and several nodes on one machine would each take it. [An operator can ask for it](../docs/operating.md#memory).
+We did not make a touched heap the default. It needs a size that suits the machine, and several nodes on one machine would each take it. [An operator can ask for it](../docs/tuning.md#memory).
 
 ## Left
 

@@ -63,7 +63,7 @@ That was not enough on separate machines, where a standby is 200 to 260 ms from 
 when it first inherits, and Raft's window starts at 512 KiB. A tenancy that follows a lost one gets no such start, since on a slow link the burst might be what ended the last.
 
 The next limit was TCP's own. Batches still took three or four round trips during the burst, on connections that had carried little before. With larger initial socket buffers and no slow start after idling,
-which we changed together, they took at most about two. A program cannot ask for that without turning the kernel's tuning off, so it is [advice for operators](../docs/operating.md#connections).
+which we changed together, they took at most about two. A program cannot ask for that without turning the kernel's tuning off, so it is [advice for operators](../docs/tuning.md#connections).
 
 ### Early answers were thrown away
 

@@ -27,7 +27,7 @@ check(async () => {
   await sleep(35000);
   say(`the map has ${(await groupsAt(a)).find(group => group.id === shard).replicas}`);
 
-  // The operator follows docs/operating.md, "Two voters".
+  // The operator follows docs/failures.md, "Two voters".
   for (let round = 0; round < 5; round++) {
     if (round === 2) {
       say('b1 starts with an empty disk');

@@ -1,4 +1,4 @@
-// An operator gives a voter the learner's folder, starts both stores, and then follows docs/operating.md: waits until no replica says "Not going on", and vouches where status asks.
+// An operator gives a voter the learner's folder, starts both stores, and then follows docs/failures.md: waits until no replica says "Not going on", and vouches where status asks.
 // Should: the partition goes on with every name. An earlier text lacked the wait, and a word while the stores booted gave the copy up. With --too-early the operator does that.
 const { check, defect, say, sleep, together, until, Cluster, STORES_APART, write, read, must, show, request } = require('./lib');
 const fs = require('fs');

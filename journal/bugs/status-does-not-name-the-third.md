@@ -13,7 +13,7 @@ The gate named the holder of its floor only if that replica was silent.
 
 ## Fix
 
-Unless a voter that is let in has the floor, the gate names the replicas that have it, and says what to try there. [The operator's guide](../../docs/operating.md#when-something-dies) has the same advice.
+Unless a voter that is let in has the floor, the gate names the replicas that have it, and says what to try there. [The operator's guide](../../docs/failures.md#when-something-dies) has the same advice.
 
 The gate still waits for a third that runs d105f5d5, until that has been upgraded. Its log may have the only copy of some writes.
 

@@ -20,7 +20,7 @@ An operator's word now waits while such a replica has answered with a higher log
 - The replica knows of a commit beyond the floor.
 - Some quorum has only voters that are silent or emptied, so no disk can say what it committed.
 
-`status` names the replica. The operator [copies its folder to a voter](../../docs/operating.md#when-something-dies), and the group goes on from it as from any restored disk.
+`status` names the replica. The operator [copies its folder to a voter](../../docs/failures.md#when-something-dies), and the group goes on from it as from any restored disk.
 Or the operator stops its node and vouches again. That further word counts only once the gate has named the replica, and the replica has been silent for about 5 s.
 So a pause or a restart of that node gives nothing up, and nor does a script that repeats `vouch` while the node runs.
 
