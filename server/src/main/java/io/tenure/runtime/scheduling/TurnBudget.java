@@ -25,6 +25,7 @@ final class TurnBudget {
 
   private static final Duration UPKEEP_LIMIT = Duration.ofHours(1);
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FEW_FRAMES = 10;
 
   /**
    * Priority goes by the CPU that a kind's slow turns have used together, not by the clock. A turn
@@ -54,6 +55,7 @@ final class TurnBudget {
   private int niceness;
   private String stopReason;
   private long cpuAtLastTickNanos;
+  private long progressAtLastTick;
   private long stoppingNanos;
 
   TurnBudget(TurnExecution turn, Duration limit, Watchdog.Watched watched) {
@@ -91,12 +93,10 @@ final class TurnBudget {
       stopReason = closing ? "the host is closing" : overdraft();
       appetite.toldToStop();
     } else {
-      // Leaving a deep stack takes CPU, of which a busy machine gives this thread little. So the
-      // grace passes as it computes. It never stands still, since the thread may be in native I/O.
-      long usedNanos = Math.clamp(cpuNanos() - cpuAtLastTickNanos, elapsedNanos / 4, elapsedNanos);
-      stoppingNanos += isWaiting() ? elapsedNanos : usedNanos;
+      stoppingNanos += graceUsedNanos(elapsedNanos);
     }
     cpuAtLastTickNanos = cpuNanos();
+    progressAtLastTick = turn.thread().unwindingProgress();
     if (stopReason != null) {
       turn.stop(stopReason, !closing && isToBlame(), appetite.threatensHeap());
     }
@@ -105,6 +105,19 @@ final class TurnBudget {
     }
     giveUp();
     return false;
+  }
+
+  /**
+   * Leaving a full stack can take over a second of CPU, so the grace passes slowly meanwhile. It
+   * does so too without a core. It never stands still, since the thread may be in native I/O.
+   */
+  private long graceUsedNanos(long elapsedNanos) {
+    if (turn.thread().unwindingProgress() > progressAtLastTick + FEW_FRAMES) {
+      return elapsedNanos / 10;
+    }
+    return isWaiting()
+        ? elapsedNanos
+        : Math.clamp(cpuNanos() - cpuAtLastTickNanos, elapsedNanos / 4, elapsedNanos);
   }
 
   /** Freezes, or want of a core, can add up to the time limit, and say nothing about the object. */

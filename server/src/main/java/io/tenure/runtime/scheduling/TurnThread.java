@@ -1,6 +1,5 @@
 package io.tenure.runtime.scheduling;
 
-import com.alipay.sofa.jraft.core.State;
 import com.sun.management.ThreadMXBean;
 import io.tenure.loop.Niceness;
 import io.tenure.runtime.TurnState;
@@ -11,11 +10,14 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A thread that runs the user's code: the loop's, or one to the side of it. */
 public final class TurnThread extends Thread {
   /** Leaves room to read the most deeply nested value that can be stored, from deep in a turn. */
   private static final long STACK_BYTES = 4 << 20;
+
+  private static final long MOST_FRAMES = STACK_BYTES / 16;
 
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -37,6 +39,7 @@ public final class TurnThread extends Thread {
   private volatile boolean isAwaitingHost;
   private boolean lostLoop;
   private Stopped stop;
+  private final AtomicLong stopsThrown = new AtomicLong();
 
   /** Null unless the turn's code runs in another process. */
   private volatile Deputy deputy;
@@ -98,8 +101,14 @@ public final class TurnThread extends Thread {
       if (stop == null) {
         stop = new Stopped();
       }
+      stopsThrown.incrementAndGet();
       throw stop;
     }
+  }
+
+  /** Rises while the thread leaves its stack, but no further than a full stack would explain. */
+  long unwindingProgress() {
+    return Math.min(stopsThrown.get(), MOST_FRAMES);
   }
 
   /** Asks, and waits for the answer. An interrupt ends the wait only if the turn is to stop. */
