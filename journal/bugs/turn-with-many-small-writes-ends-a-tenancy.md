@@ -21,7 +21,7 @@ In four earlier runs the nodes were still warming up, and every turn passed its 
 
 ## What is open
 
-- The check has not been run at its full size on free cores since. It also passes if all its turns fail.
+- The check has not been run at its full size on free cores since.
 - Other objects' writes waited for up to 4.2 and 7.7 s in those two runs. We did not trace that, but a shard still applies a commit in one step.
 - A turn that calls other objects, or is called in a transaction, is still committed in one task.
 

@@ -11,4 +11,9 @@ public final class Importer extends DurableObject {
     }
     return imports.update(it -> it + 1);
   }
+
+  @ReadOnly
+  public long size() {
+    return ids.size();
+  }
 }
