@@ -1,6 +1,7 @@
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Rejected } from "tenure-objects";
 import { setUpTenure } from "tenure-objects/testing";
 import { describe, expect, onTestFinished, test } from "vitest";
@@ -21,15 +22,23 @@ const tenure = setUpTenure({ folder: "test/zoo", config: { colour: "red" } });
 describe("state", () => {
   const shelf = tenure.object(Shelf, "one");
 
-  test.for(["undefined", "NaN", "bigint", "Map", "Date", "bytes", "marks", "null"])(
-    "%s is stored whole",
-    async (kind) => {
-      await shelf.call("store", { kind });
-      await shelf.crashOwner();
+  test.for([
+    "undefined",
+    "NaN",
+    "bigint",
+    "Map",
+    "Date",
+    "bytes",
+    "marks",
+    "null",
+    "dictionary",
+    "emptyDictionary",
+  ])("%s is stored whole", async (kind) => {
+    await shelf.call("store", { kind });
+    await shelf.crashOwner();
 
-      expect(await shelf.call("isWhole", { kind })).toBe(true);
-    },
-  );
+    expect(await shelf.call("isWhole", { kind })).toBe(true);
+  });
 
   test.for([
     ["instance", "its 'at[0]' is of the class Point"],
@@ -37,6 +46,8 @@ describe("state", () => {
     ["function", "its 'run' is a function"],
     ["symbol", "a symbol for a key"],
     ["ring", "contains itself"],
+    ["match", "holes or named members"],
+    ["holes", "holes or named members"],
   ] as const)("%s cannot be stored", async ([kind, why]) => {
     await expect(shelf.call("store", { kind })).rejects.toThrow(why);
   });
@@ -113,6 +124,7 @@ describe("arguments", () => {
       shapes: [{ kind: "dot" as const, at: [1, 2] as [number, number] }],
       tree: { children: [{ children: [] }] },
       nullable: null,
+      byId: { 7: "x", [-1.5]: "y" },
       any: { digits: 2n ** 64n, text: "12345678901234567890" },
     };
 
@@ -131,6 +143,7 @@ describe("arguments", () => {
     [{ shapes: [{ kind: "dot", at: [1] }] }, "argument 'shapes[0].at' needs 2 elements"],
     [{ tree: { children: [{ children: 1 }] } }, "'tree.children[0].children' must be an array"],
     [{ nullable: 1 }, "argument 'nullable' must be null or a string"],
+    [{ byId: { seven: "x" } }, "is not a number, as every key here must be"],
     [{ colour: "red" }, "argument 'colour' is unknown"],
     [{ toString: 1 }, "argument 'toString' is unknown"],
   ] as const)("%o is refused", async ([args, why]) => {
@@ -175,6 +188,10 @@ describe("other objects", () => {
 
     expect(await balances()).toEqual([90n, 110n]);
     expect(await bob.events()).toEqual(["from ann"]);
+  });
+
+  test("a result is read as the variant that has all its members", async () => {
+    expect(await tenure.object(Form, "one").call("typeOfOthersPrice")).toBe("bigint");
   });
 
   test("an independent call stays done", async () => {
@@ -364,6 +381,14 @@ describe("mistakes", () => {
     await rogue.call("wakeAndWait");
 
     expect(await rogue.call("get")).toBe(0);
+  });
+
+  test("a package's background timer that is due runs before the next turn", async () => {
+    await tenure.runsPerTurn(1);
+    await rogue.call("saveClock");
+    await sleep(50);
+
+    expect(await rogue.call("saveClock")).toBe(false);
   });
 
   test("a promise of an earlier turn cannot write in a later one of the same instance", async () => {

@@ -14,6 +14,7 @@ export interface Schema {
   properties?: Record<string, Schema>;
   required?: string[];
   additionalProperties?: Schema | false;
+  propertyNames?: { pattern: string };
 }
 
 export const REFERENCE_PREFIX = "#/components/schemas/";
@@ -79,6 +80,16 @@ export class Schemas {
   }
 
   #readUnion(variants: Schema[], value: unknown, unknown: UnknownMembers, depth: number): unknown {
+    if (unknown !== "refuse") {
+      // A variant that lacks some members would leave those unconverted, or drop them.
+      try {
+        return this.#readUnion(variants, value, "refuse", depth);
+      } catch (error) {
+        if (!(error instanceof Misfit)) {
+          throw error;
+        }
+      }
+    }
     const misfits: Misfit[] = [];
     for (const variant of variants) {
       try {
@@ -130,6 +141,8 @@ export class Schemas {
     for (const name of Object.keys(value)) {
       if (Object.hasOwn(properties, name)) {
         continue;
+      } else if (schema.propertyNames && !name.match(schema.propertyNames.pattern)) {
+        throw at(name, new Misfit("is not a number, as every key here must be"));
       } else if (additionalProperties) {
         result[name] = this.#readPart(additionalProperties, value[name], name, unknown, depth);
       } else if (unknown === "dropIfNull" && value[name] === null) {

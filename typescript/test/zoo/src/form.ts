@@ -24,12 +24,22 @@ export class Form extends DurableObject {
     tree?: Tree;
     nullable?: string | null;
     any?: Json;
+    byId?: Record<number, string>;
   }) {
     return args;
   }
 
   sum({ bytes }: { bytes: Uint8Array }) {
     return bytes.reduce((sum, byte) => sum + byte, 0);
+  }
+
+  offer(): { text: string } | { text: string; price: bigint } {
+    return { text: "vase", price: 5n };
+  }
+
+  typeOfOthersPrice(): string {
+    const offer = this.object(Form, "other").call("offer");
+    return "price" in offer ? typeof offer.price : "absent";
   }
 
   async useLibraries({ email }: { email: string }) {

@@ -20,11 +20,15 @@ const SAMPLES: Record<string, () => unknown> = {
   marks: () =>
     JSON.parse('{"$": "Date", "v": {"__proto__": {"$": "unset"}}, "\\ud83d": "\\ude00"}'),
   null: () => null,
+  dictionary: () => Object.assign(Object.create(null), JSON.parse('{"__proto__": 1, "$": 2}')),
+  emptyDictionary: () => Object.create(null),
   instance: () => ({ at: [new Point()] }),
   subclass: () => new (class extends Map {})(),
   function: () => ({ run() {} }),
   symbol: () => ({ [Symbol("key")]: 1 }),
   ring,
+  match: () => /a/.exec("a"),
+  holes: () => new Array(2),
 };
 
 /** Cells, maps and logs. */

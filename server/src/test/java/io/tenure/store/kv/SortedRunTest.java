@@ -82,6 +82,19 @@ class SortedRunTest {
   }
 
   @Test
+  void aRunFailsBeforeItIsCommitted_itGivesItsSpaceBackAtOnce() throws IOException {
+    try (Database database = open()) {
+      Path obstacle = Files.createDirectories(table.resolve("run-after-1/taken")).getParent();
+
+      assertThatExceptionOfType(DiskException.class)
+          .isThrownBy(() -> database.writeToFiles(commit(2)));
+
+      assertThat(Folders.list(table)).filteredOn(Files::isDirectory).containsExactly(obstacle);
+    }
+    assertOpensAt(1);
+  }
+
+  @Test
   void aRunFollowsAWriteToTheMemtables_theFilesHaveBoth() throws RocksDBException {
     try (Database database = open()) {
       database.write(commit(2));
@@ -124,10 +137,26 @@ class SortedRunTest {
       database.flush();
     }
 
-    List<Path> files =
-        Folders.list(table).stream().filter(it -> it.toString().endsWith(".sst")).toList();
+    List<Path> files = tableFiles();
     assertThat(files).hasSize(4);
     assertThat(files.stream().map(SortedRunTest::settingsOf).distinct()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRunsFileIsDamaged_theTableIsRefused(int number) throws IOException {
+    Path file = tableFiles().get(number);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[10] ^= 1;
+    Files.write(file, bytes);
+
+    assertThatExceptionOfType(DiskException.class)
+        .isThrownBy(() -> RocksTable.verify(rocks, table))
+        .matches(DiskException::isDamage);
+  }
+
+  private List<Path> tableFiles() throws IOException {
+    return Folders.list(table).stream().filter(it -> it.toString().endsWith(".sst")).toList();
   }
 
   private static List<Object> settingsOf(Path file) {
