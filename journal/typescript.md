@@ -68,7 +68,7 @@ The client shared one of the three cores. That TypeScript wins on one name shows
 Node's own part was 26 to 42 µs a write. In its Zipf run, warm-up included, 9,116 writes of the TypeScript cluster were refused or failed, and none of the Java one's.
 
 [The later runs on quiet cores](../docs/typescript.md#speed), of 1a940890, gave 1.04, 2.21 and 1.52 times Java's CPU, and 1.7 by the medians. So one pair was over the limit; its machine waited 7 s for its host's cores.
-With one name, TypeScript took 84, 103 and 67 µs, and Java 64, 66 and 49. Two of the three Zipf runs again had failed writes. The client does not record their codes, so the cause is not known.
+With one name, TypeScript took 84, 103 and 67 µs, and Java 64, 66 and 49. Two of the three Zipf runs again had failed writes. The client does not record their codes. In a further run that printed them, all 395 were `overloaded` and not applied, because their method had too many calls waiting.
 
 ## Checked arguments
 
