@@ -28,7 +28,7 @@ const SAMPLES: Record<string, () => unknown> = {
   symbol: () => ({ [Symbol("key")]: 1 }),
   ring,
   match: () => /a/.exec("a"),
-  holes: () => new Array(2),
+  holes: () => Object.assign([], { 1: "second" }),
 };
 
 /** Cells, maps and logs. */
