@@ -39,6 +39,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Routing round partial partitions](detours.md)
 - [The directory](directory.md)
 - [Finding where a follower's log diverges](divergent-logs.md)
+- [Earlier runs of the checks](earlier-runs.md)
 - [The edge's speed](edge-speed.md)
 - [Effects on the outside world](effects.md)
 - [The engine: JRaft on our transport](engine.md)
@@ -84,6 +85,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A node on one core](one-core.md)
 - [One loop for each core, and fewer wake-ups](one-loop-per-core.md)
 - [One model of flow](one-model-of-flow.md)
+- [Runs of the check from outside](outside-runs.md)
 - [Overload](overload.md)
 - [Where packets are the cost](packets.md)
 - [Admitting sockets, and sending to one](particular-sockets.md)

@@ -89,7 +89,7 @@ The new code passes those recoveries, and the four sieges with only drains and c
 took its log as the floor below which they would back no candidate. The learner cannot stand, so the group stayed down with every node up. It took 42 seeds. The floor now comes only from voters.
 
 **A backlog that outlives its leader.** With `full-links`, five of seeds 1 to 1,000 at 9fb31a0 acknowledged nothing for over 30 s. A leader took up to 32 MB of proposals however slow its links were, and its successor had
-to send them all before it could commit. A log that is two seconds late with over a megabyte waiting now takes no more, and four of the five pass. [What still failed](../docs/earlier-runs.md#torture-the-simulation-and-schedules) is listed with the results.
+to send them all before it could commit. A log that is two seconds late with over a megabyte waiting now takes no more, and four of the five pass. [What still failed](earlier-runs.md#torture-the-simulation-and-schedules) is listed with the results.
 
 ### Two retired replicas come back
 

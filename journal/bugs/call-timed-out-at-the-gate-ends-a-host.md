@@ -1,6 +1,6 @@
 # A call that had timed out at the output gate ended its host
 
-The check from outside found it, as [its runs of 21586e2f](../../checks/outside/RUNS.md#runs-of-21586e2f) record.
+The check from outside found it, as [its runs of 21586e2f](../outside-runs.md#runs-of-21586e2f) record.
 
 ## How it showed
 

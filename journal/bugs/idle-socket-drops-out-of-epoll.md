@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In run 33 of [the check from outside](../../checks/outside/RUNS.md), one socket on a cold HTTPS edge was closed with no close frame. The edge had logged `epoll_ctl(..) failed with error(-2)` half a second before, as it resumed reading a connection.
+In run 33 of [the check from outside](../outside-runs.md), one socket on a cold HTTPS edge was closed with no close frame. The edge had logged `epoll_ctl(..) failed with error(-2)` half a second before, as it resumed reading a connection.
 
 The same cause cut an answer short if its client had closed its own side and the answer did not fit into the socket's buffer. In the test, 175,616 bytes of 8 MiB arrived.
 

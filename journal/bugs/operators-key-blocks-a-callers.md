@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In [the check from outside](../../checks/outside/RUNS.md) with security on, at 21586e2f, 11 fresh keys got a final `key_expired`. In the four that were traced, an operator's `DELETE` had used the same key on that object.
+In [the check from outside](../outside-runs.md) with security on, at 21586e2f, 11 fresh keys got a final `key_expired`. In the four that were traced, an operator's `DELETE` had used the same key on that object.
 
 ## Cause
 

@@ -1,4 +1,4 @@
-# Runs
+# Runs of the check from outside
 
 Every run, in order, each made once. The first 17 are of d105f5d5, on 5 January 2027, on ten cores of a shared virtual machine with one disk, so timings are noisy.
 The check was still being written, so runs 1 to 9 had fewer faults and other floods, and a seed gave another order. *Then* is the verdict as first printed, and *now* that on the same record after the corrections below.
@@ -73,7 +73,7 @@ This commit has most of the fixes for lost data, and none for slow failovers or 
 
 ### Further runs
 
-These are first trials of [the further faults](further/README.md) on 21586e2f, with `--further --objects 200 --warm 10`. In runs 21 to 26, with `--rate 20`, the three nodes and the check shared one core, which was full before the first fault.
+These are first trials of [the further faults](../checks/outside/further/README.md) on 21586e2f, with `--further --objects 200 --warm 10`. In runs 21 to 26, with `--rate 20`, the three nodes and the check shared one core, which was full before the first fault.
 So their waits, and their breaches of 8, 9, 17 and 31, say nothing about the product. Runs 27 to 29 had three or four cores each, and `--rate 100`. None has yet had ten cores and the full load.
 
 | | Faults | Requests | Broken | |
@@ -124,7 +124,7 @@ Run 33 was traced less far. Most of its waits hit busy objects and rooms after a
 - **1.** Two hosts each left the trace of one unheard turn within 20 ms of waking, in `mix:204`, and the old judge blamed the rightful owner's next four turns. That is *g* again. The judge in this folder finds 1 kept on the same record.
 - **17 in the floods is the recorder's doing.** In `slow-flood:221` it noted no answer from any edge for 8 s, and again for 4 s. Its own 5 s timer fired after 9 and 16 s, and its 20 s time-outs after 24 s. It opens 3,000 TLS connections on a core that it shares with the relays.
   So the waits of 24 to 25 s in `slow-flood` and `flood` say nothing about the product, and probably neither did those of 17 in runs 17 and 30. The column *of the check itself* showed only 3.3 s of this. Whether the product keeps 17 in a flood over TLS is not known. Without TLS it did.
-- **25, new.** One socket of 498 was closed with no close frame, 9 s after its restarted edge had turned ready, with no fault on. Its upgrade had taken 11 s, and it had then carried events for 1.5 s. The edge had logged an error of epoll, whose [cause has been fixed](../../journal/bugs/idle-socket-drops-out-of-epoll.md) since.
+- **25, new.** One socket of 498 was closed with no close frame, 9 s after its restarted edge had turned ready, with no fault on. Its upgrade had taken 11 s, and it had then carried events for 1.5 s. The edge had logged an error of epoll, whose [cause has been fixed](bugs/idle-socket-drops-out-of-epoll.md) since.
 - A restarted edge kept its own HTTPS clients waiting for 11 to 15 s after it had turned ready (`region-lost-long:219`, `let-in-then-kill:228`, `mix:204`). The recorder was up to 3.4 s late in the first of those.
 
 ### Further runs for 51, 55 and 57
@@ -238,7 +238,7 @@ None lost or doubled a write or gave a wrong answer, and no node ended.
 | 53 | `--seed 2 --layout apart --secure --key-window 40` | 1,734,000 | **8, 9, 17** | 8: 12.1 s in `restart-then-kill:214`. 9: 15.4 s in `flood:227`. 17: 596 late answers. Just under 10 s in `region-lost-long:219`, 9.6 s in `last-copy:211`, 9.5 s in `mix:204` |
 | 54 | `--cores 2 --rate 1200 --faults known` | 653,000 | kept | 6.2 s in `all-killed:503`, 3.7 s in `moved-to-restarted:501`. The floods cost at most 1.3 s |
 The breaches of run 53 were traced in the record, the traces of turns and the nodes' logs. Its waits of under 10 s were not.
-- **8. Busy objects went to a host that had just started.** This is a [known issue](../../docs/known-issues.md#objects-that-stay-down-for-longer-than-10-s), and 18 writes waited too long. One region was killed 20 s after another's five JVMs had restarted on three cores.
+- **8. Busy objects went to a host that had just started.** This is a [known issue](../docs/known-issues.md#objects-that-stay-down-for-longer-than-10-s), and 18 writes waited too long. One region was killed 20 s after another's five JVMs had restarted on three cores.
   The restarted store led two of the lost groups after 1.4 s. But each cold host ran only 20 to 170 turns a second for the next 9 s, while the warm one ran 180 to 970.
   The three objects that the judge named gave their first answers after 6 to 8 s, and ran 1 to 8 turns a second, so calls at the back of a queue met their deadline and had to be sent again.
   How that time divides between cold code, loads and waiting for a core was not established. The recorder was at most 0.6 s late.
@@ -308,7 +308,7 @@ its 32 virtual cores had a mean load of 186, 118 and 64 during the three runs. N
 
 The breaches were traced in the record, the traces of turns and the nodes' logs. For most of the time a separate process also read the kernel's counters for each core and thread, every two or three seconds.
 
-- **8 and 31. Busy objects went to hosts that had just started,** and 391 waits were too long. This is the [known issue](../../docs/known-issues.md#objects-that-stay-down-for-longer-than-10-s) of runs 41, 53 and 61. The recorder was at most 1.1 s late.
+- **8 and 31. Busy objects went to hosts that had just started,** and 391 waits were too long. This is the [known issue](../docs/known-issues.md#objects-that-stay-down-for-longer-than-10-s) of runs 41, 53 and 61. The recorder was at most 1.1 s late.
   In the two worst faults, five JVMs had just restarted on three cores, and their hosts had run no turn when the next region went. Those cores were full, while the warm region's were 20 to 65 % idle.
   Each cold host ran at most 260 turns a second for 10 s. A busy object's first runs came 0.8 to 1.7 s apart, and it needed several to load its state, so the calls at the head of its queue met their deadlines. It then refused others with 429.
   After a later restart of that region, each host's loop got a fifth of a core, and the compilers took about a third of all three. In `last-copy:211` the slow host had restarted 54 s before the heal.
@@ -335,7 +335,7 @@ The machine's 32 virtual cores had a mean load of 33, these runs included. None 
 
 The breaches were traced briefly, in the record and the traces of turns only. They are of the same promises as in run 65, and **a busy machine is not needed for them**.
 
-- **8 and 31. Objects went to hosts that had just started,** which is the [known issue](../../docs/known-issues.md#objects-that-stay-down-for-longer-than-10-s) of run 65. Of 743 waits that were too long, 739 fell in `restart-then-kill:214`, where the recorder was at most 0.9 s late.
+- **8 and 31. Objects went to hosts that had just started,** which is the [known issue](../docs/known-issues.md#objects-that-stay-down-for-longer-than-10-s) of run 65. Of 743 waits that were too long, 739 fell in `restart-then-kill:214`, where the recorder was at most 0.9 s late.
   The two heirs had started 31 s before and had been idle. Each ran at most 120 turns a second for 12 s. The object with the longest wait ran its first turn 5 s after the kill, and gave its first answer after 13 s.
   The three waits in `rolling:210` were for one busy object, whose host had started 35 s before and refused calls with 429. The one in the warm-up was among the cold cluster's first writes, while the recorder was 1.9 s late.
 - **9 and 17 fell in two floods, while the recorder was 3.7 s and 2.7 s late.** All the late answers were to the floods' own calls, and the client gave up on two of them after 20 s. Of the 72 waits, 71 fell in `slow-flood:221`.
