@@ -217,6 +217,10 @@ class BackupTest {
         assertThat(restore.awaitExit()).as(restore.output()).isZero();
       }
     }
+    // No share moves while a replica is down, so this is where the restore put them. Afterwards
+    // the shard with the large board gives its other shares away.
+    assertThat(counters.stream().map(it -> restored.admin().placementOf(it).shard()).distinct())
+        .hasSize(6);
     restored.restartTheDead();
   }
 
@@ -248,8 +252,6 @@ class BackupTest {
       assertThat(restored.admin().placementOf(counters.get(i)).home())
           .isEqualTo(i % 3 == 0 ? "a" : "b");
     }
-    assertThat(counters.stream().map(it -> restored.admin().placementOf(it).shard()).distinct())
-        .hasSize(6);
     assertJson(edge.insist(generated.get("get")).value(), "7");
     assertThat(restored.admin().placementOf(neverWritten).home()).isEqualTo("b");
     assertThat(edge.insist(board.get("snapshot")).value().get("shapes").valueStream())
