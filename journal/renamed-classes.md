@@ -5,6 +5,10 @@ Older journal entries use the old names. This table leads from those to the pres
 
 | Was | Is |
 |---|---|
+| the package `store.kv` | `kv` |
+| the package `raft.api` | `group` |
+| `edge.http.Yjs*` | `edge.yjs` |
+| `edge.http.Holding`, `ReadThrottle` and the other meters | `edge.metering` |
 | `app.Appetite` | `runtime.sandbox.AllocationMonitor` |
 | `app.Heap` | `runtime.sandbox.HeapMonitor` |
 | `app.Misfit` | `runtime.binding.ArgumentMismatch` |

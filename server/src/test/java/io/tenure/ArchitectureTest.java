@@ -1,6 +1,7 @@
 package io.tenure;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -23,22 +24,22 @@ class ArchitectureTest {
           Map.entry("payload", ""),
           Map.entry("loop", ""),
           Map.entry("stalls", "loop"),
-          Map.entry("store.kv", ""),
+          Map.entry("kv", ""),
           Map.entry("security", "wire api.spi"),
           Map.entry("dev", "admin security wire code code.command code.local"),
           Map.entry("net", "wire loop flow security"),
-          Map.entry("raft.api", "wire loop store.kv"),
+          Map.entry("group", "wire loop kv"),
           Map.entry("telemetry", "wire"),
           Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
           Map.entry("runtime", "api api.spi loop flow payload runtime.sandbox"),
           Map.entry("runtime.sandbox", "api runtime"),
-          Map.entry("raft", "wire loop flow store.kv raft.api"),
-          Map.entry("store.export", "wire loop store.kv raft.api"),
-          Map.entry("store.trial", "wire loop store.kv raft.api"),
-          Map.entry("store.directory", "wire loop store.kv raft.api store.export store.trial"),
-          Map.entry("store.shard", "wire loop store.kv raft.api store.export store.trial"),
-          Map.entry("coordinator", "wire loop store.kv raft.api cluster"),
+          Map.entry("raft", "wire loop flow kv group"),
+          Map.entry("store.export", "wire loop kv group"),
+          Map.entry("store.trial", "wire loop kv group"),
+          Map.entry("store.directory", "wire loop kv group store.export store.trial"),
+          Map.entry("store.shard", "wire loop kv group store.export store.trial"),
+          Map.entry("coordinator", "wire loop kv group cluster"),
           Map.entry("host", "wire loop cluster flow payload runtime api api.spi telemetry"),
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
@@ -47,12 +48,14 @@ class ArchitectureTest {
           Map.entry("code.command", "wire admin code code.local runtime security yjs"),
           Map.entry("backup", "wire cluster admin security store.shard runtime"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
+          Map.entry("edge.metering", "flow net loop"),
+          Map.entry("edge.yjs", "yjs edge edge.http edge.metering wire"),
           Map.entry(
               "edge.http",
-              "yjs code edge flow net loop admin security wire payload telemetry api.spi"));
+              "yjs code edge edge.metering flow net loop admin security wire payload telemetry api.spi"));
 
   private static final String[] PROTOCOL_LOGIC = {
-    "io.tenure.raft.api",
+    "io.tenure.group",
     "io.tenure.cluster",
     "io.tenure.code",
     "io.tenure.flow",
@@ -85,14 +88,25 @@ class ArchitectureTest {
   }
 
   @Test
+  void topLevelPackages_formNoCycle() {
+    slices().matching("io.tenure.(*)..").should().beFreeOfCycles().check(SERVER);
+  }
+
+  @Test
   void eachLibrary_staysBehindItsPackage() {
     confine("com.alipay..", "io.tenure.raft..");
     confine("org.bouncycastle..", "io.tenure.security..");
     confine("software.amazon..", "io.tenure.backup.storage");
     confine("com.nimbusds..", "io.tenure.security.tokens");
     confine("io.opentelemetry.sdk..", "io.tenure.telemetry");
-    confine("org.rocksdb..", "io.tenure.store.kv", "io.tenure.raft..");
-    confine("io.netty..", "io.tenure.net", "io.tenure.edge.http", "io.tenure.node");
+    confine("org.rocksdb..", "io.tenure.kv", "io.tenure.raft..");
+    confine(
+        "io.netty..",
+        "io.tenure.net",
+        "io.tenure.edge.http",
+        "io.tenure.edge.metering",
+        "io.tenure.edge.yjs",
+        "io.tenure.node");
   }
 
   @Test

@@ -2,7 +2,7 @@ package io.tenure.coordinator;
 
 import io.tenure.cluster.Member;
 import io.tenure.coordinator.membership.Census;
-import io.tenure.raft.api.Machine;
+import io.tenure.group.Machine;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;

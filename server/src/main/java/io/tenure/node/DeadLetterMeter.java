@@ -2,8 +2,8 @@ package io.tenure.node;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.group.Machine;
 import io.tenure.raft.ReplicaStatus;
-import io.tenure.raft.api.Machine;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.DeadLetterCount;
 import java.util.HashMap;

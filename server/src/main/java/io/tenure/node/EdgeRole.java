@@ -10,6 +10,7 @@ import io.tenure.edge.http.ConnectionDrainer;
 import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.routing.Hints;
+import io.tenure.edge.yjs.YjsProtocol;
 import io.tenure.net.NettyLoop;
 import io.tenure.wire.Address;
 import java.net.InetSocketAddress;
@@ -41,7 +42,7 @@ final class EdgeRole {
       lanes.put(loop.events(), lane);
       sockets.allowPauses(loop.events(), lane::patienceNanos);
     }
-    drainer = HttpServer.start(http, loops, lanes, budgets, node, wiring.meters);
+    drainer = HttpServer.start(http, loops, lanes, budgets, YjsProtocol::new, node, wiring.meters);
   }
 
   /**

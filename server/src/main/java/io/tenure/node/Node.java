@@ -19,6 +19,7 @@ import io.tenure.edge.http.HttpSecurity;
 import io.tenure.edge.http.HttpServer;
 import io.tenure.edge.http.NodeControls;
 import io.tenure.edge.http.OriginPolicy;
+import io.tenure.edge.yjs.YjsProtocol;
 import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
@@ -183,7 +184,8 @@ final class Node implements NodeControls {
     if (options.has(Role.EDGE)) {
       edge = Optional.of(new EdgeRole(sockets, wiring, address, this));
     } else {
-      HttpServer.start(address, sockets.http, Map.of(), Budgets.ofHeap(), this, meters);
+      HttpServer.start(
+          address, sockets.http, Map.of(), Budgets.ofHeap(), YjsProtocol::new, this, meters);
     }
   }
 

@@ -13,6 +13,7 @@ import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.http.BareEdge;
 import io.tenure.edge.routing.Hints;
+import io.tenure.edge.yjs.YjsProtocol;
 import io.tenure.host.Host;
 import io.tenure.host.HostDispatcher;
 import io.tenure.host.lease.IdleRelease;
@@ -149,7 +150,8 @@ final class RehearsalCluster implements AutoCloseable {
             Address.edgeLane(front.getId(), 0),
             loop,
             context -> new Lane(context, new Hints(HINTS), budgets));
-    return PrivatePort.open(events, connections, BareEdge.handler(events, lane, budgets));
+    return PrivatePort.open(
+        events, connections, BareEdge.handler(events, lane, budgets, YjsProtocol::new));
   }
 
   /** Crashes the older host and starts it afresh, so that its objects fail over. */

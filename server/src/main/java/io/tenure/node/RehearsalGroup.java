@@ -2,11 +2,11 @@ package io.tenure.node;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.group.Log;
+import io.tenure.group.Machine;
+import io.tenure.group.StampedMachine;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Log;
-import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.StampedMachine;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Address;
 import io.tenure.wire.Formats;
 

@@ -1,6 +1,6 @@
 package io.tenure.node;
 
-import io.tenure.raft.api.Machine;
+import io.tenure.group.Machine;
 import io.tenure.store.shard.Shard;
 import io.tenure.store.shard.ShareReporter;
 import io.tenure.wire.ObjectUse;

@@ -1,12 +1,12 @@
 package io.tenure.raft;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.DiskException;
+import io.tenure.kv.Folders;
+import io.tenure.kv.Rocks;
+import io.tenure.kv.RocksTable;
 import io.tenure.raft.log.PrecedingTerms;
 import io.tenure.raft.log.SetAsideLog;
-import io.tenure.store.kv.DiskException;
-import io.tenure.store.kv.Folders;
-import io.tenure.store.kv.Rocks;
-import io.tenure.store.kv.RocksTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.tenure.raft;
 
-import io.tenure.store.kv.DiskException;
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.DiskException;
+import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

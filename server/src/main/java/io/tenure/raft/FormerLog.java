@@ -3,12 +3,12 @@ package io.tenure.raft;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.DiskException;
+import io.tenure.kv.Folders;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.log.PrecedingTerms;
 import io.tenure.raft.log.SetAsideLog;
-import io.tenure.store.kv.DiskException;
-import io.tenure.store.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.FormerEntries;
 import io.tenure.wire.RaftMessage.FormerEntriesDeclined;

@@ -2,12 +2,12 @@ package io.tenure.raft;
 
 import com.google.protobuf.Message;
 import io.tenure.flow.ByteBudget;
+import io.tenure.group.Machine;
+import io.tenure.kv.DiskException;
 import io.tenure.loop.CpuLoad;
 import io.tenure.loop.Loop;
 import io.tenure.loop.Stopwatch;
 import io.tenure.loop.ThreadLoop;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.DiskException;
 import io.tenure.wire.Address;
 import io.tenure.wire.Receiver;
 import java.util.concurrent.locks.Lock;

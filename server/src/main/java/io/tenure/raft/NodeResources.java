@@ -1,8 +1,8 @@
 package io.tenure.raft;
 
 import io.tenure.flow.ByteBudget;
+import io.tenure.kv.Rocks;
 import io.tenure.raft.snapshot.CheckpointSender;
-import io.tenure.store.kv.Rocks;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import java.util.concurrent.ExecutorService;

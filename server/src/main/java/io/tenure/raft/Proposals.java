@@ -3,7 +3,7 @@ package io.tenure.raft;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Log;
+import io.tenure.group.Log;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Queue;

@@ -2,9 +2,9 @@ package io.tenure.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tenure.kv.DiskException;
+import io.tenure.kv.Folders;
 import io.tenure.raft.election.RestartGate.Position;
-import io.tenure.store.kv.DiskException;
-import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

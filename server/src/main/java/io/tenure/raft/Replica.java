@@ -1,10 +1,10 @@
 package io.tenure.raft;
 
+import io.tenure.group.Machine;
+import io.tenure.kv.DiskException;
 import io.tenure.loop.ThreadLoop;
-import io.tenure.raft.api.Machine;
 import io.tenure.raft.election.Incarnations;
 import io.tenure.raft.jraft.RaftNode;
-import io.tenure.store.kv.DiskException;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import java.io.IOException;

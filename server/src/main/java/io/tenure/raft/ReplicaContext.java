@@ -1,7 +1,7 @@
 package io.tenure.raft;
 
+import io.tenure.group.Machine;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Machine;
 import io.tenure.raft.election.Incarnations;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;

@@ -1,8 +1,8 @@
 package io.tenure.raft;
 
+import io.tenure.kv.Folders;
 import io.tenure.raft.election.RestartGate;
 import io.tenure.raft.log.LogRepair;
-import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

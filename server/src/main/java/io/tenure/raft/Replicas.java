@@ -1,11 +1,11 @@
 package io.tenure.raft;
 
 import com.google.protobuf.Message;
-import io.tenure.raft.api.Machine;
+import io.tenure.group.Machine;
+import io.tenure.kv.Rocks;
 import io.tenure.raft.jraft.Signals;
 import io.tenure.raft.jraft.Tuning;
 import io.tenure.raft.snapshot.CheckpointSender;
-import io.tenure.store.kv.Rocks;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.RaftMessage;

@@ -1,10 +1,10 @@
 package io.tenure.raft;
 
+import io.tenure.kv.Folders;
+import io.tenure.kv.Rocks;
 import io.tenure.raft.log.LogRepair;
 import io.tenure.raft.log.VoteFile;
 import io.tenure.raft.snapshot.CheckpointRepair;
-import io.tenure.store.kv.Folders;
-import io.tenure.store.kv.Rocks;
 import java.io.IOException;
 import java.nio.file.Path;
 

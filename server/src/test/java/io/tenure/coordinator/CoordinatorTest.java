@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.MapOffered;

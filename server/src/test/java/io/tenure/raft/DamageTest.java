@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.DiskException;
+import io.tenure.kv.Folders;
 import io.tenure.raft.jraft.RaftCalls;
-import io.tenure.store.kv.DiskException;
-import io.tenure.store.kv.Folders;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.WhoLeads;

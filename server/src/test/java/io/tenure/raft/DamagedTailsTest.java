@@ -2,7 +2,7 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

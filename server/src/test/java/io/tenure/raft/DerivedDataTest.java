@@ -3,8 +3,8 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.store.kv.Folders;
-import io.tenure.store.kv.Rocks;
+import io.tenure.kv.Folders;
+import io.tenure.kv.Rocks;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;

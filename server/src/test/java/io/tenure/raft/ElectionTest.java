@@ -3,7 +3,7 @@ package io.tenure.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
-import io.tenure.raft.api.Log;
+import io.tenure.group.Log;
 import io.tenure.wire.Address;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;

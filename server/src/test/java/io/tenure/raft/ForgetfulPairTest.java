@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.Timeouts;

@@ -2,7 +2,7 @@ package io.tenure.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;

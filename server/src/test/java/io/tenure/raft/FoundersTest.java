@@ -2,7 +2,7 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.Folders;
 import io.tenure.wire.RaftMessage;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;

@@ -3,9 +3,9 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.kv.Table;
 import io.tenure.raft.jraft.Internals;
 import io.tenure.raft.snapshot.SpareSpace;
-import io.tenure.store.kv.Table;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;

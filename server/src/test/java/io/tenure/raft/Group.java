@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.entity.PeerId;
-import io.tenure.store.kv.Folders;
-import io.tenure.store.kv.RocksTable;
+import io.tenure.kv.Folders;
+import io.tenure.kv.RocksTable;
 import io.tenure.wire.Address;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Timeouts;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import io.tenure.raft.api.Machine;
+import io.tenure.group.Machine;
 import io.tenure.wire.Address;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

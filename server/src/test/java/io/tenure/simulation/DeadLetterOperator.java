@@ -8,7 +8,7 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Records;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterPage;
 import io.tenure.wire.DeadLetterRequest;

@@ -1,9 +1,9 @@
 package io.tenure.simulation;
 
 import com.google.protobuf.ByteString;
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.store.shard.GroupLocator;
 import io.tenure.store.shard.Shard;
 import io.tenure.store.shard.StoredShares;

@@ -10,7 +10,7 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Records;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Methods;

@@ -3,8 +3,8 @@ package io.tenure.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.MemoryTable;
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Address;
 import io.tenure.wire.Group;
 import java.util.ArrayList;

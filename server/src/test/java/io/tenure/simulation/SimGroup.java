@@ -1,9 +1,9 @@
 package io.tenure.simulation;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Log;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.MemoryTable;
+import io.tenure.group.Log;
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Address;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

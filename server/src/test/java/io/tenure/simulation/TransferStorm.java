@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Records;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Lease;

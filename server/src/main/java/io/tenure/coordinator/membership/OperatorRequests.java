@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Duties;
 import io.tenure.cluster.Layout;
-import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
+import io.tenure.kv.Snapshot;
+import io.tenure.kv.Table;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ClusterMapOrBuilder;

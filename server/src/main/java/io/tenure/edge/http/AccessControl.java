@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tenure.edge.Code;
+import io.tenure.edge.metering.CryptoQueue;
 import io.tenure.security.Quota;
 import io.tenure.security.RateLimiter;
 import io.tenure.security.tokens.AccessToken;
@@ -18,7 +19,6 @@ import io.tenure.security.tokens.SecretFiles;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.security.tokens.UnverifiedTokens;
 import io.tenure.wire.CallerInfo;
-import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -33,7 +33,7 @@ import java.util.function.Supplier;
  */
 public final class AccessControl {
   /** A browser cannot give a WebSocket headers, so it offers this and its token as subprotocols. */
-  static final String SUBPROTOCOL = "tenure";
+  public static final String SUBPROTOCOL = "tenure";
 
   private static final String SUBPROTOCOL_BEARER = "bearer.";
   private static final String BEARER = "Bearer ";
@@ -233,11 +233,7 @@ public final class AccessControl {
   }
 
   private static Object keyOf(CallerInfo caller, Channel channel) {
-    return caller.getSubject().isEmpty() ? addressOf(channel) : caller.getSubject();
-  }
-
-  static Object addressOf(Channel channel) {
-    return channel.remoteAddress() instanceof InetSocketAddress inet ? inet.getAddress() : "";
+    return caller.getSubject().isEmpty() ? CryptoQueue.addressOf(channel) : caller.getSubject();
   }
 
   private static String bearerIn(HttpRequest request) {

@@ -18,8 +18,9 @@ public final class BareEdge implements NodeControls {
   private BareEdge() {}
 
   /** Sets up each accepted connection as {@link HttpServer} does, but asks for no credentials. */
-  public static ChannelHandler handler(EventLoop loop, Lane lane, Budgets budgets) {
-    var routes = new Routes(new BareEdge(), lane, loop, budgets);
+  public static ChannelHandler handler(
+      EventLoop loop, Lane lane, Budgets budgets, SocketProtocol.Factory otherProtocol) {
+    var routes = new Routes(new BareEdge(), lane, loop, budgets, otherProtocol);
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {

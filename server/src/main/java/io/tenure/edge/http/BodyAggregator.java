@@ -17,12 +17,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.tenure.edge.Code;
+import io.tenure.edge.metering.Handlers;
+import io.tenure.edge.metering.Holding;
 
 /**
  * Gathers a request's body. One that is too large is skipped, and passed on as a failed request, so
  * that its refusal has the usual form and takes its turn among the connection's responses.
  */
-final class BodyAggregator extends HttpObjectAggregator {
+final class BodyAggregator extends HttpObjectAggregator implements Handlers.OfBody {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
 
   BodyAggregator() {
@@ -46,8 +48,8 @@ final class BodyAggregator extends HttpObjectAggregator {
     }
   }
 
-  /** Frees the part of a body that has come. Its request is never passed on. */
-  void drop() {
+  @Override
+  public void drop() {
     releaseCurrentMessage();
   }
 

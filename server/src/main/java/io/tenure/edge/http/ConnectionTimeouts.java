@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.tenure.edge.metering.Holding;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.NavigableMap;

@@ -13,7 +13,7 @@ import java.util.ArrayDeque;
  * that is still waiting when the next event comes sends both in one write, so a busier loop does
  * less work for each.
  */
-final class Flusher {
+public final class Flusher {
   static final int SOCKETS_PER_SLICE = 64;
 
   private final EventExecutor loop;

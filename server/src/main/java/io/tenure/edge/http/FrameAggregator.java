@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.tenure.edge.metering.Holding;
 
 /** Gathers a message's fragments, and counts them in the connection's {@link Holding}. */
 final class FrameAggregator extends WebSocketFrameAggregator {

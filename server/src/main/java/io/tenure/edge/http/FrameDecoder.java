@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.tenure.edge.metering.ReadThrottle;
 import java.util.List;
 
 /** Decodes a WebSocket's frames, as far as the {@link ReadThrottle} allows. */

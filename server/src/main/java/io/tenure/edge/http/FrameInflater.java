@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.tenure.edge.metering.ReadThrottle;
 import java.util.zip.DataFormatException;
 
 /** Inflates a client's compressed messages, to no more than it could have sent uncompressed. */

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
 import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
-import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameCodec;
@@ -17,17 +16,16 @@ import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2FrameStream;
 import io.netty.handler.codec.http2.Http2FrameStreamException;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
-import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.tenure.edge.Client;
-import io.tenure.edge.http.BacklogQueue.Line;
+import io.tenure.edge.metering.BacklogQueue.Line;
+import io.tenure.edge.metering.Holding;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -114,18 +112,6 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         new Http2MultiplexHandler(streams),
         connection.idleness,
         connection);
-  }
-
-  /** Roughly what a stream's frame takes in memory. Compressed, it may have been far smaller. */
-  static int sizeOf(Object frame) {
-    int bytes = frame instanceof Http2DataFrame data ? data.content().readableBytes() : 0;
-    if (frame instanceof Http2HeadersFrame head) {
-      for (Map.Entry<CharSequence, CharSequence> header : head.headers()) {
-        bytes += header.getKey().length() + header.getValue().length();
-        bytes += Holding.HEADER_OVERHEAD_BYTES;
-      }
-    }
-    return bytes;
   }
 
   private void serve(Channel stream) {

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.tenure.edge.metering.Handlers;
 import java.util.List;
 
 /**
@@ -13,7 +14,7 @@ import java.util.List;
  * preface of HTTP/2. That serves both a client that chose HTTP/2 during the TLS handshake, and a
  * proxy that speaks it in plain text.
  */
-final class Http2Detector extends ByteToMessageDecoder {
+final class Http2Detector extends ByteToMessageDecoder implements Handlers.AtStart {
   private static final ByteBuf PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 
   private final Runnable installHttp2;

@@ -19,6 +19,10 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.http.EncodedResponse.Ending;
+import io.tenure.edge.metering.Handlers;
+import io.tenure.edge.metering.Holding;
+import io.tenure.edge.metering.Holdings;
+import io.tenure.edge.metering.ReadThrottle;
 import io.tenure.loop.Fatal;
 import io.tenure.net.DirectSocket;
 import io.tenure.payload.BytesJson;
@@ -35,8 +39,8 @@ import org.slf4j.LoggerFactory;
  * One client's connection. Its requests are served one at a time, in the order sent. While one
  * waits for its turn, no further one is decoded.
  */
-final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
-    implements DirectSocket.Reader {
+public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
+    implements DirectSocket.Reader, Handlers.OfRequests {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
   /** Moving costs about as much as a request, so it is for connections that will stay. */
@@ -49,7 +53,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   static final int BELLS_BEFORE_CLOSING = 500 / ConnectionDrainer.BELL_MILLIS;
 
   final Client share;
-  final Holding holding;
+  public final Holding holding;
 
   private final Supplier<Routes> wanted;
   private final ArrayDeque<FullHttpRequest> waiting = new ArrayDeque<>(1);
@@ -85,7 +89,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     this.wanted = wanted;
   }
 
-  ChannelHandlerContext context() {
+  @Override
+  public ChannelHandlerContext context() {
     return context;
   }
 
@@ -284,7 +289,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   }
 
   /** Answers the request with exactly these bytes, and serves no further one. */
-  void sendAndClose(ByteBuf bytes) {
+  public void sendAndClose(ByteBuf bytes) {
     ending = Ending.CLOSE;
     send(bytes, _ -> {});
   }
@@ -375,21 +380,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     }
   }
 
-  /** Whether a request has been taken, and its response is not yet known. */
-  boolean awaitsAnswer() {
+  @Override
+  public boolean awaitsAnswer() {
     return busy && !closing;
   }
 
-  /** Until that check, the request may be anybody's. */
-  boolean awaitsTokenCheck() {
+  @Override
+  public boolean awaitsTokenCheck() {
     return awaitsTokenCheck;
   }
 
-  /**
-   * Returns whether any request is unanswered. If so, the task is run later, when that may have
-   * changed. It replaces any earlier task.
-   */
-  boolean notifyWhenAllAnswered(Runnable task) {
+  @Override
+  public boolean notifyWhenAllAnswered(Runnable task) {
     boolean owesAnswer = owesAnswer();
     whenAllAnswered = owesAnswer ? task : null;
     return owesAnswer;

@@ -10,6 +10,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.metering.Holding;
+import io.tenure.edge.metering.Holdings;
+import io.tenure.edge.metering.LoopUsage;
 import io.tenure.loop.LoadSpreader;
 import io.tenure.net.Sockets;
 import java.net.InetSocketAddress;
@@ -36,12 +39,15 @@ public final class HttpServer {
       EventLoopGroup loops,
       Map<Executor, Lane> lanes,
       Budgets budgets,
+      SocketProtocol.Factory otherProtocol,
       NodeControls node,
       MeterRegistry meters) {
     List<EventLoop> all = new ArrayList<>();
     loops.forEach(loop -> all.add((EventLoop) loop));
     List<Routes> routes =
-        all.stream().map(loop -> new Routes(node, lanes.get(loop), loop, budgets)).toList();
+        all.stream()
+            .map(loop -> new Routes(node, lanes.get(loop), loop, budgets, otherProtocol))
+            .toList();
     measure(routes.stream().map(each -> each.holdings).toList(), meters);
     var spreader = new LoadSpreader(all.size());
     if (all.size() > 1) {

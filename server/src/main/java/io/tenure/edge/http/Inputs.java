@@ -20,7 +20,7 @@ import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.JsonNode;
 
 /** Reads and checks the parts of a request. */
-final class Inputs {
+public final class Inputs {
   static final int MAX_BODY_BYTES = 1 << 20;
 
   private static final int MAX_NAME_BYTES = 256;
@@ -176,7 +176,7 @@ final class Inputs {
   }
 
   /** Null if none was given. */
-  static String accessToken(Map<String, String> query) {
+  public static String accessToken(Map<String, String> query) {
     return query.get("access_token");
   }
 
@@ -225,7 +225,7 @@ final class Inputs {
     return objectOf(parameters);
   }
 
-  static Map<String, String> parameters(String query) throws Refusal {
+  public static Map<String, String> parameters(String query) throws Refusal {
     Map<String, String> parameters = new LinkedHashMap<>();
     String[] pairs = query.replace('+', ' ').split("&", MAX_PARAMETERS + 1);
     if (pairs.length > MAX_PARAMETERS) {
@@ -243,7 +243,7 @@ final class Inputs {
   }
 
   /** Strict, since a lenient decoder would give different byte strings the same name. */
-  static String decode(String raw) throws Refusal {
+  public static String decode(String raw) throws Refusal {
     if (isPlain(raw)) {
       return raw;
     }

@@ -3,6 +3,7 @@ package io.tenure.edge.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.tenure.edge.metering.Holdings;
 import io.tenure.payload.BytesJson;
 import java.nio.ByteBuffer;
 import java.util.List;

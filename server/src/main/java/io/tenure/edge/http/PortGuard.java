@@ -7,6 +7,9 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.tenure.edge.metering.ConnectionPermit;
+import io.tenure.edge.metering.CryptoQueue;
+import io.tenure.edge.metering.TlsMeter;
 import io.tenure.net.Sockets;
 import io.tenure.security.Quota;
 import java.lang.management.ManagementFactory;
@@ -63,7 +66,7 @@ final class PortGuard {
 
   /** If so, the connection counts against the limits until it closes. */
   boolean admits(Channel channel) {
-    Object address = AccessControl.addressOf(channel);
+    Object address = CryptoQueue.addressOf(channel);
     if (take(room, 1, channel) && perAddress.tryAcquire(address)) {
       channel.closeFuture().addListener(_ -> perAddress.release(address));
       if (heapKib.tryAcquire(CONNECTION_KIB)) {

@@ -4,10 +4,10 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 
 /** A request that is turned down before it reaches any object. */
-final class Refusal extends Exception {
+public final class Refusal extends Exception {
   private final Code code;
 
-  Refusal(Code code, String detail) {
+  public Refusal(Code code, String detail) {
     super(detail, null, false, false);
     this.code = code;
   }
@@ -16,7 +16,7 @@ final class Refusal extends Exception {
     return new Refusal(Code.BAD_REQUEST, detail);
   }
 
-  Result result() {
+  public Result result() {
     return Result.refusal(code, getMessage());
   }
 }

@@ -15,8 +15,8 @@ import java.util.Map;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
-final class Responses {
-  static final JsonMapper JSON =
+public final class Responses {
+  public static final JsonMapper JSON =
       new JsonMapper(
           new ForgetfulJsonFactory(
               JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build()));

@@ -21,10 +21,11 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.metering.CryptoQueue;
+import io.tenure.edge.metering.Holdings;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.Formats;
-import io.tenure.yjs.Yjs;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,6 @@ final class Routes {
   private static final String OBJECTS = "/v1/objects/";
   private static final String NAMES = "/v1/names";
   private static final String GENERATION = "/v1/generation";
-  private static final String YJS = "/yjs/";
   private static final String ADMIN_OBJECTS = "/v1/admin/objects/";
   static final AsciiString KEY = AsciiString.cached("idempotency-key");
   static final AsciiString HOME = AsciiString.cached("tenure-home");
@@ -67,17 +67,22 @@ final class Routes {
   private final AccessControl access;
   private final Lane lane;
   private final Flusher flusher;
-  private final YjsLoadQueue yjsLoads;
+  private final SocketProtocol otherProtocol;
 
   /** The lane is null on a node that is not an edge. */
-  Routes(NodeControls node, Lane lane, EventLoop loop, Budgets budgets) {
+  Routes(
+      NodeControls node,
+      Lane lane,
+      EventLoop loop,
+      Budgets budgets,
+      SocketProtocol.Factory otherProtocol) {
     this.node = node;
     this.origins = node.originPolicy();
     this.access = node.httpSecurity().access();
     this.lane = lane;
     this.loop = loop;
     this.holdings = new Holdings(budgets.connections(), () -> loop.ticker().nanoTime());
-    this.yjsLoads = new YjsLoadQueue(loop, holdings);
+    this.otherProtocol = otherProtocol.create(loop, holdings);
     this.flusher = new Flusher(loop);
     this.crypto = new CryptoQueue(loop);
   }
@@ -106,8 +111,8 @@ final class Routes {
       serveObject(request, segmentsOf(path, OBJECTS), query, client);
       return;
     }
-    if (path.startsWith(YJS)) {
-      serveYjs(request, YjsTarget.of(uri.substring(YJS.length())), client);
+    if (otherProtocol.serves(uri)) {
+      serveOtherProtocol(request, client);
       return;
     }
     if (path.equals(NAMES)) {
@@ -261,12 +266,12 @@ final class Routes {
     return Responses.text(obstacles.isEmpty() ? 200 : 503, String.join("\n", lines) + "\n");
   }
 
-  private void serveYjs(FullHttpRequest request, YjsTarget target, HttpConnection client)
-      throws Refusal {
+  private void serveOtherProtocol(FullHttpRequest request, HttpConnection client) throws Refusal {
+    SocketProtocol.Target target = otherProtocol.targetOf(request.uri());
     try {
-      serveObject(request, new String[] {Yjs.TYPE, target.room()}, target.query(), client);
+      serveObject(request, new String[] {target.type(), target.name()}, target.query(), client);
     } catch (Refusal refusal) {
-      YjsRefusal.answer(request, target, refusal, client);
+      otherProtocol.refuse(request, target, refusal, client);
     }
   }
 
@@ -285,8 +290,8 @@ final class Routes {
       Map<String, String> parameters = Inputs.parameters(query);
       OptionalLong after = Inputs.after(parameters);
       var socket =
-          request.uri().startsWith(YJS)
-              ? new YjsSocket(request, client, flusher, yjsLoads)
+          otherProtocol.serves(request.uri())
+              ? otherProtocol.newSocket(request, client, flusher)
               : new Socket(request, client, flusher, Inputs.wantsPresence(parameters));
       socket.setHistory(edge, Inputs.generation(parameters));
       socket.admitted(

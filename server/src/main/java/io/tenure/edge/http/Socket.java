@@ -45,6 +45,11 @@ import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
 import io.tenure.edge.View;
 import io.tenure.edge.admission.WaitingCall;
+import io.tenure.edge.metering.BacklogQueue;
+import io.tenure.edge.metering.ConnectionPermit;
+import io.tenure.edge.metering.Handlers;
+import io.tenure.edge.metering.Holding;
+import io.tenure.edge.metering.Holdings;
 import io.tenure.edge.rooms.RoomMember;
 import io.tenure.net.DirectSocket;
 import io.tenure.wire.CallerInfo;
@@ -55,10 +60,10 @@ import java.util.function.Consumer;
 
 /**
  * One WebSocket. It is upgraded only once it has its seat, so most refusals are plain HTTP errors.
- * It speaks JSON; the methods that are not private let a subclass speak something else.
+ * It speaks JSON; the protected methods let a subclass speak something else.
  */
-sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
-    implements Subscriber, DirectSocket.Reader permits YjsSocket {
+public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
+    implements Subscriber, DirectSocket.Reader, Handlers.OfWebSocket {
   /** Roomy, so that a call which is somewhat too large gets an error instead of a close. */
   private static final int MAX_FRAME_BYTES = 4 * Inputs.MAX_BODY_BYTES;
 
@@ -133,7 +138,8 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
    */
   private WebSocketCloseStatus dismissal;
 
-  Socket(FullHttpRequest request, HttpConnection connection, Flusher flusher, boolean wantsViews)
+  protected Socket(
+      FullHttpRequest request, HttpConnection connection, Flusher flusher, boolean wantsViews)
       throws Refusal {
     if (!isUpgrade(request)) {
       throw Refusal.badRequest(
@@ -196,7 +202,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** Later, because a write that fails can close the channel while the room is going round. */
-  void leave() {
+  protected void leave() {
     if (!hasLeft) {
       hasLeft = true;
       forgetRequest();
@@ -261,12 +267,15 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     connection = null;
   }
 
-  /**
-   * Chooses the packing, and returns the headers that tell the client. Yjs has frames of its own.
-   */
+  /** Whether the client may ask for binary or compressed frames in place of plain JSON. */
+  protected boolean offersPacking() {
+    return true;
+  }
+
+  /** Chooses the packing, and returns the headers that tell the client. */
   private HttpHeaders negotiate() {
     HttpHeaders agreed = new DefaultHttpHeaders();
-    if (!(this instanceof YjsSocket)) {
+    if (offersPacking()) {
       Deflate.agreementWith(upgrade.headers())
           .ifPresent(it -> agreed.add(SEC_WEBSOCKET_EXTENSIONS, it));
       boolean takesBinary =
@@ -283,25 +292,25 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     channel.close();
   }
 
-  int maxMessageBytes() {
+  protected int maxMessageBytes() {
     return MAX_FRAME_BYTES;
   }
 
-  void greet(long lastEvent) {
+  protected void greet(long lastEvent) {
     write(Frames.hello(lastEvent, lane.generation(), wantsViews ? seat.id() : ""));
   }
 
   /** The client has read enough to be {@link #isReady ready} again. */
-  void drained() {
+  protected void drained() {
     seat.resume();
   }
 
-  final String object() {
+  public final String object() {
     return session.object;
   }
 
   /** Null if the connection closed before it was upgraded. */
-  final SocketWriter writer() {
+  public final SocketWriter writer() {
     return writer;
   }
 
@@ -333,7 +342,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  void deliver(Event event) {
+  protected void deliver(Event event) {
     if (event.json.size() <= Holdings.COPIED_BYTES && !packing.changes(event.json)) {
       writer.write(event.encodedBy(Frames::event));
     } else if (!write(Frames.eventStart(event), event.json)) {
@@ -398,7 +407,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  void deliver(View view) {
+  protected void deliver(View view) {
     boolean hasViewBefore = lastView > 0 && view.number == lastView + 1;
     lastView = view.number;
     // If every peer has changed, the whole view is the shorter frame.
@@ -488,16 +497,16 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** The client has begun to close, and its code and reason are repeated to it. */
-  void answerClose(byte[] payload) {
+  protected void answerClose(byte[] payload) {
     writer.closeNow(new CloseWebSocketFrame(true, 0, Unpooled.wrappedBuffer(payload)));
   }
 
   /** Whether the client's frames are being ignored, because it has to go to another edge. */
-  final boolean isDismissed() {
+  protected final boolean isDismissed() {
     return dismissal != null;
   }
 
-  void receiveBinary(byte[] bytes) {
+  protected void receiveBinary(byte[] bytes) {
     var frame = new CallFrame();
     try {
       frame.readBinary(bytes);
@@ -549,7 +558,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** The caller is the one that the socket spoke for when the frame arrived. */
-  void receive(byte[] text, CallerInfo caller) {
+  protected void receive(byte[] text, CallerInfo caller) {
     var frame = new CallFrame();
     try {
       frame.read(text);
@@ -622,7 +631,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** Makes a call that has no frame, and so no key, of its own. */
-  final void call(String method, ByteString arguments, Consumer<Result> then) {
+  protected final void call(String method, ByteString arguments, Consumer<Result> then) {
     countUnanswered(1);
     seat.call(
         method,
@@ -636,7 +645,7 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** Presence is only a hint, so what is over the caller's rate is dropped. */
-  final void present(ByteString json) {
+  protected final void present(ByteString json) {
     try {
       takeFromRate();
       seat.present(json);
@@ -645,11 +654,11 @@ sealed class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  final void takeFromRate() throws Refusal {
+  protected final void takeFromRate() throws Refusal {
     session.takeFromRate();
   }
 
-  final void countUnanswered(int change) {
+  public final void countUnanswered(int change) {
     unanswered += change;
     permit.addHolders(change);
     readIfAllowed();

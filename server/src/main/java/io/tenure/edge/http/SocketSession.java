@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.edge.metering.CryptoQueue;
 import io.tenure.security.tokens.AccessToken;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.wire.CallerInfo;

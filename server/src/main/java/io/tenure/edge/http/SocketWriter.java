@@ -12,6 +12,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.tenure.edge.metering.Holding;
+import io.tenure.edge.metering.Holdings;
 import io.tenure.net.DirectSocket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +23,7 @@ import java.util.List;
  * Writes frames to one socket. They are encoded here rather than by Netty, so that a room encodes
  * an event once, and all that a socket is owed in one pass goes out in one write.
  */
-final class SocketWriter {
+public final class SocketWriter {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
   private static final int READY_BELOW_BYTES = 256 << 10;
 
@@ -94,12 +96,12 @@ final class SocketWriter {
     return header(TEXT, head.length + jsonBytes + 1, head.length + spareBytes).put(head);
   }
 
-  static ByteBuffer binaryFrame(ByteString message) {
+  public static ByteBuffer binaryFrame(ByteString message) {
     return binaryFragment(message, /* isFirst= */ true, /* isLast= */ true);
   }
 
   /** No frame of another message may be written between the first fragment and the last. */
-  static ByteBuffer binaryFragment(ByteString part, boolean isFirst, boolean isLast) {
+  public static ByteBuffer binaryFragment(ByteString part, boolean isFirst, boolean isLast) {
     int kind = (isFirst ? BINARY & ~FINAL : 0) | (isLast ? FINAL : 0);
     ByteBuffer frame = header((byte) kind, part.size(), part.size());
     part.copyTo(frame);
@@ -118,7 +120,7 @@ final class SocketWriter {
     return frame;
   }
 
-  boolean isReady() {
+  public boolean isReady() {
     return !closing && backlogBytes < READY_BELOW_BYTES;
   }
 
@@ -132,7 +134,7 @@ final class SocketWriter {
     return sentBytes;
   }
 
-  boolean isClosing() {
+  public boolean isClosing() {
     return closing;
   }
 
@@ -145,7 +147,7 @@ final class SocketWriter {
   }
 
   /** Once these frames add up they are passed on, so that they count toward the edge's memory. */
-  void writeAnySize(ByteBuffer frame) {
+  public void writeAnySize(ByteBuffer frame) {
     write(frame);
     countOwn(frame.remaining());
   }
@@ -336,7 +338,7 @@ final class SocketWriter {
   }
 
   /** Waits for no answer: the client has begun to close, or can no longer be understood. */
-  void closeNow(WebSocketFrame close) {
+  public void closeNow(WebSocketFrame close) {
     closing = true;
     flush();
     sendLast(close).addListener(ChannelFutureListener.CLOSE);
@@ -352,7 +354,7 @@ final class SocketWriter {
   }
 
   /** The close frame follows what was written before it, so a slow reader still finds it. */
-  void close(WebSocketCloseStatus status, String reason) {
+  public void close(WebSocketCloseStatus status, String reason) {
     // If there is no room for what is owed, this closes with the status that says so.
     flush();
     if (!closing) {

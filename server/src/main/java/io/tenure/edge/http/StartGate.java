@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.PendingWriteQueue;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.tenure.edge.metering.Handlers;
 import java.nio.channels.ClosedChannelException;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -24,7 +25,7 @@ import java.util.concurrent.Future;
  *
  * <p>It comes before the {@link Holding}, where the writes count like those of a slow reader.
  */
-final class StartGate extends ChannelDuplexHandler {
+final class StartGate extends ChannelDuplexHandler implements Handlers.AtStart {
   private enum Client {
     /** It has asked for the gate, and sends a frame by itself. */
     ASKING,

@@ -2,9 +2,9 @@ package io.tenure.raft.log;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tenure.kv.DiskException;
 import io.tenure.loop.Stopwatch;
 import io.tenure.raft.FailureLatch;
-import io.tenure.store.kv.DiskException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.tenure.raft.log;
 
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

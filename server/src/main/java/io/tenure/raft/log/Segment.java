@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
-import io.tenure.store.kv.DiskException;
+import io.tenure.kv.DiskException;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.tenure.raft.log;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
-import io.tenure.store.kv.DiskException;
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.DiskException;
+import io.tenure.kv.Folders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,11 +3,11 @@ package io.tenure.raft.snapshot;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import io.tenure.kv.DiskException;
+import io.tenure.kv.Folders;
 import io.tenure.raft.FailureLatch;
 import io.tenure.raft.ReplicaContext;
 import io.tenure.raft.jraft.RaftCalls;
-import io.tenure.store.kv.DiskException;
-import io.tenure.store.kv.Folders;
 import io.tenure.wire.CheckpointMessage;
 import io.tenure.wire.CheckpointMessage.Damaged;
 import io.tenure.wire.CheckpointMessage.File;

@@ -7,7 +7,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.Folders;
 import io.tenure.wire.CheckpointMessage.File;
 import java.io.IOException;
 import java.nio.file.Files;

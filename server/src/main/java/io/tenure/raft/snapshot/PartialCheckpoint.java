@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.store.kv.Folders;
+import io.tenure.kv.Folders;
 import io.tenure.wire.CheckpointMessage.File;
 import io.tenure.wire.CheckpointMessage.Listing;
 import io.tenure.wire.CheckpointMessage.Piece;

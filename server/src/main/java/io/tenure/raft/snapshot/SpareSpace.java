@@ -1,8 +1,8 @@
 package io.tenure.raft.snapshot;
 
+import io.tenure.kv.Folders;
+import io.tenure.kv.RocksTable;
 import io.tenure.loop.Niceness;
-import io.tenure.store.kv.Folders;
-import io.tenure.store.kv.RocksTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

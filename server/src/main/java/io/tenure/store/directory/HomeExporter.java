@@ -1,8 +1,8 @@
 package io.tenure.store.directory;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.Snapshot;
 import io.tenure.store.export.Exporter;
-import io.tenure.store.kv.Snapshot;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.ReadSnapshot;
 import java.nio.ByteBuffer;

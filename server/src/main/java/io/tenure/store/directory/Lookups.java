@@ -1,7 +1,7 @@
 package io.tenure.store.directory;
 
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Machine;
+import io.tenure.group.Leadership;
+import io.tenure.group.Machine;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Question;

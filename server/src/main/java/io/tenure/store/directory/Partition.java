@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.group.Leadership;
+import io.tenure.group.Log;
+import io.tenure.group.Machine;
+import io.tenure.group.Records;
+import io.tenure.kv.Table;
 import io.tenure.loop.Pacer;
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Log;
-import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Records;
 import io.tenure.store.export.HeldSnapshots;
-import io.tenure.store.kv.Table;
 import io.tenure.store.trial.TrialLeases;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;

@@ -1,7 +1,7 @@
 package io.tenure.store.export;
 
 import com.google.protobuf.ByteString;
-import io.tenure.store.kv.Snapshot;
+import io.tenure.kv.Snapshot;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.ReadSnapshot;
 import java.util.Optional;

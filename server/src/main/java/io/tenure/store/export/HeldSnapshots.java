@@ -1,9 +1,9 @@
 package io.tenure.store.export;
 
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Scans;
-import io.tenure.store.kv.Snapshot;
+import io.tenure.group.Leadership;
+import io.tenure.group.Machine;
+import io.tenure.group.Scans;
+import io.tenure.kv.Snapshot;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ExportPage;

@@ -3,9 +3,9 @@ package io.tenure.store.shard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import io.tenure.group.Machine;
 import io.tenure.loop.BackgroundWindow;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Machine;
 import io.tenure.store.shard.WakeUpTargets.Target;
 import io.tenure.wire.Address;
 import io.tenure.wire.TenancyRecord;

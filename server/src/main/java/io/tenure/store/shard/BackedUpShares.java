@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Records;
-import io.tenure.store.kv.Snapshot;
+import io.tenure.group.Records;
+import io.tenure.kv.Snapshot;
 import io.tenure.wire.ArrivalRecord;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;

@@ -1,10 +1,10 @@
 package io.tenure.store.shard;
 
+import io.tenure.group.Leadership;
+import io.tenure.group.Machine;
+import io.tenure.kv.Table;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Machine;
 import io.tenure.store.export.HeldSnapshots;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Command;

@@ -2,7 +2,7 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tenure.store.kv.Table;
+import io.tenure.kv.Table;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;
 import io.tenure.wire.KeyRange;

@@ -2,8 +2,8 @@ package io.tenure.store.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tenure.raft.api.Records;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Records;
+import io.tenure.kv.Table;
 import io.tenure.wire.DeadLetterCount;
 import io.tenure.wire.DeadLetterHead;
 import io.tenure.wire.Lease;

@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Leadership;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Leadership;
+import io.tenure.kv.Table;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.BatchResult;

@@ -3,8 +3,8 @@ package io.tenure.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Records;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Records;
+import io.tenure.kv.Table;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;

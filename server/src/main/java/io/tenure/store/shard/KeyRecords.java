@@ -1,8 +1,8 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Records;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Records;
+import io.tenure.kv.Table;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;

@@ -1,6 +1,6 @@
 package io.tenure.store.shard;
 
-import io.tenure.store.kv.Table;
+import io.tenure.kv.Table;
 import io.tenure.wire.ObjectUse;
 import io.tenure.wire.ObjectUses;
 import java.nio.ByteBuffer;

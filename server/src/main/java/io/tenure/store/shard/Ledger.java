@@ -1,6 +1,6 @@
 package io.tenure.store.shard;
 
-import io.tenure.store.kv.Table;
+import io.tenure.kv.Table;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;

@@ -4,7 +4,7 @@ import static io.tenure.store.shard.FieldReader.DELIMITED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ExtensionRegistryLite;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Records;
 import io.tenure.wire.Commit;
 import io.tenure.wire.CommitOrBuilder;
 import io.tenure.wire.KeyRecord;

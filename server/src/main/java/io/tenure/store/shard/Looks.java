@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
+import io.tenure.group.Scans;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Scans;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.FoundKey;

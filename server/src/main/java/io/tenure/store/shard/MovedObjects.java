@@ -3,7 +3,7 @@ package io.tenure.store.shard;
 import static java.util.Comparator.comparing;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Records;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;

@@ -1,9 +1,9 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.SingleRead;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Leadership;
+import io.tenure.group.Machine;
+import io.tenure.kv.SingleRead;
+import io.tenure.kv.Table;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;

@@ -3,8 +3,8 @@ package io.tenure.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Scans;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Scans;
+import io.tenure.kv.Table;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;

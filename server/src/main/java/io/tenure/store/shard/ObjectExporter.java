@@ -2,9 +2,9 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Records;
+import io.tenure.kv.Snapshot;
 import io.tenure.store.export.Exporter;
-import io.tenure.store.kv.Snapshot;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;

@@ -2,8 +2,8 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.raft.api.Records;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Records;
+import io.tenure.kv.Table;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;

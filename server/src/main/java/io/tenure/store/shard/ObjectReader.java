@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Records;
+import io.tenure.kv.Snapshot;
+import io.tenure.kv.Table;
 import io.tenure.store.export.Exporter;
-import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;

@@ -1,8 +1,8 @@
 package io.tenure.store.shard;
 
+import io.tenure.kv.SingleRead;
+import io.tenure.kv.Table;
 import io.tenure.loop.Loop;
-import io.tenure.store.kv.SingleRead;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.OutboxWakes;
 import java.time.Duration;
 import java.util.ArrayList;

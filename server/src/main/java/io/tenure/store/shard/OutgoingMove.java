@@ -1,8 +1,8 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.SingleRead;
 import io.tenure.store.export.Exporter;
-import io.tenure.store.kv.SingleRead;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Commit;
 import io.tenure.wire.EarlierHome;

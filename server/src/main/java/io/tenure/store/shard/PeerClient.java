@@ -1,6 +1,6 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Machine;
+import io.tenure.group.Machine;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Question;

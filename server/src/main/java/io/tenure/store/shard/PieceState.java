@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Records;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ObjectPiece;

@@ -1,9 +1,9 @@
 package io.tenure.store.shard;
 
+import io.tenure.group.Leadership;
+import io.tenure.group.Log;
 import io.tenure.loop.Loop;
 import io.tenure.loop.Pacer;
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Log;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Pace;
 import io.tenure.wire.Command;

@@ -1,8 +1,8 @@
 package io.tenure.store.shard;
 
+import io.tenure.group.Scans;
+import io.tenure.kv.Table;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Scans;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Events;

@@ -3,7 +3,7 @@ package io.tenure.store.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.tenure.store.kv.Table;
+import io.tenure.kv.Table;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Keys;
 import java.nio.ByteBuffer;

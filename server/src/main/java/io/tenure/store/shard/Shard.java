@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.group.Leadership;
+import io.tenure.group.Machine;
+import io.tenure.group.Scans;
+import io.tenure.group.Watchers;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Scans;
-import io.tenure.raft.api.Watchers;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;

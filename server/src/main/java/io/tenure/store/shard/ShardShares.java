@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Records;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Records;
+import io.tenure.kv.Table;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Leader;
 import io.tenure.wire.Question;

@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Records;
+import io.tenure.group.Machine;
+import io.tenure.group.Records;
 import io.tenure.store.export.Exporter;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ArrivalStatus;

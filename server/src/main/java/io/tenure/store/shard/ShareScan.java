@@ -1,12 +1,12 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.group.Machine;
+import io.tenure.kv.SingleRead;
+import io.tenure.kv.Snapshot;
+import io.tenure.kv.Table;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Machine;
 import io.tenure.store.export.Exporter;
-import io.tenure.store.kv.SingleRead;
-import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
 import io.tenure.wire.RowChange;
 import io.tenure.wire.Shares;
 import java.util.ArrayDeque;

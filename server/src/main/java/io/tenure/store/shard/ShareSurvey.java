@@ -1,8 +1,8 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Machine;
+import io.tenure.kv.Snapshot;
+import io.tenure.kv.Table;
 import io.tenure.wire.ObjectUse;
 import io.tenure.wire.ShareReport;
 import io.tenure.wire.ShareSizes;

@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
+import io.tenure.group.Machine;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Machine;
 import io.tenure.wire.SweptRows;
 import io.tenure.wire.TransferCommand;
 import io.tenure.wire.TransferState;

@@ -1,8 +1,8 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
-import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
+import io.tenure.kv.Snapshot;
+import io.tenure.kv.Table;
 import io.tenure.wire.RowChange;
 import io.tenure.wire.Shares;
 import java.util.ArrayList;

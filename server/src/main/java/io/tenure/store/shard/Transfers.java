@@ -1,7 +1,7 @@
 package io.tenure.store.shard;
 
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Machine;
+import io.tenure.group.Leadership;
+import io.tenure.group.Machine;
 import io.tenure.store.trial.TrialLeases;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;

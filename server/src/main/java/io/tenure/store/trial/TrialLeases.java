@@ -1,8 +1,8 @@
 package io.tenure.store.trial;
 
+import io.tenure.group.Leadership;
+import io.tenure.group.Machine;
 import io.tenure.loop.Loop;
-import io.tenure.raft.api.Leadership;
-import io.tenure.raft.api.Machine;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Question;

@@ -11,9 +11,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
-import io.tenure.store.kv.MemoryTable;
-import io.tenure.store.kv.Rocks;
-import io.tenure.store.kv.RocksTable;
+import io.tenure.kv.MemoryTable;
+import io.tenure.kv.Rocks;
+import io.tenure.kv.RocksTable;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;

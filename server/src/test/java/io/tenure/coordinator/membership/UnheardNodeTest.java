@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
-import io.tenure.store.kv.MemoryTable;
+import io.tenure.kv.MemoryTable;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;

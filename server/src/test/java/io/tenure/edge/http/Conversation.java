@@ -20,7 +20,7 @@ final class Conversation {
 
   Conversation(OneNode node) {
     this.node = node;
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
   }
 

@@ -12,6 +12,9 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.metering.CryptoQueue;
+import io.tenure.edge.metering.Holding;
+import io.tenure.edge.metering.TlsMeter;
 import io.tenure.fuzz.Wire;
 import io.tenure.security.certificates.CertificateAuthority;
 import io.tenure.security.certificates.NodeIdentity;
@@ -56,7 +59,7 @@ class CryptoFloodTest {
     var tokens = Optional.of(new TokenVerifier(() -> keys, null, null));
     var access = new AccessControl(tokens, Optional.empty(), ClientLimits.DEFAULTS);
     node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
-    routes = new Routes(node, node.lane, loop.eventLoop(), Budgets.ofHeap());
+    routes = node.routes(loop.eventLoop(), Budgets.ofHeap());
     issuer = new TokenIssuer(secret, null, null);
     Path other = Files.writeString(folder.resolve("other"), "o".repeat(64));
     forged = new TokenIssuer(other, null, null).issue("eve", List.of("write:*/*"), DAY);

@@ -60,7 +60,7 @@ class DirectSocketTest {
 
   private final OneNode node = new OneNode();
   private final EventLoopGroup loops = Sockets.newLoops("test", 1);
-  private final Routes routes = new Routes(node, node.lane, loops.next(), Budgets.ofHeap());
+  private final Routes routes = node.routes(loops.next(), Budgets.ofHeap());
   private final AtomicInteger usesOfPipelines = new AtomicInteger();
   private final Random random = new Random(1);
   private PortGuard guard;

@@ -10,6 +10,8 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.metering.Holding;
+import io.tenure.edge.metering.Holdings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.metering.Holding;
 import io.tenure.fuzz.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class HoldingTest {
   void webSocketIsShed_itIsToldToTryAgainLaterWhetherOrNotItIsBeingRead(boolean isBeingRead) {
     var node = new OneNode();
     var wire = new Wire();
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     wire.send(UPGRADE.getBytes(US_ASCII));
     node.loop.runFor(1000);
@@ -48,7 +49,7 @@ class HoldingTest {
   void requestsAreSentAheadAndEveryReadEndsInABody_noMoreIsReadUntilTheyAreServed() {
     var node = new OneNode();
     var wire = new Wire();
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     var reads = new ReadCounter();
     wire.channel.pipeline().addFirst(reads);

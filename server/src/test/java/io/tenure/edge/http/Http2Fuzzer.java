@@ -26,7 +26,7 @@ public final class Http2Fuzzer {
   private static void visit(List<Piece> pieces) {
     var node = new OneNode();
     var wire = new Wire();
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     new PortGuard(HttpSecurity.OPEN).protect(wire.channel, routes);
     wire.send(PREFACE_AND_SETTINGS);

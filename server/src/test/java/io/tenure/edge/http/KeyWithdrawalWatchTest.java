@@ -12,6 +12,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.tenure.edge.metering.CryptoQueue;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenVerifier;
 import java.nio.file.Files;

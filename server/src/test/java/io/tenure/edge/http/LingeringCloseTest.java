@@ -24,8 +24,7 @@ class LingeringCloseTest {
   void beRefused() {
     channel.freezeTime();
     var tiny = new ByteBudget(0, 100_000, 100_000);
-    var routes =
-        new Routes(node, node.lane, channel.eventLoop(), new Budgets(tiny, tiny, tiny, tiny, tiny));
+    var routes = node.routes(channel.eventLoop(), new Budgets(tiny, tiny, tiny, tiny, tiny));
     HttpServer.install(channel, routes, () -> routes);
     send("POST /healthz HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n" + "x".repeat(200_000));
     ByteBuf response = channel.readOutbound();

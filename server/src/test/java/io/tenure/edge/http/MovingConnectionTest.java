@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.admin.ClusterControls;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.yjs.YjsProtocol;
 import io.tenure.net.FreePorts;
 import io.tenure.net.Sockets;
 import java.io.IOException;
@@ -135,6 +136,6 @@ class MovingConnectionTest {
             return List.of();
           }
         };
-    return new Routes(node, null, loop, Budgets.ofHeap());
+    return new Routes(node, null, loop, Budgets.ofHeap(), YjsProtocol::new);
   }
 }

@@ -5,29 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
+import io.tenure.edge.yjs.YjsProtocol;
+import io.tenure.group.Log;
+import io.tenure.group.Machine;
+import io.tenure.group.Records;
 import io.tenure.host.Host;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
 import io.tenure.quillroom.Board;
 import io.tenure.quillroom.Chat;
 import io.tenure.quillroom.Counter;
 import io.tenure.quillroom.Register;
-import io.tenure.raft.api.Log;
-import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Records;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
 import io.tenure.simulation.Club;
 import io.tenure.store.directory.Partition;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
@@ -201,5 +203,9 @@ final class OneNode implements NodeControls {
   @Override
   public List<Integer> vouch(Set<String> givenUp) {
     return List.of();
+  }
+
+  Routes routes(EventLoop events, Budgets budgets) {
+    return new Routes(this, lane, events, budgets, YjsProtocol::new);
   }
 }

@@ -67,7 +67,7 @@ class PortGuardTest {
   private Wire connect(String opening) {
     var wire = new Wire();
     if (guard.admits(wire.channel)) {
-      var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+      var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
       HttpServer.install(wire.channel, routes, () -> routes);
       guard.protect(wire.channel, routes);
       wire.send(opening.getBytes(ISO_8859_1));

@@ -28,7 +28,7 @@ final class RawClient {
     var connections = new ByteBudget(0, budgetBytes, budgetBytes);
     var budgets =
         new Budgets(usual.queued(), usual.calls(), usual.events(), usual.fetches(), connections);
-    routes = new Routes(node, node.lane, channel.eventLoop(), budgets);
+    routes = node.routes(channel.eventLoop(), budgets);
     install();
   }
 

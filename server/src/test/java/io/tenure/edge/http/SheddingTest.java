@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.tenure.edge.metering.Holding;
+import io.tenure.edge.metering.Holdings;
 import io.tenure.flow.ByteBudget;
 import java.util.ArrayList;
 import java.util.List;

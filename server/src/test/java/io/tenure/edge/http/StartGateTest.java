@@ -70,7 +70,7 @@ class StartGateTest {
   }
 
   private String upgrade(String furtherHeader) {
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     return send(
         """

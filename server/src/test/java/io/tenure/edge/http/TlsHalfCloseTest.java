@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.metering.TlsMeter;
 import io.tenure.security.certificates.CertificateAuthority;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Role;
@@ -45,7 +46,7 @@ class TlsHalfCloseTest {
         .issue(new NodeIdentity("edge", "a", Set.of(Role.EDGE)), List.of(), DAY, own);
     server.freezeTime();
     client.freezeTime();
-    var routes = new Routes(node, node.lane, server.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(server.eventLoop(), Budgets.ofHeap());
     HttpServer.install(server, routes, () -> routes);
     TlsMeter.install(
         server, ServerCertificate.in(own).get().newHandler(server.alloc()), routes.crypto);

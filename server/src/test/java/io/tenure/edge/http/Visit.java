@@ -31,7 +31,7 @@ final class Visit {
   private boolean stayedOpen;
 
   private Visit() {
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     ChannelPipeline pipeline = wire.channel.pipeline();
     pipeline.addAfter(pipeline.context(RequestDecoder.class).name(), null, new RequestCounter());

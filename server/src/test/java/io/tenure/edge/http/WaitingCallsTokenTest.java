@@ -36,7 +36,7 @@ class WaitingCallsTokenTest {
     var access = new AccessControl(tokens, Optional.empty(), ClientLimits.DEFAULTS);
     node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
     issuer = new TokenIssuer(secret, null, null);
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     send(
         1100,

@@ -18,7 +18,7 @@ class WaitingSocketTest {
 
   @BeforeEach
   void openASocketAndFillItsLimit() {
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), Budgets.ofHeap());
+    var routes = node.routes(wire.channel.eventLoop(), Budgets.ofHeap());
     HttpServer.install(wire.channel, routes, () -> routes);
     send(
         1100,

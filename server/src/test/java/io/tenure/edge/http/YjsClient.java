@@ -26,7 +26,7 @@ final class YjsClient {
 
   /** It has a loop of its own, and so its own routes. */
   YjsClient(OneNode node, Budgets budgets, String query) {
-    routes = new Routes(node, node.lane, wire.channel.eventLoop(), budgets);
+    routes = node.routes(wire.channel.eventLoop(), budgets);
     HttpServer.install(wire.channel, routes, () -> routes);
     String upgrade =
         """

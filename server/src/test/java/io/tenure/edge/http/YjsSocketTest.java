@@ -290,7 +290,7 @@ class YjsSocketTest {
   @Test
   void connectionIsResetBeforeItsCloseIsDecoded_theSocketStillLeavesItsRoom() {
     YjsClient author = synced();
-    YjsSocket socket = author.wire.channel.pipeline().get(YjsSocket.class);
+    Socket socket = author.wire.channel.pipeline().get(Socket.class);
     var network = node.network;
     var sent = new ArrayList<Object>();
     node.network =
@@ -773,7 +773,7 @@ class YjsSocketTest {
     YjsClient client = synced();
 
     var event = new Event(1, ByteString.copyFromUtf8(json.replace('\'', '"')));
-    client.wire.channel.pipeline().get(YjsSocket.class).event(event);
+    client.wire.channel.pipeline().get(Socket.class).event(event);
     pass(10);
 
     assertThat(client.heard()).containsExactly("synced ", "close 1013");
@@ -849,7 +849,7 @@ class YjsSocketTest {
 
   private void deleteRoom() {
     var wire = new Wire();
-    var routes = new Routes(node, node.lane, wire.channel.eventLoop(), budgets);
+    var routes = node.routes(wire.channel.eventLoop(), budgets);
     HttpServer.install(wire.channel, routes, () -> routes);
     wire.send("DELETE /v1/admin/objects/yjs/room HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
     pass(100);

@@ -2,10 +2,10 @@ package io.tenure.store.directory;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.group.Machine;
+import io.tenure.kv.Rocks;
+import io.tenure.kv.RocksTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.Rocks;
-import io.tenure.store.kv.RocksTable;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Question;

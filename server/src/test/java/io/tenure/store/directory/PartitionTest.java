@@ -3,9 +3,9 @@ package io.tenure.store.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Address;
 import io.tenure.wire.Question;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tenure.store.kv.MemoryTable;
+import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Events;

@@ -3,12 +3,12 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tenure.store.kv.Folders;
-import io.tenure.store.kv.MemoryTable;
-import io.tenure.store.kv.Rocks;
-import io.tenure.store.kv.RocksTable;
-import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
+import io.tenure.kv.Folders;
+import io.tenure.kv.MemoryTable;
+import io.tenure.kv.Rocks;
+import io.tenure.kv.RocksTable;
+import io.tenure.kv.Snapshot;
+import io.tenure.kv.Table;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;

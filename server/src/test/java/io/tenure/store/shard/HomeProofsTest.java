@@ -2,9 +2,9 @@ package io.tenure.store.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Question;
 import io.tenure.wire.ShareTable;

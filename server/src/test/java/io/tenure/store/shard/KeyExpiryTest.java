@@ -2,8 +2,8 @@ package io.tenure.store.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.group.Machine;
+import io.tenure.group.Records;
 import io.tenure.host.idempotency.KeyCheck;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.raft.api.Machine;
-import io.tenure.raft.api.Records;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;

@@ -2,7 +2,7 @@ package io.tenure.store.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.store.kv.MemoryTable;
+import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Lease;
 import org.junit.jupiter.api.Test;
 

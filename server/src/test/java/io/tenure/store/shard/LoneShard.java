@@ -2,9 +2,9 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.group.Machine;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.raft.api.Machine;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Batch;

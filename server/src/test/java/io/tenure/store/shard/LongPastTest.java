@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
-import io.tenure.store.kv.MemoryTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;

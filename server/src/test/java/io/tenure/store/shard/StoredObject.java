@@ -1,6 +1,6 @@
 package io.tenure.store.shard;
 
-import io.tenure.store.kv.MemoryTable;
+import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Load;

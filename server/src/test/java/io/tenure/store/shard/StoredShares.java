@@ -1,9 +1,9 @@
 package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
-import io.tenure.raft.api.Records;
-import io.tenure.store.kv.Snapshot;
-import io.tenure.store.kv.Table;
+import io.tenure.group.Records;
+import io.tenure.kv.Snapshot;
+import io.tenure.kv.Table;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ShareTable;
 import io.tenure.wire.ShareTables;

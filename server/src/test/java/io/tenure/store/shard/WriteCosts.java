@@ -2,9 +2,9 @@ package io.tenure.store.shard;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
-import io.tenure.store.kv.Folders;
-import io.tenure.store.kv.Rocks;
-import io.tenure.store.kv.RocksTable;
+import io.tenure.kv.Folders;
+import io.tenure.kv.Rocks;
+import io.tenure.kv.RocksTable;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;

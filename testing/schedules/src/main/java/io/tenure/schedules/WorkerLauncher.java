@@ -1,9 +1,9 @@
 package io.tenure.schedules;
 
+import io.tenure.kv.Folders;
 import io.tenure.schedules.fault.Rules;
 import io.tenure.schedules.patch.PatchedClasses;
 import io.tenure.schedules.patch.PlantedBug;
-import io.tenure.store.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

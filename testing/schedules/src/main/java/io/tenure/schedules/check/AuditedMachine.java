@@ -3,7 +3,7 @@ package io.tenure.schedules.check;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tenure.raft.api.Machine;
+import io.tenure.group.Machine;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.trace.Violation;
 import io.tenure.wire.Address;

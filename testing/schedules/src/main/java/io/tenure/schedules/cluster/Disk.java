@@ -1,8 +1,8 @@
 package io.tenure.schedules.cluster;
 
+import io.tenure.kv.Folders;
 import io.tenure.schedules.jvm.Clock;
 import io.tenure.schedules.jvm.Scheduler;
-import io.tenure.store.kv.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,0 +1,280 @@
+package io.tenure.edge.yjs;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
+import io.netty.util.concurrent.EventExecutor;
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.edge.metering.Holdings;
+import io.tenure.yjs.MalformedException;
+import io.tenure.yjs.UpdateSplitter;
+import io.tenure.yjs.Yjs;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+
+/**
+ * Saves one Yjs client's updates: each of them whole, and none without all that came before it.
+ *
+ * <p>Yjs puts aside the insertions of an update that follows a missing one, but applies its
+ * deletions, which is half an update. So one call is out at a time, and the first that fails is the
+ * last. Small updates that gather meanwhile share the next call.
+ *
+ * <p>A large one is staged in parts, and then committed. If it has only a few, all those calls are
+ * out together, and share one round trip between regions. That is safe because the document refuses
+ * each of them unless it has all the parts before it.
+ */
+final class YjsUpload {
+  private record Update(ByteString bytes, boolean isHandshake, boolean needsParts) {
+    boolean sharesACall() {
+      return !isHandshake && !needsParts;
+    }
+
+    /** The parts of a large update that are made but not yet sent can be as large again. */
+    long heldBytes() {
+      return (needsParts ? 3L : 1L) * bytes.size() + OVERHEAD_BYTES;
+    }
+
+    /** As so many unanswered calls, by which a socket that is 4 MiB ahead is no longer read. */
+    int weight() {
+      return 1 + bytes.size() / (4 << 10);
+    }
+  }
+
+  private static final int OVERHEAD_BYTES = 128;
+  private static final int MOST_BYTES_PER_CALL = 64 << 10;
+  private static final int MOST_UPDATES_PER_CALL = 500;
+  private static final int MOST_PARTS_TOGETHER = 12;
+
+  private final YjsSocket socket;
+  private final EventExecutor loop;
+  private final YjsMemory memory;
+
+  /** Those that are not known to be saved. The call that is out is for the first of them. */
+  private final Queue<Update> unsaved = new ArrayDeque<>();
+
+  private long heldBytes;
+  private boolean hasFailed;
+
+  /** Null unless the first update is being staged. */
+  private UpdateSplitter parts;
+
+  /** The {@link Yjs.Page#life} of what the client was shown, or null if that is not known. */
+  private Long life;
+
+  /** Whether the room is asked for its life, if no page has named that yet. */
+  private boolean needsLife;
+
+  private Runnable onIdle = () -> {};
+
+  YjsUpload(YjsSocket socket, EventExecutor loop, Holdings holdings) {
+    this.loop = loop;
+    this.socket = socket;
+    this.memory =
+        new YjsMemory(
+            holdings, () -> fail(Result.refusal(Code.OVERLOADED, "this edge is short of memory")));
+  }
+
+  /** Throws {@link MalformedException}. */
+  void add(ByteString bytes, boolean isHandshake) {
+    if (hasFailed) {
+      return;
+    }
+    var update = new Update(bytes, isHandshake, UpdateSplitter.isNeededFor(bytes));
+    unsaved.add(update);
+    heldBytes += update.heldBytes();
+    socket.countUnanswered(update.weight());
+    memory.set(heldBytes);
+    if (unsaved.size() == 1) {
+      saveNext();
+    }
+  }
+
+  /**
+   * As {@link #add}, for an update that may have come before the document's first page. It may be a
+   * cached copy of the room, so it is saved only if it is news, as a handshake's answer is.
+   */
+  void addDuringHandshake(ByteString bytes) {
+    needsLife = true;
+    add(bytes, /* isHandshake= */ true);
+  }
+
+  /**
+   * A call that is out when the room is deleted must not be saved into the next document. A page of
+   * a later document shows a deletion whose notice has not come.
+   */
+  void restsOn(Long shownLife) {
+    if (life == null) {
+      life = shownLife;
+    } else if (shownLife != null && shownLife > life) {
+      socket.deleted();
+    }
+  }
+
+  /** What a client sent just before it left is still saved. */
+  void whenIdle(Runnable then) {
+    if (unsaved.isEmpty()) {
+      then.run();
+    } else {
+      onIdle = then;
+    }
+  }
+
+  private void saveNext() {
+    Update first = unsaved.element();
+    if (needsLife && life == null) {
+      socket.call("life", Map.of(), this::takeLife);
+    } else if (first.needsParts) {
+      parts = new UpdateSplitter(first.bytes);
+      countParts();
+    } else if (first.isHandshake) {
+      callInLife("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
+    } else {
+      saveSmallOnes();
+    }
+  }
+
+  private void takeLife(Result result) {
+    if (result.code() == Code.UNKNOWN_METHOD) {
+      // An older host knows no lives.
+      needsLife = false;
+    } else if (result.code() != Code.OK) {
+      fail(result);
+    } else {
+      YjsPayloads.life(result.value())
+          .ifPresentOrElse(
+              this::restsOn,
+              () -> fail(Result.refusal(Code.OBJECT_FAILED, "the host sent a malformed life")));
+    }
+    if (!hasFailed) {
+      saveNext();
+    }
+  }
+
+  private void saveSmallOnes() {
+    var batch = new ArrayList<byte[]>();
+    int bytes = 0;
+    for (Update update : unsaved) {
+      bytes += update.bytes.size();
+      boolean fits = bytes <= MOST_BYTES_PER_CALL && batch.size() < MOST_UPDATES_PER_CALL;
+      if (!batch.isEmpty() && !(fits && update.sharesACall())) {
+        break;
+      }
+      batch.add(update.bytes.toByteArray());
+    }
+    int count = batch.size();
+    if (life != null) {
+      call("editIn", Map.of("life", life, "batch", batch), () -> saved(count));
+    } else if (count == 1) {
+      call("edit", Map.of("update", batch.getFirst()), () -> saved(1));
+    } else {
+      call("editAll", Map.of("batch", batch), () -> saved(count));
+    }
+  }
+
+  /** Divides the update until it is known whether its parts are few, and then stages it. */
+  private void countParts() {
+    if (hasFailed) {
+      return;
+    }
+    boolean mayBeFew = parts.waitingParts() <= MOST_PARTS_TOGETHER;
+    try {
+      if (mayBeFew && parts.readAhead()) {
+        // Making a part can take milliseconds. The loop polls its sockets before a scheduled task.
+        loop.schedule(this::countParts, 0, NANOSECONDS);
+      } else {
+        stage(UUID.randomUUID().toString(), 0, mayBeFew);
+      }
+    } catch (MalformedException e) {
+      fail(Result.refusal(Code.BAD_REQUEST, e.getMessage()));
+    }
+  }
+
+  private void stage(String id, int index, boolean areTogether) {
+    if (hasFailed) {
+      return;
+    }
+    if (!parts.hasNext()) {
+      parts = null;
+      callInLife("commit", Map.of("id", id, "parts", index), () -> saved(1));
+      return;
+    }
+    ByteString part;
+    try {
+      part = parts.next();
+    } catch (MalformedException e) {
+      fail(Result.refusal(Code.BAD_REQUEST, e.getMessage()));
+      return;
+    }
+    if (part.size() > Yjs.MAX_PART_BYTES) {
+      fail(Result.refusal(Code.TOO_LARGE, "one value is at most 750 KiB"));
+    } else {
+      var arguments = Map.of("id", id, "index", index, "part", part.toByteArray());
+      if (areTogether) {
+        callInLife("stage", arguments, () -> {});
+        stage(id, index + 1, areTogether);
+      } else {
+        callInLife("stage", arguments, () -> stage(id, index + 1, areTogether));
+      }
+    }
+  }
+
+  /** Calls the form of the method that checks the document's life, if that is known. */
+  private void callInLife(String method, Map<String, ?> arguments, Runnable then) {
+    if (life == null) {
+      call(method, arguments, then);
+    } else {
+      var withLife = new HashMap<String, Object>(arguments);
+      withLife.put("life", life);
+      call(method + "In", withLife, then);
+    }
+  }
+
+  private void call(String method, Map<String, ?> arguments, Runnable then) {
+    socket.call(
+        method,
+        arguments,
+        result -> {
+          if (result.code() != Code.OK) {
+            fail(result);
+          } else if (!hasFailed) {
+            then.run();
+          }
+        });
+  }
+
+  private void saved(int count) {
+    forget(count);
+    if (!unsaved.isEmpty()) {
+      saveNext();
+    }
+  }
+
+  /** Closes the socket, and saves no more. */
+  void fail(Result why) {
+    if (!hasFailed) {
+      hasFailed = true;
+      parts = null;
+      socket.close(why);
+      forget(unsaved.size());
+    }
+  }
+
+  private void forget(int count) {
+    int weight = 0;
+    for (int i = 0; i < count; i++) {
+      Update update = unsaved.remove();
+      heldBytes -= update.heldBytes();
+      weight += update.weight();
+    }
+    socket.countUnanswered(-weight);
+    if (unsaved.isEmpty()) {
+      onIdle.run();
+    }
+    memory.set(heldBytes);
+  }
+}

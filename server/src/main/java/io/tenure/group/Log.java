@@ -1,0 +1,22 @@
+package io.tenure.group;
+
+import com.google.protobuf.ByteString;
+
+/** The group's replicated log. */
+@FunctionalInterface
+public interface Log {
+  /**
+   * Asks for an entry to be appended, without waiting for it. Entries that commit do so in the
+   * order proposed, but any may be dropped without a word: whoever needs one asks again.
+   */
+  void propose(ByteString entry);
+
+  /**
+   * A time, by the machine's loop, at which this replica already had every entry that it has
+   * applied or is applying. The present always qualifies. Leases rest on this never being too
+   * early.
+   */
+  default long lastArrivalNanos(long nowNanos) {
+    return nowNanos;
+  }
+}

@@ -1,0 +1,27 @@
+package io.tenure.group;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+
+/** Reads back what a machine itself wrote to its log or table, both of which have checksums. */
+public final class Records {
+  private Records() {}
+
+  /** A record that is absent reads as one with every field at its default. */
+  public static <T> T parse(Parser<T> parser, byte[] stored) {
+    try {
+      return parser.parseFrom(stored == null ? new byte[0] : stored);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a stored record is unreadable", e);
+    }
+  }
+
+  public static <T> T parse(Parser<T> parser, ByteString logged) {
+    try {
+      return parser.parseFrom(logged);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a log entry is unreadable", e);
+    }
+  }
+}

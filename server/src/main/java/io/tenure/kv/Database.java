@@ -1,0 +1,367 @@
+package io.tenure.kv;
+
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
+import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.Holder;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The RocksDB under a table, failing with {@link DiskException}. Any thread may use it, but only
+ * one at a time may make a checkpoint or close it.
+ *
+ * <p>Its column families are always flushed together, so its files hold whole writes. {@link
+ * SortedRun} says how that is kept for the writes that need no flush.
+ */
+final class Database implements AutoCloseable {
+  private static final long MERGED_FILE_BYTES = 64 << 20;
+
+  private final RocksDB db;
+
+  /** Its lock is held to change it, and for all of a write, which must find every family there. */
+  private final ExpiringFamilies expiring;
+
+  /** Held while the files are copied, and while they hold only a part of a {@link SortedRun}. */
+  private final Object wholeFiles = new Object();
+
+  private boolean hasPartOfARun;
+  private final AtomicInteger frozenViews = new AtomicInteger();
+  private final AtomicLong deletingWrites = new AtomicLong();
+  private volatile boolean isClosing;
+
+  /** {@code handles} are those of all families but the default one. */
+  Database(RocksDB db, ColumnFamilyOptions forExpiring, List<ColumnFamilyHandle> handles)
+      throws RocksDBException {
+    this.db = db;
+    this.expiring = new ExpiringFamilies(db, forExpiring, handles);
+  }
+
+  byte[] get(byte[] key) {
+    try {
+      byte[] value = expiring.get(key);
+      return value != null ? value : db.get(key);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  boolean isKnownToLack(byte[] key) {
+    return !expiring.mayHold(key) && !db.keyMayExist(key, null);
+  }
+
+  boolean hasInMemory(byte[] key) {
+    Holder<byte[]> value = new Holder<>();
+    return !expiring.mayHold(key) && db.keyMayExist(key, value) && value.getValue() != null;
+  }
+
+  /** Checks every block of every family. */
+  void verifyChecksums() {
+    try {
+      db.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /** The series' rows in [from, to), as they are now. */
+  Cursor open(byte[] series, byte[] from, byte[] to, boolean downwards) {
+    return new Cursor(db, series, from, to, downwards);
+  }
+
+  ScanBudget newScanBudget() {
+    return new ScanBudget(db);
+  }
+
+  /** No family is dropped while this is open, since one that is empty now may have rows in it. */
+  FrozenRows freeze() {
+    synchronized (expiring) {
+      frozenViews.incrementAndGet();
+      return new FrozenRows(db, expiring.newestFirst(), frozenViews::decrementAndGet);
+    }
+  }
+
+  /** All of the buffer or none of it, with no write-ahead log. */
+  void write(WriteBuffer buffer) {
+    synchronized (expiring) {
+      try (RocksBatch batch = RocksBatch.empty();
+          var unlogged = new WriteOptions()) {
+        boolean hasDeleted = route(buffer, batch);
+        db.write(unlogged.setDisableWAL(true), batch.changes());
+        deletingWrites.addAndGet(hasDeleted ? 1 : 0);
+      } catch (RocksDBException e) {
+        throw DiskException.of(e);
+      }
+    }
+  }
+
+  /**
+   * The same as a {@link SortedRun}, which costs less for each row and far more for each write.
+   * After a failure nothing more may be written until the database is opened again.
+   */
+  void writeToFiles(WriteBuffer buffer) {
+    if (db.getColumnFamilyMetaData().levels().getFirst().files().size() >= Rocks.MANY_FILES) {
+      write(buffer); // Merging has fallen behind, and RocksDB slows only these writes down.
+      return;
+    }
+    synchronized (expiring) {
+      try (var run = new SortedRun(Path.of(db.getName()))) {
+        boolean hasDeleted = route(buffer, run);
+        db.getLiveFiles(/* flushMemtable= */ true);
+        run.commitAfter(appliedIndex());
+        takeInCommittedRun();
+        deletingWrites.addAndGet(hasDeleted ? 1 : 0);
+      } catch (IOException e) {
+        throw DiskException.of(e);
+      } catch (RocksDBException e) {
+        throw DiskException.of(e);
+      }
+    }
+  }
+
+  /** To be called when the database has been opened for writing, before anything reads it. */
+  void recover() {
+    synchronized (expiring) {
+      takeInCommittedRun();
+      expiring.noteKeysInFiles();
+    }
+  }
+
+  private void takeInCommittedRun() {
+    synchronized (expiring) {
+      List<ColumnFamilyHandle> families = new ArrayList<>();
+      expiring.newestFirst().forEach(family -> families.add(family.handle));
+      families.add(db.getDefaultColumnFamily());
+      synchronized (wholeFiles) {
+        try {
+          hasPartOfARun = true;
+          SortedRun.takeIn(db, families, Path.of(db.getName()), appliedIndex());
+          hasPartOfARun = false;
+        } catch (IOException e) {
+          throw DiskException.of(e);
+        } catch (RocksDBException e) {
+          throw DiskException.of(e);
+        }
+      }
+    }
+  }
+
+  private long appliedIndex() throws RocksDBException {
+    return RocksTable.number(db.get(RocksTable.APPLIED_KEY));
+  }
+
+  /** Returns whether rows of the default family are deleted. */
+  private boolean route(WriteBuffer buffer, FamilyChanges changes) throws RocksDBException {
+    var deletions = new DeletionRuns(db, changes);
+    var router = new Router(changes, deletions);
+    buffer.replayInOrder(router);
+    deletions.endRun();
+    return router.hasDeleted;
+  }
+
+  /**
+   * Also drops the families that were empty before it began. They must wait for its flush, or a
+   * crash could take the table back to a commit at which their rows had not been deleted yet.
+   */
+  void checkpoint(Path folder) {
+    try (Checkpoint checkpoint = Checkpoint.create(db)) {
+      List<Family> emptied = findEmptied();
+      synchronized (expiring) {
+        // The flush lists the families and may then wait, so it would miss one that began later.
+        expiring.ensureFilling();
+      }
+      synchronized (wholeFiles) {
+        if (hasPartOfARun) {
+          throw DiskException.of(new IOException("an earlier write to the table has failed"));
+        }
+        checkpoint.createCheckpoint(folder.toString());
+      }
+      synchronized (expiring) {
+        if (frozenViews.get() > 0) {
+          emptied.clear();
+        }
+        expiring.remove(emptied);
+        expiring.stopFillingIfFull();
+      }
+      drop(emptied);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /** A count that rises whenever rows of the default family have been deleted. */
+  long deletingWrites() {
+    return deletingWrites.get();
+  }
+
+  /** The size of the default family's files. */
+  long lastingBytes() {
+    return db.getColumnFamilyMetaData().size();
+  }
+
+  /** See {@link DeadShare}. */
+  double deadShare() {
+    try {
+      return DeadShare.of(db, () -> isClosing);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /** The size of the families that the next checkpoints will drop. Not during a checkpoint. */
+  long expiredBytes() {
+    long bytes = 0;
+    try {
+      for (Family family : expiring.newestFirst().reversed()) {
+        if (frozenViews.get() == 0 && family.fileBytes() > 0 && family.isEmpty()) {
+          bytes += family.fileBytes();
+        } else if (family.fileBytes() > 0) {
+          break; // Newer ones expire later, and looking costs a read from each of their files.
+        }
+      }
+      return bytes;
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /** Puts all that has been written into files. Not during a checkpoint. */
+  void flush() {
+    try {
+      synchronized (expiring) {
+        expiring.ensureFilling();
+      }
+      // Unlike RocksDB.flush, this takes all families together, as a checkpoint does.
+      db.getLiveFiles(/* flushMemtable= */ true);
+    } catch (RocksDBException e) {
+      throw DiskException.of(e);
+    }
+  }
+
+  /**
+   * Merges all files of the default family, on this thread. Returns false instead if RocksDB is
+   * merging some of them itself or has just done so, or if the database is closing.
+   */
+  boolean tryToMerge() {
+    List<String> files =
+        db.getColumnFamilyMetaData().levels().stream()
+            .flatMap(level -> level.files().stream())
+            .map(SstFileMetaData::fileName)
+            .toList();
+    try (var options = new CompactionOptions()) {
+      options.setCompression(Rocks.COMPRESSION).setOutputFileSizeLimit(MERGED_FILE_BYTES);
+      db.compactFiles(options, files, db.numberLevels() - 1, 0, null);
+      return true;
+    } catch (RocksDBException e) {
+      return switch (e.getStatus() == null ? Status.Code.Undefined : e.getStatus().getCode()) {
+        case Aborted, InvalidArgument, ShutdownInProgress -> false;
+        default -> throw DiskException.of(e);
+      };
+    }
+  }
+
+  /** The first step of closing. It cuts a merge or a survey short. */
+  void stopBackgroundWork() {
+    isClosing = true;
+    db.cancelAllBackgroundWork(/* wait= */ false);
+  }
+
+  @Override
+  public void close() {
+    expiring.close();
+    db.close();
+  }
+
+  private boolean takesSpace(byte[] from, byte[] to) {
+    return estimateBytes(from, to) > 0;
+  }
+
+  long estimateBytes(byte[] from, byte[] to) {
+    try (var start = new Slice(from);
+        var end = new Slice(to)) {
+      List<Range> range = List.of(new Range(start, end));
+      return db.getApproximateSizes(range, INCLUDE_FILES, INCLUDE_MEMTABLES)[0];
+    }
+  }
+
+  private List<Family> findEmptied() throws RocksDBException {
+    List<Family> full;
+    synchronized (expiring) {
+      full = expiring.full();
+    }
+    List<Family> emptied = new ArrayList<>();
+    for (Family family : full) {
+      if (family.isEmpty()) {
+        emptied.add(family);
+      }
+    }
+    return emptied;
+  }
+
+  private static void drop(List<Family> families) throws RocksDBException {
+    try {
+      for (Family family : families) {
+        family.drop();
+      }
+    } finally {
+      families.forEach(Family::close);
+    }
+  }
+
+  /** Sends each change to the families that it concerns. */
+  private final class Router implements WriteBuffer.Changes {
+    private final FamilyChanges batch;
+    private final DeletionRuns deletions;
+    boolean hasDeleted;
+
+    Router(FamilyChanges batch, DeletionRuns deletions) {
+      this.deletions = deletions;
+      this.batch = batch;
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+      // Even an idle shard keeps deleting the ranges of results that would have expired.
+      hasDeleted = hasDeleted || takesSpace(from, to);
+      expiring.deleteRange(batch, from, to);
+      batch.deleteRange(db.getDefaultColumnFamily(), from, to);
+    }
+
+    @Override
+    public void delete(byte[] bytes, int keyStart, int keyEnd) throws RocksDBException {
+      expiring.delete(batch, bytes, keyStart, keyEnd);
+      hasDeleted = true;
+      deletions.add(Arrays.copyOfRange(bytes, keyStart, keyEnd));
+    }
+
+    @Override
+    public void put(byte[] bytes, int keyStart, int keyEnd, int valueEnd) throws RocksDBException {
+      // An older value in an expiring family would hide this one.
+      expiring.delete(batch, bytes, keyStart, keyEnd);
+      deletions.endRun();
+      batch.put(db.getDefaultColumnFamily(), bytes, keyStart, keyEnd, valueEnd);
+    }
+
+    @Override
+    public void putExpiring(byte[] bytes, int keyStart, int keyEnd, int valueEnd)
+        throws RocksDBException {
+      expiring.put(batch, bytes, keyStart, keyEnd, valueEnd);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.tenure.kv;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.rocksdb.PerfContext;
+import org.rocksdb.PerfLevel;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+
+/**
+ * Estimates what share of a database's files is taken by deleted rows and their tombstones.
+ *
+ * <p>A count of deletions would not say, because rows differ in size a millionfold, and one deleted
+ * range may hide any number of them. So this takes evenly spaced bytes of the files, laid out in
+ * the order of their keys, and looks whether the row at each is still there. It needs no record of
+ * the past, and so works alike after a restart and on files from a peer or an earlier release.
+ */
+final class DeadShare {
+  private static final int SAMPLES = 128;
+
+  /** Keys are far shorter. */
+  private static final int MOST_KEY_BYTES = 4096;
+
+  /** Only one row is of interest, and those before it may be large. */
+  private static final int MOST_VERSIONS = 12;
+
+  private final RocksDB db;
+
+  private DeadShare(RocksDB db) {
+    this.db = db;
+  }
+
+  /** From 0 to 1, for the default column family. It is of no use once that has been cancelled. */
+  static double of(RocksDB db, BooleanSupplier isCancelled) throws RocksDBException {
+    var files = new DeadShare(db);
+    long allBytes = files.bytesBelow(Snapshot.end());
+    byte[] key = {};
+    int dead = 0;
+    for (int i = 0; i < SAMPLES && allBytes > 0 && !isCancelled.getAsBoolean(); i++) {
+      key = files.keyAt(allBytes * (2 * i + 1) / (2 * SAMPLES), key);
+      dead += files.isDead(key) ? 1 : 0;
+    }
+    return (double) dead / SAMPLES;
+  }
+
+  /**
+   * The key with which the block at this offset ends. RocksDB only tells the offset of a key, so
+   * this finds the highest key whose offset is no greater, a byte at a time.
+   *
+   * @param lower a key at a lower offset, which probably starts alike
+   */
+  private byte[] keyAt(long offset, byte[] lower) {
+    int shared = 0;
+    for (int most = lower.length; shared < most; ) {
+      int middle = (shared + most + 1) / 2;
+      if (bytesBelow(afterAllWith(Arrays.copyOf(lower, middle))) > offset) {
+        shared = middle;
+      } else {
+        most = middle - 1;
+      }
+    }
+    byte[] key = Arrays.copyOf(lower, shared);
+    while (key.length < MOST_KEY_BYTES && bytesBelow(Table.keyAfter(key)) <= offset) {
+      key = Table.keyAfter(key);
+      int last = 0;
+      for (int bit = 0x80; bit > 0; bit >>= 1) {
+        key[key.length - 1] = (byte) (last | bit);
+        last |= bytesBelow(key) <= offset ? bit : 0;
+      }
+      key[key.length - 1] = (byte) last;
+    }
+    return key;
+  }
+
+  private static byte[] afterAllWith(byte[] prefix) {
+    for (int length = prefix.length; length > 0; length--) {
+      byte[] after = Arrays.copyOf(prefix, length);
+      if (++after[length - 1] != 0) {
+        return after;
+      }
+    }
+    return Snapshot.end();
+  }
+
+  private long bytesBelow(byte[] key) {
+    try (var from = new Slice(new byte[0]);
+        var to = new Slice(key)) {
+      List<Range> range = List.of(new Range(from, to));
+      return db.getApproximateSizes(range, SizeApproximationFlag.INCLUDE_FILES)[0];
+    }
+  }
+
+  /** Whether the last row up to this key has a tombstone, or lies in a deleted range. */
+  private boolean isDead(byte[] key) throws RocksDBException {
+    db.setPerfLevel(PerfLevel.ENABLE_COUNT);
+    PerfContext counters = db.getPerfContext();
+    long tombstonesBefore = counters.getInternalDeleteSkippedCount();
+    try (var options = new ReadOptions()) {
+      options.setTotalOrderSeek(true).setFillCache(false).setIgnoreRangeDeletions(true);
+      options.setMaxSkippableInternalKeys(MOST_VERSIONS);
+      try (RocksIterator rows = db.newIterator(options)) {
+        rows.seekForPrev(key);
+        return counters.getInternalDeleteSkippedCount() > tombstonesBefore
+            || (rows.isValid() && db.get(rows.key()) == null);
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.tenure.edge.metering;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.tenure.flow.ByteBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HoldingsTest {
+  private final List<String> shed = new ArrayList<>();
+  private long nowNanos;
+  private final ByteBudget budget = new ByteBudget(20_000, 100_000, 150_000);
+  private final Holdings holdings = new Holdings(budget, () -> nowNanos);
+
+  @Test
+  void allAreBrisk_theOneThatGrewGoes() {
+    holdings.hold(named("first"), 90_000);
+    holdings.hold(named("second"), 20_000);
+
+    assertThat(shed).containsExactly("second");
+    assertThat(holdings.bytes()).isEqualTo(90_000);
+  }
+
+  @Test
+  void oneTrickles_itGoesHoweverLatelyItSent() {
+    Holdings.Holder trickler = named("trickler");
+    holdings.hold(trickler, 90_000);
+    nowNanos += SECONDS.toNanos(3);
+    holdings.hold(trickler, 90_001);
+    holdings.hold(named("brisk"), 20_000);
+
+    assertThat(shed).containsExactly("trickler");
+  }
+
+  @Test
+  void smallRequestTipsTheScale_itStays() {
+    holdings.hold(named("large"), 100_000);
+    holdings.hold(named("small"), 500);
+
+    assertThat(shed).isEmpty();
+  }
+
+  @Test
+  void anotherLoopHoldsMuch_thisOneHasLessRoom() {
+    var shared = new ByteBudget(200_000, 1_000_000, 1_500_000);
+    new Holdings(shared, () -> nowNanos).hold(named("elsewhere"), 1_000_000);
+    var here = new Holdings(shared, () -> nowNanos);
+    here.hold(named("first"), 400_000);
+    here.hold(named("second"), 400_000);
+
+    assertThat(shed).containsExactly("second");
+  }
+
+  @Test
+  void manyConnectionsSendOneValue_itIsCountedOnceAndAnotherFindsNoRoom() {
+    ByteString value = ByteString.copyFrom(new byte[90_000]);
+    List<ByteBuf> borrowed =
+        Stream.generate(() -> holdings.borrow(value, ByteBufAllocator.DEFAULT))
+            .limit(1000)
+            .toList();
+
+    assertThat(holdings.bytes()).isEqualTo(90_000);
+    assertThat(holdings.borrow(ByteString.copyFrom(new byte[90_000]), ByteBufAllocator.DEFAULT))
+        .isNull();
+
+    for (ByteBuf buffer : borrowed) {
+      buffer.release();
+      holdings.giveBack(value);
+    }
+    assertThat(holdings.bytes()).isZero();
+    assertThat(borrowed.getFirst().refCnt()).isZero();
+  }
+
+  private Holdings.Holder named(String name) {
+    return () -> shed.add(name);
+  }
+}
