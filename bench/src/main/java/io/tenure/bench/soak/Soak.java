@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
@@ -117,14 +118,18 @@ public final class Soak implements Scenario {
   }
 
   private synchronized void report(long seconds, NodeSizes sizes) {
-    findings.add(
-        "to %d s".formatted(seconds),
-        "%d calls; p99 of writes %.0f, of reads %.0f ms; disk %d, memory %d MiB",
-        writes.count() + reads.count(),
-        writes.percentileMillis(99),
-        reads.percentileMillis(99),
-        sizes.diskBytes() >> 20,
-        sizes.residentBytes() >> 20);
+    String label = "to %d s".formatted(seconds);
+    String line =
+        String.format(
+            Locale.ROOT,
+            "%d calls; p99 of writes %.0f, of reads %.0f ms; disk %d, memory %d MiB",
+            writes.count() + reads.count(),
+            writes.percentileMillis(99),
+            reads.percentileMillis(99),
+            sizes.diskBytes() >> 20,
+            sizes.residentBytes() >> 20);
+    findings.add(label, "%s", line);
+    means.log().accept(label + ": " + line);
     writes = new Waits(2);
     reads = new Waits(2);
   }
