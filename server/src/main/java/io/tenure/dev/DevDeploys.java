@@ -125,9 +125,12 @@ final class DevDeploys {
           out.println("WARN Trying the deploy again, because " + e.getMessage());
           Thread.sleep(Duration.ofSeconds(2));
         } catch (CodeRefused | CannotStart | IOException | GeneralSecurityException e) {
-          out.println(
-              "WARN The earlier version keeps running, because the new one fails: "
-                  + e.getMessage());
+          // A jar that has changed again was still being written, and gets another deploy.
+          if (stamps().equals(stamps)) {
+            out.println(
+                "WARN The earlier version keeps running, because the new one fails: "
+                    + e.getMessage());
+          }
         }
       }
       polled = stamps;
@@ -178,12 +181,16 @@ final class DevDeploys {
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  /** Empty while a jar is missing, as it is between a build's clean and its end. */
+  /** Empty while a jar is missing or has no bytes yet, as happens in the course of a build. */
   private List<String> stamps() {
     try {
       List<String> stamps = new ArrayList<>();
       for (Path jar : jars) {
-        stamps.add(Files.size(jar) + " " + Files.getLastModifiedTime(jar));
+        long size = Files.size(jar);
+        if (size == 0) {
+          return List.of();
+        }
+        stamps.add(size + " " + Files.getLastModifiedTime(jar));
       }
       return stamps;
     } catch (IOException _) {

@@ -41,16 +41,26 @@ final class NodeProcesses {
     return List.copyOf(started);
   }
 
-  /** Has no time limit, since a slow machine is no error; it says what it waits for instead. */
+  /**
+   * Has no time limit, since a slow machine is no error; it says what it waits for instead. The
+   * first report leaves out the nodes' reasons, whose advice about lost disks is wrong for a start
+   * that is only slow.
+   */
   void awaitReady(DevFounding founding) throws CannotStart, IOException, InterruptedException {
     long reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
+    boolean hasReported = false;
     while (all().stream().anyMatch(each -> each.whyNotReady().isPresent())) {
       checkAlive();
       if (all().stream().allMatch(NodeProcess::answers)) {
         founding.advance();
       }
       if (System.nanoTime() - reportAtNanos > 0) {
-        all().forEach(this::reportIfNotReady);
+        if (hasReported) {
+          all().forEach(this::reportIfNotReady);
+        } else {
+          notices.printf("The nodes are still starting.%n");
+        }
+        hasReported = true;
         reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
       }
       Thread.sleep(POLL_INTERVAL);

@@ -76,7 +76,9 @@ final class AppReloader {
   /** Passes each new version to {@code deploy}, on a thread of its own. */
   void watch(Consumer<Application> deploy) {
     if (options.reloads) {
-      Thread.ofPlatform().name("reload").daemon().start(() -> keepPolling(deploy));
+      Thread poller = Thread.ofPlatform().name("reload").daemon().start(() -> keepPolling(deploy));
+      // A process that is ending deletes its copies of the jars, and must not make them again.
+      Runtime.getRuntime().addShutdownHook(new Thread(poller::interrupt));
     }
   }
 

@@ -81,7 +81,8 @@ final class CallCommand implements Callable<Integer> {
       System.err.println("tenure: " + e.getMessage());
       return 1;
     } catch (OutcomeUnknownException e) {
-      System.err.println("tenure: " + e.getMessage() + "; repeat it with --key " + e.key());
+      System.err.println(
+          "tenure: " + e.getMessage() + "; it is safe to repeat it with --key " + e.key());
       return 3;
     }
   }
