@@ -14,7 +14,7 @@ known issues remained, most of them under "cannot be fixed". A throw says "undo 
 | A journal, as in Restate and Temporal | Callees stay fast | It mends crashes but not throws. It is what 0af4bc01 had |
 | Plain calls, as in Durable Objects | The least code | A retry can pay twice |
 
-We chose atomic calls, and added `independently()` for the callee that cannot afford a lock. The protocol is in ARCHITECTURE.md, and its models are in `testing/models`.
+We chose atomic calls, and added `independently()` for the callee that cannot afford a lock. The protocol is in [the internals](../docs/internals/calls.md), and its models are in `testing/models`.
 
 ## Decisions within it
 
