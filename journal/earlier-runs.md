@@ -56,7 +56,7 @@ loops. No node was dismissed as a twin, and none halted. Torture's load is light
 
 At c01d31c, seeds 21 to 29 passed too, with 90 faults and a longest wait of 5.4 s. So did the floods, `rolling-restart,join,drain`, and a storm, whose last object was back after 4.2 s.
 
-**[On separate machines](../docs/torture.md#on-separate-machines)**, at the earlier commit 156084f, with three loops: all six lost power at once, three times with quick
+**[On separate machines](#torture-on-separate-machines)**, at the earlier commit 156084f, with three loops: all six lost power at once, three times with quick
 disks and three times with slow ones, and nothing acknowledged was lost. A region was destroyed, and the longest wait at the other
 edges was 4.0 s. With syncs turned off, the same power cut lost writes, and the checks said so.
 
@@ -74,6 +74,52 @@ aim of 3 s was missed: the tenancy alone then took 2.5 s to end.
 
 At 156084f, on other machines, the last write came after 4.1 to 4.3 s. So we ran more storms on these, with one loop. Commit cbbf352, which is
 five after that one, took 4.3, 4.4 and 4.6 s, and this one 4.2, 4.5, 4.7, 4.8 and 4.9 s. It may be a little slower; so few runs cannot tell.
+
+## Torture on separate machines
+
+Measured at commit ead2ada, on virtual machines. Each region had two with 2 cores: a store with a coordinator, and a host
+with an edge. The network delayed packets to make round trips of 30 (a-b), 80 (a-c) and 150 ms (b-c). Nodes ran with
+`--partitions 3 --checkpoint-bytes 1000000 --repair-after 20s`. A further machine, near every edge, ran `record --objects 6`,
+which is about 1,000 calls a second. Each run had a new cluster, and was made once.
+
+To cut the power is to kill the processes without closing a connection, and drop every write that was not synced. To destroy
+a region is to drop its packets to and from the others while clients still reach it, and delete its machines 12 s later.
+
+| Run | Faults | Longest wait for a write |
+|---|---|---|
+| Blackout | all six machines lose power at once, five times, and are started 3 s later | 8.5 s, so about 5 s from the start |
+| In turn | a, b and c each lose power for 12 s; then the three stores, one after another, while hosts and edges live | 5.1 s at the other edges; 8.4 s for the stores, which were off for up to 5 s |
+| Region | a is destroyed | 5.5 s at b and c |
+| Two regions | there is a fourth region, d (80, 80 and 150 ms away); a is destroyed, and 54 s later b | 6.5 s and 6.4 s at c and d |
+| Control | one blackout, with `fsync`, `fdatasync` and `sync_file_range` made to do nothing by `LD_PRELOAD` | |
+
+In the run with four regions, `/v1/admin/shards` showed all eleven groups on b, c and d 33 s after a was cut off, 20 of which
+are `--repair-after`. Nobody helped. Every check held in all runs but the control:
+
+| Checks | Blackout | In turn | Region | Two regions | Control (broken) |
+|---|--:|--:|--:|--:|--:|
+| Contract (one a call) | 161,704 | 123,987 | 39,526 | 103,396 | 0 of 39,084 |
+| P0 One copy | 233,636 | 180,069 | 62,021 | 161,767 | **3** of 58,430 |
+| P1 Saved | 29,065 | 23,496 | 7,727 | 17,985 | **4,962** of 11,281 |
+| P2 Linearizable | 267,320 | 208,284 | 71,805 | 173,706 | **7,208** of 65,563 |
+| P3 Fenced | 53,146 | 42,337 | 14,242 | 35,445 | **1,586** of 13,240 |
+| P4 At most once | 122,742 | 96,933 | 32,089 | 77,750 | **142** of 28,841 |
+| P5 Back in 10 s | | | 12 | 16 | |
+| Events in order | 323,408 | 245,621 | 67,112 | 155,198 | **1,966** of 67,357 |
+| Sockets | 20,762 | 16,284 | 4,578 | 7,494 | 0 of 4,934 |
+
+The log and the tables have been rewritten since. So at commit 156084f we repeated some of these, once each, with
+`--host-threads 3 --edge-threads 3`:
+
+| Run | Calls | Longest wait for a write | Checks |
+|---|--:|--:|---|
+| Blackout, three times | 128,021 | 7.8 s | all held |
+| The same on slow disks, where a store's sync took 40 to 55 ms | 138,141 | 8.5 s | all held |
+| Region | 50,431 | 4.0 s | all held |
+| Control | 47,315 | | P0 to P4, events and the contract broken; P1 in **4,936** of 16,745 |
+
+Not tried here: real hardware; a missing sync of a folder, since on these disks any sync saves all new names; packet loss, or packets of ordinary size (the
+MTU was 60,000); large shards to rebuild; P6. The machines' speeds vary by up to a factor of two, so take the times as examples.
 
 ## Failover under heavy load
 
