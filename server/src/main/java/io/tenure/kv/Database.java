@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -34,6 +35,7 @@ final class Database implements AutoCloseable {
   private static final long MERGED_FILE_BYTES = 64 << 20;
 
   private final RocksDB db;
+  private final LongSupplier nanoTime;
 
   /** Its lock is held to change it, and for all of a write, which must find every family there. */
   private final ExpiringFamilies expiring;
@@ -47,9 +49,14 @@ final class Database implements AutoCloseable {
   private volatile boolean isClosing;
 
   /** {@code handles} are those of all families but the default one. */
-  Database(RocksDB db, ColumnFamilyOptions forExpiring, List<ColumnFamilyHandle> handles)
+  Database(
+      RocksDB db,
+      ColumnFamilyOptions forExpiring,
+      List<ColumnFamilyHandle> handles,
+      LongSupplier nanoTime)
       throws RocksDBException {
     this.db = db;
+    this.nanoTime = nanoTime;
     this.expiring = new ExpiringFamilies(db, forExpiring, handles);
   }
 
@@ -168,7 +175,7 @@ final class Database implements AutoCloseable {
 
   /** Returns whether rows of the default family are deleted. */
   private boolean route(WriteBuffer buffer, FamilyChanges changes) throws RocksDBException {
-    var deletions = new DeletionRuns(db, changes);
+    var deletions = new DeletionRuns(db, changes, nanoTime);
     var router = new Router(changes, deletions);
     buffer.replayInOrder(router);
     deletions.endRun();

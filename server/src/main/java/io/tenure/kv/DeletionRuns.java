@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.rocksdb.RocksDB;
 
 /**
@@ -23,15 +24,17 @@ final class DeletionRuns {
 
   private final RocksDB db;
   private final FamilyChanges batch;
+  private final LongSupplier nanoTime;
   private final List<byte[]> keys = new ArrayList<>();
   private long readingNanos;
 
   /** How many of the keys are in the batch. */
   private int written;
 
-  DeletionRuns(RocksDB db, FamilyChanges batch) {
+  DeletionRuns(RocksDB db, FamilyChanges batch, LongSupplier nanoTime) {
     this.db = db;
     this.batch = batch;
+    this.nanoTime = nanoTime;
   }
 
   /** The keys must come in ascending order. */
@@ -44,9 +47,9 @@ final class DeletionRuns {
     if (keys.isEmpty()) {
       return;
     } else if (keys.size() >= LEAST_ROWS && readingNanos < MOST_READING_NANOS) {
-      long startedNanos = System.nanoTime();
+      long startedNanos = nanoTime.getAsLong();
       writeRanges(startedNanos + MOST_READING_NANOS - readingNanos);
-      readingNanos += System.nanoTime() - startedNanos;
+      readingNanos += nanoTime.getAsLong() - startedNanos;
     }
     writeEach(keys.size());
     keys.clear();
@@ -67,7 +70,7 @@ final class DeletionRuns {
         while (row != null && Arrays.compareUnsigned(keys.get(checked), row) < 0) {
           checked++;
         }
-        boolean isLate = System.nanoTime() - deadlineNanos > 0;
+        boolean isLate = nanoTime.getAsLong() - deadlineNanos > 0;
         if (isLate || (row != null && !Arrays.equals(keys.get(checked), row))) {
           writeAtLeast(checked);
           if (isLate || keys.size() - written < LEAST_ROWS) {

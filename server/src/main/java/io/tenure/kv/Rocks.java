@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -58,6 +59,7 @@ public final class Rocks implements AutoCloseable {
   final ReplayBudget replayBudget;
 
   final BufferBudget bufferBudget;
+  private final LongSupplier nanoTime;
   private final Cache cache;
   private final WriteBufferManager writeBuffers;
   private final BloomFilter bloomFilter;
@@ -70,19 +72,29 @@ public final class Rocks implements AutoCloseable {
    * @param cacheBytes for the block cache and the tables' write buffers together.
    */
   public Rocks(Path scratch, long cacheBytes) {
-    this(scratch, cacheBytes, ReplayBudget.forCores(Runtime.getRuntime().availableProcessors()));
+    this(
+        scratch,
+        cacheBytes,
+        ReplayBudget.forCores(Runtime.getRuntime().availableProcessors()),
+        System::nanoTime);
   }
 
-  Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget) {
+  Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget, LongSupplier nanoTime) {
     this(
         scratch,
         cacheBytes,
         replayBudget,
-        new BufferBudget(
-            cacheBytes, memtableBytesOf(cacheBytes), Runtime.getRuntime().maxMemory()));
+        new BufferBudget(cacheBytes, memtableBytesOf(cacheBytes), Runtime.getRuntime().maxMemory()),
+        nanoTime);
   }
 
-  Rocks(Path scratch, long cacheBytes, ReplayBudget replayBudget, BufferBudget bufferBudget) {
+  Rocks(
+      Path scratch,
+      long cacheBytes,
+      ReplayBudget replayBudget,
+      BufferBudget bufferBudget,
+      LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
     this.bufferBudget = bufferBudget;
     this.replayBudget = replayBudget;
     loadLibrary(scratch);
@@ -280,7 +292,7 @@ public final class Rocks implements AutoCloseable {
     }
     // Opening has enlarged this pool to what one database may use.
     Env.getDefault().setBackgroundThreads(1, Priority.LOW);
-    return new Database(db, forExpiring, handles.subList(1, handles.size()));
+    return new Database(db, forExpiring, handles.subList(1, handles.size()), nanoTime);
   }
 
   private static boolean holdsData(Path file) {

@@ -46,7 +46,7 @@ class ReplayBudgetTest {
   @Test
   void oneSmallRowIsOverwrittenAgainAndAgain_theFilesGetItWithoutACheckpoint(@TempDir Path folder) {
     Path files = folder.resolve("table");
-    try (var rocks = new Rocks(folder, 8 << 20, budget);
+    try (var rocks = new Rocks(folder, 8 << 20, budget, System::nanoTime);
         RocksTable table = RocksTable.open(rocks, files)) {
       for (int index = 1; index <= 60; index++) {
         table.put(new byte[] {1}, new byte[] {(byte) index});

@@ -38,7 +38,7 @@ class RocksTableModelTest {
   @BeforeEach
   void open() {
     var smallestBuffers = new BufferBudget(8 << 20, memtableBytes, /* heapBytes= */ 0);
-    rocks = new Rocks(folder, 8 << 20, ReplayBudget.forCores(1), smallestBuffers);
+    rocks = new Rocks(folder, 8 << 20, ReplayBudget.forCores(1), smallestBuffers, System::nanoTime);
     table = RocksTable.open(rocks, folder.resolve("table"));
   }
 

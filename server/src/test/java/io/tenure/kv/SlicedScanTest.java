@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,13 +28,19 @@ class SlicedScanTest {
   private final Random random = new Random(1);
   private final NavigableSet<Integer> model = new TreeSet<>();
 
+  /** Deletions become ranges only within a time limit, which a busy machine must not use up. */
+  private final AtomicLong nanos = new AtomicLong();
+
+  private volatile long tickNanos;
+
   @TempDir Path folder;
   private Rocks rocks;
   private RocksTable table;
 
   @BeforeEach
   void open() {
-    rocks = new Rocks(folder, 64 << 20);
+    rocks =
+        new Rocks(folder, 64 << 20, ReplayBudget.forCores(32), () -> nanos.addAndGet(tickNanos));
     table = RocksTable.open(rocks, folder.resolve("table"));
   }
 
@@ -81,6 +88,16 @@ class SlicedScanTest {
     remove(IntStream.range(0, ROWS - 10).filter(row -> row % 70_001 != 0).boxed().toList());
 
     assertEveryKindOfScanTakes(1, 1);
+  }
+
+  @Test
+  void theDiskIsTooSlowToCheckARange_eachRowLeavesATombstone() {
+    tickNanos = 100_000;
+    put(IntStream.range(0, ROWS), 1);
+    table.checkpoint(folder.resolve("flushed"));
+    remove(IntStream.range(0, ROWS - 10).boxed().toList());
+
+    assertEveryKindOfScanTakes(5, 6);
   }
 
   @Test

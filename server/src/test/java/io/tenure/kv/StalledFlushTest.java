@@ -32,7 +32,7 @@ class StalledFlushTest {
         var flush = new FlushOptions()) {
       options.setCreateIfMissing(true).setAtomicFlush(true).setMaxWriteBufferNumber(2);
       RocksDB db = RocksDB.open(options, folder.resolve("table").toString());
-      try (Database database = new Database(db, forExpiring, List.of())) {
+      try (Database database = new Database(db, forExpiring, List.of(), System::nanoTime)) {
         // With one of two memtables waiting for its flush, the next flush has to wait too.
         db.pauseBackgroundWork();
         database.write(withState(1));
