@@ -8,13 +8,14 @@
  * copy that is still arriving counts if the snapshot of its source names that very transfer.
  *
  * A message that was sent may arrive at any later time, and more than once. transfer.pml has the
- * rows, so here a copy is only partial or complete.
+ * rows, so here a copy is only partial or complete, and each share takes one write at any time.
  */
 
-#define ONCE 1  /* one snapshot's copy of each share counts */
-#define WHOLE 2 /* no partial copy counts */
+#define ONCE 1   /* one snapshot's copy of each share counts */
+#define WHOLE 2  /* no partial copy counts */
+#define RECENT 4 /* a copy that counts has every write that was acknowledged before the first snapshot */
 #ifndef PROMISES
-#define PROMISES 3
+#define PROMISES 7
 #endif
 #define promise(which, kept) assert(!(PROMISES & which) || (kept))
 
@@ -26,20 +27,23 @@
 
 mtype = { COPYING, COMMITTED, ABORTED };
 
-/* Sets of shares have two bits. A transfer is named by its number, and 0 names none. */
-typedef Shard { byte shares, departure, arrival, lastArrival, lastCommitted; bool isComplete };
-typedef Snapshot { byte shares, arrival, lastCommitted; bool isComplete, isTaken };
+/* Sets of shares have two bits. A transfer is named by its number, and 0 names none.
+   `written` is the set of shares whose copy has the write. */
+typedef Shard { byte shares, written, departure, arrival, lastArrival, lastCommitted; bool isComplete };
+typedef Snapshot { byte shares, written, arrival, lastCommitted; bool isComplete, isTaken };
 typedef Transfer {
-  mtype step; byte source, target, shares;
-  bool arePiecesSent, isAcknowledged, isVerdictSent, isConfirmed
+  mtype step; byte source, target, shares, written;
+  bool arePiecesSent, isLastPieceSent, isAcknowledged, isVerdictSent, isConfirmed
 };
 Shard shards[SHARDS];
 Snapshot saved[SHARDS];
 Transfer transfers[MOST_TRANSFERS + 1];
-byte begun;
+byte begun, writtenBeforeBackup;
 
 #define isHeld(s) saved[s].isTaken
 #define isIdle(s) (shards[s].departure == 0 && shards[s].arrival == 0)
+#define hasBackupBegun (isHeld(0) || isHeld(1) || isHeld(2))
+#define leaving transfers[shards[s].departure]
 
 #define it transfers[t]
 #define from shards[it.source]
@@ -60,6 +64,17 @@ byte begun;
 #else
 #define mayConfirm (!isHeld(it.target))
 #endif
+#ifdef WRITE_AFTER_LAST_PIECE
+#define frozenShares 0
+#else
+#define frozenShares (leaving.step == COPYING && leaving.isLastPieceSent -> leaving.shares : 0)
+#endif
+
+inline write(share) {
+  shards[s].shares & ~frozenShares & ~shards[s].written & share ->
+  shards[s].written = shards[s].written | share;
+  writtenBeforeBackup = writtenBeforeBackup | (hasBackupBegun -> 0 : share)
+}
 
 inline begin(share, distance) {
   isIdle(s) && (shards[s].shares & share) && begun < MOST_TRANSFERS ->
@@ -70,6 +85,8 @@ inline begin(share, distance) {
 
 proctype shard(byte s) {
   do
+  :: d_step { write(1) }
+  :: d_step { write(2) }
   :: d_step { begin(1, 1) }
   :: d_step { begin(1, 2) }
   :: d_step { begin(2, 1) }
@@ -77,7 +94,8 @@ proctype shard(byte s) {
   :: d_step {
        !isHeld(s) ->
        saved[s].isTaken = true; saved[s].shares = shards[s].shares; saved[s].arrival = shards[s].arrival;
-       saved[s].lastCommitted = shards[s].lastCommitted; saved[s].isComplete = shards[s].isComplete
+       saved[s].lastCommitted = shards[s].lastCommitted; saved[s].isComplete = shards[s].isComplete;
+       saved[s].written = shards[s].written
      }
   od
 }
@@ -86,6 +104,10 @@ proctype transfer(byte t) {
   do
   /* The source. */
   :: d_step { it.step == COPYING && !isHeld(it.source) -> it.arePiecesSent = true }
+  :: d_step {
+       it.step == COPYING && !isHeld(it.source) && it.arePiecesSent && !it.isLastPieceSent ->
+       it.isLastPieceSent = true; it.written = from.written & it.shares
+     }
   :: d_step {
        it.step == COPYING && it.isAcknowledged ->
        it.step = COMMITTED; from.shares = from.shares & ~it.shares; from.lastCommitted = t
@@ -96,7 +118,9 @@ proctype transfer(byte t) {
 
   /* The target. */
   :: d_step { it.arePiecesSent && isIdle(it.target) && t > to.lastArrival -> to.arrival = t; to.lastArrival = t }
-  :: d_step { it.arePiecesSent && to.arrival == t -> to.isComplete = true }
+  :: d_step {
+       it.isLastPieceSent && to.arrival == t -> to.isComplete = true; to.written = to.written & ~it.shares | it.written
+     }
   :: d_step { to.arrival == t && to.isComplete && mayAcknowledge -> it.isAcknowledged = true }
   :: d_step {
        it.isVerdictSent ->
@@ -131,6 +155,7 @@ init {
     for (s : 0 .. SHARDS - 1) {
       counted = saved[s].shares | (arrivalCounts -> arriving.shares : 0);
       promise(WHOLE, !arrivalCounts || saved[s].isComplete);
+      promise(RECENT, (counted & writtenBeforeBackup & ~saved[s].written) == 0);
       promise(ONCE, (seen & counted) == 0);
       seen = seen | counted
     }
