@@ -50,6 +50,9 @@ final class ModelShards {
   private final Map<Integer, Long> lastEnded = new HashMap<>();
   private final List<Runnable> verdicts = new ArrayList<>();
 
+  /** The model remembers these itself, since the planner writes a retired shard's entry anew. */
+  private final Set<Integer> everFounded = new HashSet<>();
+
   static ClusterMap numbered(ClusterMap next) {
     return next.toBuilder().setVersion(next.getVersion() + 1).build();
   }
@@ -87,6 +90,9 @@ final class ModelShards {
     verdicts.clear();
     List<Integer> involved = new ArrayList<>();
     for (Group shard : layout.groups(Group.Kind.SHARD)) {
+      if (shard.getFounded()) {
+        everFounded.add(shard.getId());
+      }
       TransferOrder order = shard.getTransfer();
       if (shard.hasTransfer()) {
         involved.addAll(List.of(shard.getId(), order.getToShard()));
@@ -103,7 +109,7 @@ final class ModelShards {
         .as("the budget")
         .isLessThanOrEqualTo(Math.max(3, (layout.map().getNodesCount() - 3) / 4));
     layout.map().getRetiredShardsList().stream()
-        .filter(Group::getFounded)
+        .filter(shard -> shard.getFounded() || everFounded.contains(shard.getId()))
         .forEach(shard -> assertThat(partsOf(shard)).isEmpty());
   }
 
