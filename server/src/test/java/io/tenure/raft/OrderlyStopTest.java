@@ -4,6 +4,7 @@ import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,23 @@ class OrderlyStopTest extends GroupTestBase {
 
     group.write(group.awaitLeader(survivor, "c"), 1);
     group.awaitAllSavedOn(survivor, "c");
+  }
+
+  @Test
+  void theOtherTwoGoOnAndThenStartEmpty_theGroupWaitsForOneOfTheirDisks() throws IOException {
+    theThirdHasOnlyPaused_itKeepsItsVote_andTheGroupGoesOn("b", "a");
+    group.stop("a", "c");
+    group.backUp("a");
+    group.wipe("a");
+    group.wipe("c");
+
+    group.start("a", "b", "c");
+
+    group.assertNobodyLeads("a", "b", "c");
+    group.stop("a");
+    group.rollBack("a");
+    group.start("a");
+    group.awaitAllSavedOn("a", "b", "c");
   }
 
   /** Expected to fail: see journal/bugs/stop-during-a-short-pause-stops-every-shard.md. */

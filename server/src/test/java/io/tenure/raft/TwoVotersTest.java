@@ -112,6 +112,21 @@ class TwoVotersTest {
   }
 
   @Test
+  void theThirdReturnsWithAnEmptyDisk_itVotesAgain_andTheGroupCanLoseASurvivor()
+      throws IOException {
+    loseC();
+    group.wipe("c");
+
+    group.start("c");
+    awaitVoters("a", "a", "b", "c");
+    awaitLetIn("c");
+    group.stop("a");
+
+    group.write(group.awaitLeader("b", "c"), 1);
+    group.awaitAllSavedOn("b", "c");
+  }
+
+  @Test
   void theThirdWasOnlyCutOff_itSaysThatItHasNoVoteBeforeItsLogDoes() {
     group.network.isolate("c");
     awaitVoters("a", "a", "b");

@@ -10,8 +10,11 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.TypeOf;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -185,6 +188,49 @@ class StateTest {
     state.entries.tailMap(StateKeys.LAZY).clear();
 
     turn(s -> assertThat(List.of(s.map.size(), s.neighbour.size())).containsOnly(1L));
+  }
+
+  @Test
+  void underRandomStepsAndDeletions_everySizeMatchesAModel_andCountingCreatesNoObject() {
+    var random = new Random(1);
+    Set<String> model = new HashSet<>();
+    for (int round = 0; round < 3000; round++) {
+      int steps = random.nextInt(6);
+      turn(
+          s -> {
+            for (int i = 0; i < steps; i++) {
+              takeARandomStep(s, model, random);
+            }
+          });
+      if (state.entries.isEmpty()) {
+        turn(s -> assertThat(s.map.size()).isZero());
+        assertThat(state.entries).isEmpty();
+        assertThat(model).isEmpty();
+      }
+    }
+  }
+
+  private static void takeARandomStep(Store store, Set<String> model, Random random) {
+    String key = "k" + random.nextInt(6);
+    switch (random.nextInt(12)) {
+      case 0 -> {
+        store.delete();
+        model.clear();
+      }
+      case 1 -> {
+        store.map.clear();
+        model.clear();
+      }
+      case 2, 3 -> {
+        store.map.remove(key);
+        model.remove(key);
+      }
+      case 4, 5, 6 -> assertThat(store.map.size()).isEqualTo(model.size());
+      default -> {
+        store.map.put(key, 1);
+        model.add(key);
+      }
+    }
   }
 
   @Test

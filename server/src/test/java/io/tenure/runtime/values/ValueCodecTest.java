@@ -186,6 +186,7 @@ class ValueCodecTest {
             new Tidy(" ada ", Set.of("only"), List.of(2, 1)),
             Map.of(1, "int", 1L, "long", "1", "text", List.of(1), "list"),
             Arrays.asList(null, (byte) 1, (short) 1, 1f, 1d, '1', BigInteger.ONE, BigDecimal.ONE),
+            Map.of("half an emoji: \ud83d", new BigDecimal("12345678901234567.890")),
             "x".repeat(2_000_000),
             BigInteger.TEN.pow(20_000),
             new String[][] {{"a", null}, {}},
