@@ -9,6 +9,14 @@ const PROMISES = {
 };
 const show = JSON.stringify;
 
+/**
+ * A host may run a waiting TypeScript call before its turn, and throws that run away if the object has changed meanwhile. Only a class without plain
+ * fields is run so. Its trace of an old version shows no second copy if that same host has written all versions from there to the one that was seen.
+ */
+function isOwnersEarlyRun({ name, v, pid }, versionSeen, histories) {
+  return typeOf(name) === 'script-cells' && histories.get(name)?.items.slice(v, versionSeen).every(item => item.instance.startsWith(`${pid}.`));
+}
+
 function judgeDatabases({ of }, histories, world, check) {
   const answers = new Map(of('http').filter(line => line.admin === 'sql' && line.world === world).map(line => [line.name, line]));
   for (const { name, items, last } of histories.values()) {
@@ -64,4 +72,4 @@ function describe(record) {
     + `${pairs.length} legs of transfers were saved, between ${new Set(pairs).size} of the 16 pairs of types.`;
 }
 
-module.exports = { PROMISES, judge, describe };
+module.exports = { PROMISES, judge, describe, isOwnersEarlyRun };
