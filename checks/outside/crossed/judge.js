@@ -12,6 +12,7 @@ const show = JSON.stringify;
 /**
  * A host may run a waiting TypeScript call before its turn, and throws that run away if the object has changed meanwhile. Only a class without plain
  * fields is run so. Its trace of an old version shows no second copy if that same host has written all versions from there to the one that was seen.
+ * An answer or a write from such a run would still break promise 2, 3 or 4.
  */
 function isOwnersEarlyRun({ name, v, pid }, versionSeen, histories) {
   return typeOf(name) === 'script-cells' && histories.get(name)?.items.slice(v, versionSeen).every(item => item.instance.startsWith(`${pid}.`));

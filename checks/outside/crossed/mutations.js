@@ -34,6 +34,10 @@ module.exports = [
   [1, 'a TypeScript turn runs on an old copy', ({ of }) => {
     middle(of('turn').filter(({ name, v }) => name.startsWith('probe') && typeOf(name) === 'script-sql' && v > 100)).v = 1;
   }, 'had been seen'],
+  [1, 'an early run happens on a former owner', ({ of, histories }) => {
+    const followsAnother = ({ name, v, pid }) => v > 100 && !histories.get(name).items[v - 50].instance.startsWith(`${pid}.`);
+    middle(of('turn').filter(turn => turn.name.startsWith('probe') && typeOf(turn.name) === 'script-cells' && followsAnother(turn))).v -= 100;
+  }, 'had been seen'],
   [79, 'a home does not follow', ({ mark }) => { mark('followed').free[0] = mark('followed').home; }, 'was called from'],
   [80, 'a home that was asked for follows', ({ mark }) => { mark('followed').asked[0] = mark('followed').far; }, 'was to stay'],
   [81, 'no share ever moves', ({ remove }) => remove(line => line.admin === 'transfer' && line.status === 200), 'no request'],
