@@ -20,8 +20,10 @@ class Deployer {
 
   async run(current, isRunning) {
     const plans = this.#random.shuffle(PLANS);
+    let building = buildRelease(this.#cluster, current.number + 1);
     for (let number = current.number + 1; isRunning(); number++) {
-      const next = await buildRelease(this.#cluster, number);
+      const next = await building;
+      building = buildRelease(this.#cluster, number + 1);
       const plan = plans[number % plans.length];
       for (const step of plan) {
         if (!isRunning() || !await this.#take(step, current, next)) return;

@@ -13,7 +13,7 @@ const INSPECTION = `SELECT (SELECT count(*) FROM entries), (SELECT group_concat(
 
 /** `follow` comes first, because no home follows for five minutes after a region was silent. */
 function scheduleOf(random) {
-  const others = [['grow', 'shrink'], 'stutter', 'old-disk', 'partial-and-kill', 'all-killed', 'mix'];
+  const others = [['grow', 'shrink'], 'stutter', 'old-disk', 'partial-and-kill', 'all-killed', 'mix', 'rolling', 'last-copy', 'freeze'];
   return ['follow', ...random.shuffle(others).flat()];
 }
 
