@@ -1,24 +1,36 @@
 package io.tenure.yjs;
 
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * What is known of one client's structs. They never overlap, but there may be gaps between them.
  */
 final class ClientStructs {
+  private static final Comparator<StructRun> BY_CLOCK = Comparator.comparingLong(StructRun::start);
+
   final ClockRanges deleted = new ClockRanges();
   final ClockRanges known = new ClockRanges();
 
-  private NavigableMap<Long, Struct> byStart = new TreeMap<>();
+  /** They are sorted only when they are read. */
+  private final List<StructRun> runs = new ArrayList<>(0);
 
-  /** Takes the parts that are new, and returns whether there were any. Nothing is overwritten. */
-  boolean add(Struct struct) {
+  /**
+   * Takes the new parts of the struct that the reader has just read, and returns whether there were
+   * any. Nothing is overwritten.
+   */
+  boolean add(Struct struct, UpdateReader reader) {
     return known.add(
-        struct.start(), struct.end(), (from, to) -> byStart.put(from, struct.slice(from, to)));
+        struct.start(),
+        struct.end(),
+        (from, to) -> {
+          boolean isWhole = from == struct.start() && to == struct.end();
+          if (!isWhole || runs.isEmpty() || !runs.getLast().tryToExtend(struct, reader)) {
+            runs.add(new StructRun(struct.slice(from, to), reader));
+          }
+        });
   }
 
   /** The first clock that is missing. */
@@ -26,49 +38,35 @@ final class ClientStructs {
     return known.contains(0) ? known.nextChangeAfter(0) : 0;
   }
 
-  /** The structs that end after this clock. The first may start before it. */
-  Collection<Struct> endingAfter(long clock) {
-    return byStart.tailMap(known.contains(clock) ? byStart.floorKey(clock) : clock, true).values();
-  }
-
-  /** Drops the content that was deleted, and joins what was typed or deleted in one run. */
-  void compact() {
-    Collection<Struct> structs = byStart.values();
-    byStart = new TreeMap<>();
-    var run = new ArrayList<Struct>();
-    for (Struct struct : structs) {
-      for (long from = struct.start(); from < struct.end(); ) {
-        long to = Math.min(struct.end(), deleted.nextChangeAfter(from));
-        Struct part = struct.slice(from, to);
-        part = deleted.contains(from) ? part.emptied() : part;
-        if (!run.isEmpty() && !(canJoin(part.content()) && part.continues(run.getLast()))) {
-          putJoined(run);
-          run.clear();
-        }
-        run.add(part);
-        from = to;
+  /** Passes on everything from this clock on, in order. */
+  void forEachFrom(long clock, Consumer<Struct> structs) {
+    Consumer<Struct> fromClock =
+        struct -> {
+          if (struct.end() > clock) {
+            structs.accept(struct.slice(Math.max(struct.start(), clock), struct.end()));
+          }
+        };
+    runs.sort(BY_CLOCK);
+    for (StructRun run : runs) {
+      if (run.end() > clock) {
+        run.forEach(fromClock);
       }
     }
-    if (!run.isEmpty()) {
-      putJoined(run);
-    }
   }
 
-  /** Values stay apart: the format does not always tell an array's elements from a map's. */
-  private static boolean canJoin(Content content) {
-    return content instanceof Content.Text || content instanceof Content.Absent;
-  }
-
-  private void putJoined(List<Struct> run) {
-    Struct first = run.getFirst();
-    Content joined = first.content();
-    if (joined instanceof Content.Absent) {
-      joined = new Content.Absent(joined.kind(), run.getLast().end() - first.start());
-    } else if (joined instanceof Content.Text) {
-      var text = new StringBuilder();
-      run.forEach(part -> text.append(((Content.Text) part.content()).text()));
-      joined = new Content.Text(text.toString());
-    }
-    byStart.put(first.start(), first.with(joined));
+  /** Leaves out the content that was deleted, and joins what was typed or deleted in one run. */
+  void forEachCompacted(Consumer<Struct> structs) {
+    var joiner = new StructJoiner(structs);
+    forEachFrom(
+        0,
+        struct -> {
+          for (long from = struct.start(); from < struct.end(); ) {
+            long to = Math.min(struct.end(), deleted.nextChangeAfter(from));
+            Struct part = struct.slice(from, to);
+            joiner.add(deleted.contains(from) ? part.emptied() : part);
+            from = to;
+          }
+        });
+    joiner.flush();
   }
 }

@@ -1,8 +1,6 @@
 package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
 
 /** What a struct holds. Its length is the number of clock values that it takes up. */
 sealed interface Content {
@@ -84,30 +82,65 @@ sealed interface Content {
     }
   }
 
-  /** An array's elements or a map's value, each still encoded. */
-  record Values(int kind, List<ByteString> values) implements Content {
-    /** A value of one byte is still an object once it is read, so a chunk may not hold too many. */
+  /** An array's elements or a map's value, still encoded. A slice shares the bytes of its whole. */
+  final class Values implements Content {
+    /** A value of one byte is still a step for each reader, so a chunk may not hold too many. */
     private static final int OVERHEAD_BYTES = 16;
+
+    private final int kind;
+    private final ByteString source;
+
+    /** Where each value starts in the source, and then where the last one ends. */
+    private final int[] positions;
+
+    private final int first;
+    private final int count;
+
+    private Values(int kind, ByteString source, int[] positions, int first, int count) {
+      this.kind = kind;
+      this.source = source;
+      this.positions = positions;
+      this.first = first;
+      this.count = count;
+    }
+
+    @Override
+    public int kind() {
+      return kind;
+    }
 
     @Override
     public long length() {
-      return values.size();
+      return count;
     }
 
     @Override
     public Content slice(long from, long to) {
-      return new Values(kind, values.subList((int) from, (int) to));
+      return new Values(kind, source, positions, first + (int) from, (int) (to - from));
     }
 
     @Override
     public void write(Encoder out) {
-      out.number(values.size());
-      values.forEach(out::raw);
+      out.number(count).raw(encoded());
     }
 
     @Override
     public long mostBytes() {
-      return values.stream().mapToLong(value -> value.size() + OVERHEAD_BYTES).sum();
+      return positions[first + count] - positions[first] + (long) count * OVERHEAD_BYTES;
+    }
+
+    private ByteString encoded() {
+      return source.substring(positions[first], positions[first + count]);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Values that && kind == that.kind && encoded().equals(that.encoded());
+    }
+
+    @Override
+    public int hashCode() {
+      return encoded().hashCode();
     }
   }
 
@@ -144,18 +177,18 @@ sealed interface Content {
   }
 
   static Content readValues(int kind, int count, Decoder in) {
-    var values = new ArrayList<ByteString>();
-    while (values.size() < count) {
-      int start = in.position();
+    int[] positions = new int[count + 1];
+    for (int index = 0; index < count; index++) {
+      positions[index] = in.position();
       if (kind == VALUES) {
         in.skipValue();
       } else {
         String text = in.string();
         in.checkJson(text.equals("undefined") ? "null" : text);
       }
-      values.add(in.since(start));
     }
-    return new Values(kind, values);
+    positions[count] = in.position();
+    return new Values(kind, in.source(), positions, 0, count);
   }
 
   private static Content readSingle(int kind, Decoder in) {

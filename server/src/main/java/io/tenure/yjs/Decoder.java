@@ -18,7 +18,7 @@ final class Decoder {
     this(bytes, /* checksJson= */ true);
   }
 
-  /** Only a reader that keeps no content may leave JSON unchecked. */
+  /** JSON may go unchecked only if no content is kept, or if it was checked before. */
   Decoder(ByteString bytes, boolean checksJson) {
     this.bytes = bytes;
     this.checksJson = checksJson;
@@ -117,6 +117,10 @@ final class Decoder {
         throw new MalformedException("a number is too large");
       }
     }
+  }
+
+  ByteString source() {
+    return bytes;
   }
 
   int position() {

@@ -103,9 +103,10 @@ final class FiledDeletions {
         Struct.Id border = keys.higherKey(id);
         boolean mayBeCut = border != null && border.client() == range.client();
         long to = mayBeCut ? Math.min(range.end(), border.clock()) : range.end();
+        boolean isWhole = from == range.start() && to == range.end();
         grouped
             .computeIfAbsent(keys.floorKey(id), _ -> new ArrayList<>())
-            .add(new Deletion(range.client(), from, to));
+            .add(isWhole ? range : new Deletion(range.client(), from, to));
         from = to;
       }
     }

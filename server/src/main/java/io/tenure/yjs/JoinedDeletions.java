@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /**
  * The union of the deletions in a document's pages. There may be millions, so unlike {@link
- * ClockRanges} this keeps plain numbers, and sorts them once.
+ * ClockRanges} this keeps them unsorted, and sorts them once.
  */
 final class JoinedDeletions {
   private static final int CLIENT_OVERHEAD_BYTES = 512;

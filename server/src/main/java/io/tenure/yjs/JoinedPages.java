@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * Joins the {@link Yjs.Page pages} of a document into one update. Pages overlap and come in no
  * useful order, while an update has each client's structs once, in the order of their clocks.
  *
- * <p>A parsed struct is many times its encoded size, so unlike {@link MergedUpdates} this keeps
+ * <p>A parsed struct is many times its encoded size, so this keeps
  * runs of encoded structs, and takes little more memory than the update that it makes.
  */
 public final class JoinedPages {
@@ -90,7 +90,7 @@ public final class JoinedPages {
   private static void write(long client, Section section, List<ByteString> pieces) {
     int headerIndex = pieces.size();
     pieces.add(ByteString.EMPTY);
-    long first = section.known.endByStart().firstKey();
+    long first = section.known.firstClock();
     long clock = first;
     long structs = 0;
     for (Map.Entry<Long, Run> entry : section.runsByStart.entrySet()) {

@@ -18,28 +18,45 @@ final class MergedUpdates {
   private final NavigableMap<Long, ClientStructs> clients =
       new TreeMap<>(Comparator.reverseOrder());
 
+  private final boolean keepsContent;
   private long additions;
 
-  /** Returns whether the update held anything new. Throws {@link MalformedException}. */
-  boolean add(ByteString update) {
-    long before = additions;
-    UpdateReader.read(update, this::add, this::add);
-    return additions > before;
+  MergedUpdates() {
+    this(/* keepsContent= */ true);
   }
 
-  /** As {@link #add}, for an update that a caller has sent. Each struct takes about 200 bytes. */
-  boolean addUntrusted(ByteString update) {
-    long before = additions;
+  private MergedUpdates(boolean keepsContent) {
+    this.keepsContent = keepsContent;
+  }
+
+  /** One that keeps only what its {@link #outline} needs, and so has no structs to give. */
+  static MergedUpdates withoutContent() {
+    return new MergedUpdates(/* keepsContent= */ false);
+  }
+
+  /**
+   * Checks an update that a caller has sent, and keeps nothing of it. Returns whether it inserts or
+   * deletes anything. Throws {@link MalformedException}.
+   */
+  static boolean check(ByteString update) {
     long[] structs = {0};
+    boolean[] hasAnything = {false};
     UpdateReader.read(
         update,
         struct -> {
           if (++structs[0] > MOST_STRUCTS) {
             throw new MalformedException("an update has too many structs for one call");
           }
-          add(struct);
+          hasAnything[0] |= struct.start() < struct.end();
         },
-        this::add);
+        deletion -> hasAnything[0] |= deletion.start() < deletion.end());
+    return hasAnything[0];
+  }
+
+  /** Returns whether the update held anything new. It must have been {@linkplain #check checked}. */
+  boolean add(ByteString update) {
+    long before = additions;
+    UpdateReader.read(new Decoder(update, /* checksJson= */ false), this::add, this::add);
     return additions > before;
   }
 
@@ -60,8 +77,11 @@ final class MergedUpdates {
     UpdateReader.read(update, _ -> {}, this::add);
   }
 
-  private void add(Struct struct) {
-    additions += of(struct.id().client()).add(struct) ? 1 : 0;
+  private void add(Struct struct, UpdateReader reader) {
+    ClientStructs structs = of(struct.id().client());
+    boolean isNew =
+        keepsContent ? structs.add(struct, reader) : structs.known.add(struct.start(), struct.end());
+    additions += isNew ? 1 : 0;
   }
 
   private void add(UpdateReader.Deletion deletion) {
@@ -73,6 +93,12 @@ final class MergedUpdates {
     long before = additions;
     deletions.forEach(this::add);
     return additions > before;
+  }
+
+  void copyDeletionsFrom(MergedUpdates other) {
+    other.clients.forEach(
+        (client, structs) ->
+            structs.deleted.forEach((from, to) -> add(new UpdateReader.Deletion(client, from, to))));
   }
 
   /** In the order of their ids. */
@@ -89,7 +115,6 @@ final class MergedUpdates {
     List<UpdateReader.Deletion> ranges = new ArrayList<>();
     for (Map.Entry<Long, ClientStructs> client : clients.descendingMap().entrySet()) {
       part.apply(client.getValue())
-          .endByStart()
           .forEach((from, to) -> ranges.add(new UpdateReader.Deletion(client.getKey(), from, to)));
     }
     return ranges;
@@ -98,12 +123,12 @@ final class MergedUpdates {
   /** Returns the deletions, and keeps only the structs. */
   List<UpdateReader.Deletion> takeDeletions() {
     List<UpdateReader.Deletion> taken = deletions();
-    clients.values().forEach(structs -> structs.deleted.endByStart().clear());
+    clients.values().forEach(structs -> structs.deleted.clear());
     return taken;
   }
 
   int deletionCount() {
-    return clients.values().stream().mapToInt(it -> it.deleted.endByStart().size()).sum();
+    return clients.values().stream().mapToInt(it -> it.deleted.rangeCount()).sum();
   }
 
   boolean knows(long client) {
@@ -111,7 +136,7 @@ final class MergedUpdates {
   }
 
   boolean hasStructsOf(long client) {
-    return knows(client) && !clients.get(client).known.endByStart().isEmpty();
+    return knows(client) && !clients.get(client).known.isEmpty();
   }
 
   /** What a client has to send: everything from the first gap on. */
@@ -123,23 +148,19 @@ final class MergedUpdates {
 
   /** One update with the structs that somebody with this state lacks, and all the deletions. */
   ByteString since(StateVector state) {
+    requireContent();
     var out = new UpdateWriter(Long.MAX_VALUE);
     clients.forEach(
-        (client, structs) -> {
-          long clock = state.clockOf(client);
-          for (Struct struct : structs.endingAfter(clock)) {
-            out.add(struct.slice(Math.max(struct.start(), clock), struct.end()));
-          }
-        });
+        (client, structs) -> structs.forEachFrom(state.clockOf(client), out::add));
     return withDeletions(out);
   }
 
   /** The structs alone, without their deleted content, as updates of about this size. */
   List<ByteString> compactedStructs(int mostBytes) {
+    requireContent();
     var out = new UpdateWriter(mostBytes);
     for (ClientStructs structs : clients.values()) {
-      structs.compact();
-      structs.endingAfter(0).forEach(out::add);
+      structs.forEachCompacted(out::add);
     }
     return out.finish();
   }
@@ -151,23 +172,23 @@ final class MergedUpdates {
   ByteString outline() {
     var out = new UpdateWriter(Long.MAX_VALUE);
     clients.forEach(
-        (client, structs) -> {
-          for (var range : structs.known.endByStart().entrySet()) {
-            var nothing = new Content.Absent(Content.COLLECTED, range.getValue() - range.getKey());
-            out.add(Struct.placeless(new Struct.Id(client, range.getKey()), nothing));
-          }
-        });
+        (client, structs) -> structs.known.forEach((from, to) -> {
+ var nothing = new Content.Absent(Content.COLLECTED, to - from);
+ out.add(Struct.placeless(new Struct.Id(client, from), nothing));
+}));
     return withDeletions(out);
   }
 
   private ByteString withDeletions(UpdateWriter out) {
     clients.forEach(
-        (client, structs) -> {
-          for (var range : structs.deleted.endByStart().entrySet()) {
-            out.add(new UpdateReader.Deletion(client, range.getKey(), range.getValue()));
-          }
-        });
+        (client, structs) -> structs.deleted.forEach((from, to) -> out.add(new UpdateReader.Deletion(client, from, to))));
     return out.finish().getFirst();
+  }
+
+  private void requireContent() {
+    if (!keepsContent) {
+      throw new IllegalStateException("the content of these updates was not kept");
+    }
   }
 
   private ClientStructs of(long client) {

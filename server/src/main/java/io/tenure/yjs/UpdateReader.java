@@ -2,7 +2,9 @@ package io.tenure.yjs;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.sandbox.StopCheck;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -14,13 +16,18 @@ final class UpdateReader {
   /** The clocks from {@code start} up to but not including {@code end}. */
   record Deletion(long client, long start, long end) {}
 
+  /** A place between two steps, from which structs can be {@linkplain #readAgain read again}. */
+  record Bookmark(ByteString update, int position, long valuesLeft) {}
+
   /** A struct with more values is read as several, which mean the same together. */
   private static final int MOST_VALUES_PER_STEP = 4096;
 
   private final Decoder in;
-  private final Consumer<Struct> structs;
+  private final BiConsumer<Struct, UpdateReader> structs;
   private final Consumer<Deletion> deletions;
+  private final IntFunction<Content> contentReader = this::readContent;
 
+  private int positionOfLastStep;
   private boolean isInDeletions;
   private long sectionsLeft;
   private long entriesLeft;
@@ -34,15 +41,45 @@ final class UpdateReader {
   }
 
   private UpdateReader(Decoder in, Consumer<Struct> structs, Consumer<Deletion> deletions) {
+    this(in, in.number(), (struct, _) -> structs.accept(struct), deletions);
+  }
+
+  private UpdateReader(
+      Decoder in, long sections, BiConsumer<Struct, UpdateReader> structs, Consumer<Deletion> deletions) {
     this.in = in;
     this.structs = structs;
     this.deletions = deletions;
-    this.sectionsLeft = in.number();
+    this.sectionsLeft = sections;
   }
 
   static void read(ByteString update, Consumer<Struct> structs, Consumer<Deletion> deletions) {
-    var reader = new UpdateReader(update, structs, deletions);
+    read(new Decoder(update), (struct, _) -> structs.accept(struct), deletions);
+  }
+
+  /** Passes on the reader with each struct, so that it can be asked for the struct's place. */
+  static void read(
+      Decoder in, BiConsumer<Struct, UpdateReader> structs, Consumer<Deletion> deletions) {
+    var reader = new UpdateReader(in, in.number(), structs, deletions);
     while (reader.hasNext()) {
+      reader.next();
+    }
+  }
+
+  /**
+   * Reads the structs that follow a bookmark in the same section, up to a clock. They have been
+   * read before, so their JSON is not checked.
+   *
+   * @param previous the struct that ended at the bookmark, or a slice that has its end
+   */
+  static void readAgain(Bookmark from, Struct previous, long endClock, Consumer<Struct> structs) {
+    var in = new Decoder(from.update.substring(from.position), /* checksJson= */ false);
+    var reader = new UpdateReader(in, 0, (struct, _) -> structs.accept(struct), _ -> {});
+    reader.entriesLeft = Long.MAX_VALUE;
+    reader.valuesLeft = from.valuesLeft;
+    reader.client = previous.id().client();
+    reader.clock = previous.end();
+    reader.previous = previous;
+    while (reader.clock < endClock) {
       reader.next();
     }
   }
@@ -79,9 +116,20 @@ final class UpdateReader {
     return in.position();
   }
 
+  Bookmark bookmark() {
+    return new Bookmark(in.source(), in.position(), valuesLeft);
+  }
+
+  /** Whether the last step began at this position of this very update. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean hasJustReadFrom(ByteString update, int position) {
+    return in.source() == update && positionOfLastStep == position;
+  }
+
   /** Reads one struct, one deletion or one header. */
   void next() {
     StopCheck.checkLoop();
+    positionOfLastStep = in.position();
     if (valuesLeft > 0) {
       passOn(previous.followedBy(readValues(previous.content().kind())));
     } else if (entriesLeft > 0) {
@@ -116,7 +164,7 @@ final class UpdateReader {
       long start = in.number();
       deletions.accept(new Deletion(client, start, inRange(start + in.number())));
     } else {
-      passOn(Struct.read(new Struct.Id(client, clock), in, this::readContent));
+      passOn(Struct.read(new Struct.Id(client, clock), in, contentReader));
     }
   }
 
@@ -138,7 +186,7 @@ final class UpdateReader {
     previous = struct;
     clock = inRange(struct.end());
     if (struct.content().kind() != Content.GAP) {
-      structs.accept(struct);
+      structs.accept(struct, this);
     }
   }
 

@@ -115,7 +115,7 @@ public final class Yjs extends DurableObject {
   /** Takes an edit. It usually reads nothing of the document. */
   public void edit(byte[] update) {
     requireNothingDeletedIn(update);
-    if (unlessMalformed(() -> new MergedUpdates().addUntrusted(ByteString.copyFrom(update)))) {
+    if (check(update)) {
       store(update);
     }
   }
@@ -159,8 +159,9 @@ public final class Yjs extends DurableObject {
   /** Takes the next part of a large update, counting from 0. It has no effect until its commit. */
   public void stage(String id, int index, byte[] part) {
     requireNothingDeletedIn(part);
+    var _ = check(part);
     var merged = new MergedUpdates();
-    var _ = unlessMalformed(() -> merged.addUntrusted(ByteString.copyFrom(part)));
+    merged.add(ByteString.copyFrom(part));
     dropKnownDeletions(merged);
     staged.add(id, index, merged, mostDeletionsInOutline());
     // This may start a compaction, after which the document no longer counts as empty.
@@ -197,8 +198,9 @@ public final class Yjs extends DurableObject {
   /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
   public void restore(byte[] update) {
     requireNothingDeletedIn(update);
-    var sent = new MergedUpdates();
-    var _ = unlessMalformed(() -> sent.addUntrusted(ByteString.copyFrom(update)));
+    var _ = check(update);
+    MergedUpdates sent = MergedUpdates.withoutContent();
+    sent.add(ByteString.copyFrom(update));
     dropKnownDeletions(sent);
     if (outlineWith(updates.all().values()).add(sent.outline())) {
       store(update);
@@ -341,7 +343,7 @@ public final class Yjs extends DurableObject {
     SequencedMap<String, byte[]> recent = updates.all();
     MergedUpdates merged = takeOldestChunks();
     MergedUpdates known = outlineWith(recent.values());
-    known.addAll(merged.deletions());
+    known.copyDeletionsFrom(merged);
     addLatest(recent.values(), merged);
     addFiledNear(merged.idsOfStructs(), merged);
     recent.keySet().forEach(updates::remove);
@@ -408,7 +410,7 @@ public final class Yjs extends DurableObject {
   }
 
   private MergedUpdates outlineWith(Collection<byte[]> recent) {
-    var merged = new MergedUpdates();
+    MergedUpdates merged = MergedUpdates.withoutContent();
     merged.add(ByteString.copyFrom(outline.get()));
     recent.forEach(update -> merged.add(ByteString.copyFrom(update)));
     return merged;
@@ -424,6 +426,11 @@ public final class Yjs extends DurableObject {
 
   static String keyOf(long number) {
     return HexFormat.of().toHexDigits(number);
+  }
+
+  /** Refuses a malformed update, and returns whether it inserts or deletes anything. */
+  private static boolean check(byte[] update) {
+    return unlessMalformed(() -> MergedUpdates.check(ByteString.copyFrom(update)));
   }
 
   private static <T> T unlessMalformed(Supplier<T> parsing) {

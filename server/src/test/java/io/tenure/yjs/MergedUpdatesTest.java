@@ -1,6 +1,5 @@
 package io.tenure.yjs;
 
-import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -100,11 +99,12 @@ class MergedUpdatesTest {
       }
       var merged = new MergedUpdates();
       try {
-        merged.add(ByteString.copyFrom(damaged));
+        var _ = MergedUpdates.check(ByteString.copyFrom(damaged));
       } catch (MalformedException _) {
         continue;
       }
       accepted++;
+      merged.add(ByteString.copyFrom(damaged));
       var parts = new UpdateWriter(100);
       UpdateReader.read(ByteString.copyFrom(damaged), parts::add, parts::add);
       parts.finish().forEach(part -> assertThat(merged.add(part)).isFalse());
@@ -131,7 +131,7 @@ class MergedUpdatesTest {
 
   @Test
   void structHasVeryManyValues_itIsReadAsSlicesOfItself() {
-    var values = new Content.Values(Content.VALUES, nCopies(5_000, ByteString.copyFromUtf8("~")));
+    Content values = nulls(5_000);
     var whole =
         new Struct(new Struct.Id(7, 0), null, new Struct.Id(9, 0), ByteString.EMPTY, false, values);
     var read = new ArrayList<Struct>();
@@ -143,13 +143,18 @@ class MergedUpdatesTest {
 
   @Test
   void arrayHasVeryManyTinyValues_noPartHoldsMoreThanATurnCanAfford() {
-    var values = new Content.Values(Content.VALUES, nCopies(200_000, ByteString.copyFromUtf8("~")));
+    Content values = nulls(200_000);
     var array =
         new Struct(new Struct.Id(7, 0), new Struct.Id(9, 0), null, ByteString.EMPTY, false, values);
 
     for (var parts = new UpdateSplitter(updateOf(array)); parts.hasNext(); ) {
       assertThat(parts.next().size()).isLessThan(20_000);
     }
+  }
+
+  private static Content nulls(int count) {
+    var encoded = new Decoder(ByteString.copyFromUtf8("~".repeat(count)));
+    return Content.readValues(Content.VALUES, count, encoded);
   }
 
   /** Client 7 types at the end of the text "t". */
