@@ -90,6 +90,28 @@ class SqlLimitsTest {
   }
 
   @Test
+  void rtreeIsCheckedBeforeAnyWrite_itWorks_andTheTurnIsStillOneTransaction() {
+    desk.execute(
+        "CREATE VIRTUAL TABLE r USING rtree(id, low, high); INSERT INTO r VALUES (1, 2, 3)");
+    String check = "SELECT rtreecheck('r')";
+
+    assertThat(desk.query(String.class, check)).containsExactly("ok");
+    assertThat(desk.run("read", it -> it.database().execute(check)))
+        .isInstanceOf(Outcome.Returned.class);
+    for (String own : List.of("BEGIN", "END")) {
+      assertThat(desk.failureOf(sql -> sql.execute(check + "; " + own)))
+          .contains("the turn is the transaction");
+    }
+    String writeAndFail =
+        check + "; INSERT INTO t VALUES (2); " + check + "; SELECT rtreecheck('none')";
+    assertThat(desk.failureOf(sql -> sql.execute(writeAndFail))).contains("rtreecheck('none')");
+    assertThat(desk.failureOf(sql -> sql.execute("SELECT rtreecheck('none')")))
+        .contains("rtreecheck('none')");
+    desk.execute(check + "; INSERT INTO r VALUES (2, 3, 4)");
+    assertThat(desk.query(int.class, "SELECT id FROM r ORDER BY id")).containsExactly(1, 2);
+  }
+
+  @Test
   void memoryResultsAndWrites_areLimited() {
     String wide =
         IntStream.range(0, 100).mapToObj(_ -> "randomblob(2000000)").collect(joining(", "));

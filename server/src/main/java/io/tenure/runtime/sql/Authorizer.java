@@ -55,7 +55,8 @@ final class Authorizer {
             Visit visit = Visit.current();
             try {
               Connection connection = visit.connection();
-              if (connection.isTrusted()) {
+              if (connection.isTrusted()
+                  || (action == TRANSACTION && connection.allowsSqlitesOwnTransaction())) {
                 return Sqlite.OK;
               }
               String refusal = refusalOf((int) action, first, second, database);

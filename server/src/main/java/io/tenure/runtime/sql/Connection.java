@@ -48,6 +48,7 @@ final class Connection {
 
   private boolean isInTransaction;
   private boolean isTrusted;
+  private boolean isRunningStatement;
   private String explanation;
 
   /** It is opened by its first statement. */
@@ -102,7 +103,12 @@ final class Connection {
               if (!statement.isReadOnly) {
                 beginWriting(mayWrite);
               }
-              return statement.run(values, mostRows);
+              isRunningStatement = true;
+              try {
+                return statement.run(values, mostRows);
+              } finally {
+                isRunningStatement = false;
+              }
             });
       } finally {
         visit.throwIfFailed();
@@ -247,6 +253,14 @@ final class Connection {
 
   boolean isTrusted() {
     return isTrusted;
+  }
+
+  /**
+   * Outside a transaction, {@code rtreecheck()} may begin and end one around its reads. An object's
+   * own BEGIN or COMMIT is refused while it is being prepared, and so never gets to run.
+   */
+  boolean allowsSqlitesOwnTransaction() {
+    return isRunningStatement && !isInTransaction;
   }
 
   void explainNextError(String why) {
