@@ -11,8 +11,8 @@ import java.util.TreeMap;
  * Joins the {@link Yjs.Page pages} of a document into one update. Pages overlap and come in no
  * useful order, while an update has each client's structs once, in the order of their clocks.
  *
- * <p>A parsed struct is many times its encoded size, so this keeps
- * runs of encoded structs, and takes little more memory than the update that it makes.
+ * <p>A parsed struct is many times its encoded size, so this keeps runs of encoded structs, and
+ * takes little more memory than the update that it makes.
  */
 public final class JoinedPages {
   /** More than the objects take that describe one run, also if it is its client's only one. */

@@ -53,7 +53,9 @@ final class MergedUpdates {
     return hasAnything[0];
   }
 
-  /** Returns whether the update held anything new. It must have been {@linkplain #check checked}. */
+  /**
+   * Returns whether the update held anything new. It must have been {@linkplain #check checked}.
+   */
   boolean add(ByteString update) {
     long before = additions;
     UpdateReader.read(new Decoder(update, /* checksJson= */ false), this::add, this::add);
@@ -80,7 +82,9 @@ final class MergedUpdates {
   private void add(Struct struct, UpdateReader reader) {
     ClientStructs structs = of(struct.id().client());
     boolean isNew =
-        keepsContent ? structs.add(struct, reader) : structs.known.add(struct.start(), struct.end());
+        keepsContent
+            ? structs.add(struct, reader)
+            : structs.known.add(struct.start(), struct.end());
     additions += isNew ? 1 : 0;
   }
 
@@ -98,7 +102,8 @@ final class MergedUpdates {
   void copyDeletionsFrom(MergedUpdates other) {
     other.clients.forEach(
         (client, structs) ->
-            structs.deleted.forEach((from, to) -> add(new UpdateReader.Deletion(client, from, to))));
+            structs.deleted.forEach(
+                (from, to) -> add(new UpdateReader.Deletion(client, from, to))));
   }
 
   /** In the order of their ids. */
@@ -150,8 +155,7 @@ final class MergedUpdates {
   ByteString since(StateVector state) {
     requireContent();
     var out = new UpdateWriter(Long.MAX_VALUE);
-    clients.forEach(
-        (client, structs) -> structs.forEachFrom(state.clockOf(client), out::add));
+    clients.forEach((client, structs) -> structs.forEachFrom(state.clockOf(client), out::add));
     return withDeletions(out);
   }
 
@@ -172,16 +176,20 @@ final class MergedUpdates {
   ByteString outline() {
     var out = new UpdateWriter(Long.MAX_VALUE);
     clients.forEach(
-        (client, structs) -> structs.known.forEach((from, to) -> {
- var nothing = new Content.Absent(Content.COLLECTED, to - from);
- out.add(Struct.placeless(new Struct.Id(client, from), nothing));
-}));
+        (client, structs) ->
+            structs.known.forEach(
+                (from, to) -> {
+                  var nothing = new Content.Absent(Content.COLLECTED, to - from);
+                  out.add(Struct.placeless(new Struct.Id(client, from), nothing));
+                }));
     return withDeletions(out);
   }
 
   private ByteString withDeletions(UpdateWriter out) {
     clients.forEach(
-        (client, structs) -> structs.deleted.forEach((from, to) -> out.add(new UpdateReader.Deletion(client, from, to))));
+        (client, structs) ->
+            structs.deleted.forEach(
+                (from, to) -> out.add(new UpdateReader.Deletion(client, from, to))));
     return out.finish().getFirst();
   }
 

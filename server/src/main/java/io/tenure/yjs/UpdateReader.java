@@ -45,7 +45,10 @@ final class UpdateReader {
   }
 
   private UpdateReader(
-      Decoder in, long sections, BiConsumer<Struct, UpdateReader> structs, Consumer<Deletion> deletions) {
+      Decoder in,
+      long sections,
+      BiConsumer<Struct, UpdateReader> structs,
+      Consumer<Deletion> deletions) {
     this.in = in;
     this.structs = structs;
     this.deletions = deletions;

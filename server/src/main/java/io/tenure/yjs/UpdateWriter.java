@@ -96,7 +96,8 @@ final class UpdateWriter {
         });
     out.number(deletions.size());
     deletions.forEach(
-        (client, section) -> out.number(client).number(section.count).raw(section.entries.finish()));
+        (client, section) ->
+            out.number(client).number(section.count).raw(section.entries.finish()));
     finished.add(out.finish());
     structs.clear();
     deletions.clear();

@@ -68,6 +68,27 @@ class DenseUpdatesTest {
   }
 
   @Test
+  void editHasAsManyStructsAsACallMay_savingItTakesLittleMemory() {
+    assertThat(megabytesToRun("edit", update(structs(99_000)), "null")).isLessThan(95);
+  }
+
+  @Test
+  void editHasVeryManyValues_savingItTakesLittleMemory() {
+    int count = 2 * PIECES;
+    Encoder nulls = section(1).oneByte(Content.VALUES).number(1).string("t").number(count);
+    nulls.raw(ByteString.copyFromUtf8("~".repeat(count))).number(0);
+
+    assertThat(megabytesToRun("edit", update(nulls.finish()), "null")).isLessThan(70);
+  }
+
+  @Test
+  void editHasVeryManyDeletions_savingItTakesLittleMemory() {
+    ByteString deletions = Updates.everyOtherDeleted(1, PIECES / 2);
+
+    assertThat(megabytesToRun("edit", update(deletions), "null")).isLessThan(180);
+  }
+
+  @Test
   void stateVectorNamesOtherClients_theyAreNotKept() {
     ByteString state = new Encoder().number(2).number(1).number(5).number(2).number(6).finish();
 

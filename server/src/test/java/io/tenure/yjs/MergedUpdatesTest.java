@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -139,6 +140,50 @@ class MergedUpdatesTest {
     UpdateReader.read(updateOf(whole), read::add, _ -> {});
 
     assertThat(read).containsExactly(whole.slice(0, 4_096), whole.slice(4_096, 5_000));
+  }
+
+  /** A run of structs is read again from its update, and may start within a struct of values. */
+  @Test
+  void partsOfAnUpdateWereKnownBefore_everyClockIsGivenOnceWithItsOwnContent() {
+    var random = new Random(1);
+    var out = new UpdateWriter(Long.MAX_VALUE);
+    UpdateReader.read(REAL, out::add, _ -> {});
+    var numbers = new Encoder();
+    random.ints(9_000, 0, 64).forEach(number -> numbers.oneByte(125).oneByte(number));
+    Content values = Content.readValues(Content.VALUES, 9_000, new Decoder(numbers.finish()));
+    var array =
+        new Struct(new Struct.Id(7, 0), new Struct.Id(9, 0), null, ByteString.EMPTY, false, values);
+    out.add(array);
+    out.add(array.followedBy(new Content.Text("end")));
+    ByteString whole = out.finish().getFirst();
+    List<Struct> elements = elementsOf(whole);
+    List<Struct> undamaged =
+        elements.stream().filter(it -> !(it.content() instanceof Content.Text)).toList();
+    for (int round = 0; round < 20; round++) {
+      var merged = new MergedUpdates();
+      for (int known = 0; known < round; known++) {
+        int among = random.nextBoolean() ? 30 : undamaged.size();
+        merged.add(updateOf(undamaged.get(random.nextInt(among))));
+      }
+
+      merged.add(whole);
+
+      assertThat(elementsOf(merged.since(new StateVector()))).isEqualTo(elements);
+    }
+  }
+
+  /** One struct for each clock. This damages a text that has a surrogate pair. */
+  private static List<Struct> elementsOf(ByteString update) {
+    List<Struct> elements = new ArrayList<>();
+    UpdateReader.read(
+        update,
+        struct -> {
+          for (long clock = struct.start(); clock < struct.end(); clock++) {
+            elements.add(struct.slice(clock, clock + 1));
+          }
+        },
+        _ -> {});
+    return elements;
   }
 
   @Test
