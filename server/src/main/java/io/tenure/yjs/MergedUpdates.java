@@ -99,11 +99,14 @@ final class MergedUpdates {
     return additions > before;
   }
 
-  void copyDeletionsFrom(MergedUpdates other) {
+  /** Takes the other's clocks and deletions. This one must be {@link #withoutContent}. */
+  void addOutlineOf(MergedUpdates other) {
     other.clients.forEach(
-        (client, structs) ->
-            structs.deleted.forEach(
-                (from, to) -> add(new UpdateReader.Deletion(client, from, to))));
+        (client, theirs) -> {
+          ClientStructs own = of(client);
+          theirs.known.forEach(own.known::add);
+          theirs.deleted.forEach(own.deleted::add);
+        });
   }
 
   /** In the order of their ids. */

@@ -342,9 +342,9 @@ public final class Yjs extends DurableObject {
   private Tally compact(long firstNewChunk) {
     SequencedMap<String, byte[]> recent = updates.all();
     MergedUpdates merged = takeOldestChunks();
-    MergedUpdates known = outlineWith(recent.values());
-    known.copyDeletionsFrom(merged);
     addLatest(recent.values(), merged);
+    MergedUpdates known = outlineWith(List.of());
+    known.addOutlineOf(merged);
     addFiledNear(merged.idsOfStructs(), merged);
     recent.keySet().forEach(updates::remove);
     long next = saveOutline(known, firstNewChunk);
