@@ -100,7 +100,10 @@ final class Ledger {
       String object = step.object();
       Operation operation = step.other();
       switch (step.commit() != null ? Operation.KindCase.COMMIT : operation.getKindCase()) {
-        case COMMIT -> write(object, step.commit());
+        case COMMIT -> {
+          assertFenced(object, batch.getTenancy(), step.commit());
+          write(object, step.commit());
+        }
         case CLAIM -> claim(object, batch.getTenancy(), operation.getClaim());
         case RELEASE -> release(object, batch.getTenancy(), operation.getRelease().getEpoch());
         case GIVE_UP_SHARES -> heirs.giveUp(batch.getTenancy(), operation.getGiveUpShares());
@@ -178,7 +181,13 @@ final class Ledger {
     if (isOrphan && claim.getWantsShare()) {
       heirs.takeOrphans(claimant, object);
     }
-    leases.put(object, claimed(lease, tenancies.find(claimant)).build());
+    Lease granted = claimed(lease, tenancies.find(claimant)).build();
+    assert lease.getTenancy() == claimant || tenancies.find(lease.getTenancy()) == null
+        : "no lease is taken from a living tenancy";
+    assert granted.getEpoch() > lease.getEpoch() : "each grant raises the epoch";
+    assert claim.getInheritedEpoch() == 0 || claim.getInheritedEpoch() == granted.getEpoch()
+        : "an heir gets the epoch in which it has been running";
+    leases.put(object, granted);
   }
 
   /**
@@ -213,6 +222,16 @@ final class Ledger {
         moves.note(object, lease, null);
       }
     }
+  }
+
+  /** The fence judges a whole batch beforehand. This checks each commit as its turn comes. */
+  private void assertFenced(String object, long tenancy, LoggedCommit commit) {
+    assert leases.view(object).getTenancy() == tenancy : "only the holder of the lease writes";
+    assert leases.view(object).getEpoch() == commit.epoch() : "a commit has the lease's epoch";
+    assert leases.view(object).getSequence() + 1 == commit.sequence()
+        : "an object's commits have no gap";
+    assert leases.view(object).getMovedTo() == 0 && !shares.isGone(object)
+        : "nothing is written to an object that has left";
   }
 
   private void write(String object, LoggedCommit commit) {
