@@ -152,8 +152,6 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     }
     Manifest manifest = backup.manifest;
     Layout layout = cluster.currentLayout();
-    // Coordinators of an earlier version keep the generation with which they were founded.
-    requireLater(layout.map().getGeneration());
     var sender =
         new PageSender(
             cluster,

@@ -208,9 +208,7 @@ public final class Coordinator implements Machine {
     parts.table().commit(index);
     if (!change.getAsker().isEmpty() && leadership.leads()) {
       leadership.answer(
-          change.getAskerMailbox() == 0
-              ? Address.backupRelay(change.getAsker())
-              : new Address(change.getAsker(), change.getAskerMailbox()),
+          new Address(change.getAsker(), change.getAskerMailbox()),
           change.getQuestion(),
           Answer.newBuilder().setMapVersion(version()));
     }

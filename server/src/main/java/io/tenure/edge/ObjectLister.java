@@ -174,9 +174,8 @@ public final class ObjectLister {
     }
 
     private void listed(int shard, Names names) {
-      if (names.hasRememberedNanos()
-          && ClockRates.leastOwnNanos(names.getRememberedNanos())
-              < context.nanoTime() - startedNanos) {
+      if (ClockRates.leastOwnNanos(names.getRememberedNanos())
+          < context.nanoTime() - startedNanos) {
         // That replica started during this attempt, and knows nothing of the moves before then.
         beginAgain();
         return;

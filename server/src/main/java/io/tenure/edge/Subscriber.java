@@ -56,9 +56,6 @@ public interface Subscriber {
   /** The object has been deleted since it joined, and some events with it. */
   default void deleted() {}
 
-  /** The object was deleted either just before it joined or just after, and nobody knows which. */
-  default void perhapsDeleted() {}
-
   /** Whether the last event that it has may be from before a restore. */
   default boolean resumesAnotherHistory() {
     return false;

@@ -132,7 +132,7 @@ final class HostAdmission {
     return deadline.notAfter(MILLISECONDS.toNanos(millisUntilGivenUp(call)), nowNanos);
   }
 
-  /** By the wall clocks, which may be wrong. An edge of an earlier version does not say. */
+  /** By the wall clocks, which may be wrong. A call that names no time is never given up. */
   private long millisUntilGivenUp(Call call) {
     return call.getGivenUpWallMillis() == 0
         ? Long.MAX_VALUE

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * if this node has a certificate, the cutting into frames, and the check of each frame's sender.
  */
 final class Handshakes {
-  private final RefusalLog refusals;
+  final RefusalLog refusals;
   private final Set<PeerAuthorizer> open = new HashSet<>();
   private final PendingHandshakes pending = new PendingHandshakes(PendingHandshakes.MOST);
   private final RequiredFormat requiredFormat;

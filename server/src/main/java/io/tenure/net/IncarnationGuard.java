@@ -43,7 +43,7 @@ final class IncarnationGuard {
     /** {@link Hello#getProcess}. */
     long process();
 
-    /** {@link Hello#getStartedMillis}, which is 0 for an earlier version. */
+    /** {@link Hello#getStartedMillis}. */
     long startedMillis();
 
     /** {@link Hello#getIsEstablished}. */

@@ -11,9 +11,8 @@ import javax.net.ssl.SSLException;
  * Closes and logs a connection that either end has refused. Tells whoever dialled why it failed.
  */
 final class RefusalReporter extends ChannelInboundHandlerAdapter {
-  /** Builds of protocol version 1 hang up on any other without a word. */
   private static final String NO_PREFACE =
-      "it sent no greeting, so it is frozen, going down, or a build of protocol version 1";
+      "it sent no greeting, so it is frozen, going down, or runs a release before 0af4bc01";
 
   private final RefusalLog refusals;
   private final CompletableFuture<?> dialling;

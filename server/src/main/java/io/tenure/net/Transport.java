@@ -299,7 +299,6 @@ public final class Transport {
     return attempt;
   }
 
-  /** An older build takes it for a real connection, and tells nobody of a loss in this class. */
   CompletableFuture<NodeInfo> dialTrial(String peer) {
     return connect(
         nodes.get(peer).getAddress(), peer, TrafficClass.CHECKPOINTS, /* isTrial= */ true);
@@ -326,6 +325,11 @@ public final class Transport {
         log.warn(
             "Turning away {} at {}: it is of another cluster", peer.getId(), peer.getAddress());
       }
+      return false;
+    }
+    if (hello.getStartedMillis() == 0) {
+      // Release d105f5d5 has the same preface as 0af4bc01, and only this field tells them apart.
+      handshakes.refusals.releaseRefused(peer);
       return false;
     }
     return !peer.getId().equals(self.getId());

@@ -14,6 +14,22 @@ import java.util.List;
  * <p>To change a format or a protocol, add a constant here, make it {@link #NEWEST}, and use the
  * change only where the map, or the log entry that is being applied, has reached that constant.
  * Keep the code that reads what earlier formats have stored.
+ *
+ * <p>Nodes of the releases before 0af4bc01 are refused, but their data counts as {@link #FIRST} and
+ * must still open. These are the places that read it:
+ *
+ * <ul>
+ *   <li>{@code StoredJson}: values that 0476bc1 stored as JSON;
+ *   <li>{@code TypeFingerprint}: maps whose fingerprint d105f5d5 recorded;
+ *   <li>{@code UnnamedSubclasses} and {@code WholeReading}: effects and JSON without the names of
+ *       their subclasses;
+ *   <li>{@code CallerKeys}, {@code Fingerprints}, {@code KeptAnswers} and {@code KeyClockLag}: key
+ *       records without a marker, an unordered fingerprint or a lasting copy;
+ *   <li>{@code Layout}, {@code OperatorRequests} and {@code Membership}: cluster maps with an
+ *       unfounded partition, an unlisted removal or a malformed address;
+ *   <li>{@code RaftLog}: log files without a note of the term before them;
+ *   <li>{@code Yjs}: documents without a recorded life.
+ * </ul>
  */
 public final class Formats {
   /** The format of a map, a log entry or a backup that names none. */

@@ -41,7 +41,7 @@ public final class Yjs extends DurableObject {
    * @param next the chunk from which to go on, or null if this is the last page
    * @param state the document's own state vector if this is the last page, and otherwise null
    * @param life tells this document from those that the room held before a deletion, and will hold
-   *     after one. It is null if the host is of an older version.
+   *     after one.
    */
   @SuppressWarnings("ArrayRecordComponent") // It only ever becomes JSON, and is never compared.
   public record Page(byte[] update, Long next, byte[] state, Long life) {}

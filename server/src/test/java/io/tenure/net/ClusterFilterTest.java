@@ -37,7 +37,13 @@ class ClusterFilterTest {
     }
 
     Peer names(String cluster) {
-      say(Hello.newBuilder().setNode(node("a")).setProcess(process).setCluster(cluster).build());
+      say(
+          Hello.newBuilder()
+              .setStartedMillis(1)
+              .setNode(node("a"))
+              .setProcess(process)
+              .setCluster(cluster)
+              .build());
       return this;
     }
 

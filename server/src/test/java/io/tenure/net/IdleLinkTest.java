@@ -61,7 +61,9 @@ class IdleLinkTest {
     void gainPeers(int count) {
       for (int i = 0; i < count; i++) {
         new EmbeddedChannel(new Connection(transport, null))
-            .writeInbound(Frame.of(Hello.newBuilder().setNode(node("other-" + i)).build()));
+            .writeInbound(
+                Frame.of(
+                    Hello.newBuilder().setStartedMillis(1).setNode(node("other-" + i)).build()));
       }
     }
   }

@@ -197,9 +197,16 @@ class IncarnationGuardTest {
     assertThat(isDismissed(FIRST)).isTrue();
   }
 
-  /** An earlier version does not say when it started, and its hello then has a zero. */
+  /** Such a release does not say when it started. */
+  @Test
+  void peerRunsAReleaseBefore0af4bc01_itIsNotHeardUntilItIsUpgraded() {
+    assertThat(new Peer().say(hello(FIRST).clearStartedMillis().build()).isHeard()).isFalse();
+
+    assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
+  }
+
   @ParameterizedTest
-  @CsvSource({"0, 5", "5, 0", "5, 5"})
+  @CsvSource({"5, 4", "5, 5"})
   void rivalIsNotKnownToHaveStartedLater_itDoesNotDisplaceAProcessThatAnswers(
       long incumbentsMillis, long rivalsMillis) {
     Peer incumbent = new Peer().say(hello(FIRST).setStartedMillis(incumbentsMillis).build());
@@ -216,7 +223,7 @@ class IncarnationGuardTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 5", "5, 0", "5, 5"})
+  @CsvSource({"4, 5", "5, 5"})
   void replacedProcessIsNotKnownToHaveStartedLater_itIsDismissed(
       long replacedMillis, long successorsMillis) {
     Peer replaced = new Peer().say(hello(FIRST).setStartedMillis(replacedMillis).build());

@@ -106,7 +106,7 @@ public final class LinkFuzzer {
   private static byte[] greeting(String id) {
     var bytes = new ByteArrayOutputStream();
     bytes.writeBytes((Preface.ofThisBuild(id, false).line() + "\n").getBytes(US_ASCII));
-    bytes.writeBytes(encoded(Hello.newBuilder().setNode(node(id)).build()));
+    bytes.writeBytes(encoded(Hello.newBuilder().setStartedMillis(1).setNode(node(id)).build()));
     return bytes.toByteArray();
   }
 

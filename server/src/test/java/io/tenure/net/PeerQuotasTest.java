@@ -74,7 +74,7 @@ class PeerQuotasTest {
   private EmbeddedChannel from(String peer) {
     var channel = new EmbeddedChannel(new FrameDecoder(), new Connection(transport, null));
     channel.freezeTime();
-    send(channel, Hello.newBuilder().setNode(node(peer)).build());
+    send(channel, Hello.newBuilder().setStartedMillis(1).setNode(node(peer)).build());
     return channel;
   }
 

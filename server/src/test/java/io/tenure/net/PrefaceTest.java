@@ -73,7 +73,7 @@ class PrefaceTest {
       var met = transport.meet("127.0.0.1:" + old.getLocalPort());
       old.accept().close();
 
-      assertThatThrownBy(met::get).hasMessageContaining("protocol version 1");
+      assertThatThrownBy(met::get).hasMessageContaining("a release before 0af4bc01");
     }
   }
 }

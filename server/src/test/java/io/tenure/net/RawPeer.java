@@ -59,7 +59,7 @@ final class RawPeer implements AutoCloseable {
 
   /** Carries on when the node hangs up, as an attacker would. */
   RawPeer greetAs(NodeInfo node) {
-    return send(Hello.newBuilder().setNode(node).setPreface(preface).build());
+    return send(Hello.newBuilder().setStartedMillis(1).setNode(node).setPreface(preface).build());
   }
 
   RawPeer send(Message message) {

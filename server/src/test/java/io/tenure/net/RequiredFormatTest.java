@@ -116,7 +116,11 @@ class RequiredFormatTest {
   }
 
   private static Hello.Builder hello(String id, Role role) {
-    return Hello.newBuilder().setNode(node(id, role)).setProcess(1).setCluster("ours");
+    return Hello.newBuilder()
+        .setStartedMillis(1)
+        .setNode(node(id, role))
+        .setProcess(1)
+        .setCluster("ours");
   }
 
   private static NodeInfo node(String id, Role role) {

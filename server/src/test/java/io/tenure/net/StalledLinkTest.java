@@ -64,7 +64,7 @@ class StalledLinkTest {
 
   private Peer stalled(String id) {
     var channel = new EmbeddedChannel(new Connection(transport, null));
-    Hello hello = Hello.newBuilder().setNode(node(id)).build();
+    Hello hello = Hello.newBuilder().setStartedMillis(1).setNode(node(id)).build();
     channel.writeInbound(Frame.of(hello));
     channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
     return new Peer(transport.admit(hello, TrafficClass.GENERAL), channel);

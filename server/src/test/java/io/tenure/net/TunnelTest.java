@@ -29,9 +29,13 @@ class TunnelTest {
   @BeforeEach
   void open() {
     transport.register(Address.host("self"), inbox);
-    relay.writeInbound(Frame.of(Hello.newBuilder().setNode(node("relay")).build()));
+    relay.writeInbound(
+        Frame.of(Hello.newBuilder().setStartedMillis(1).setNode(node("relay")).build()));
     pass(next(ByteString.copyFromUtf8(Preface.ofThisBuild("far", false).line() + "\n")));
-    pass(next(encoded(Frame.of(Hello.newBuilder().setNode(node("far")).build()))));
+    pass(
+        next(
+            encoded(
+                Frame.of(Hello.newBuilder().setStartedMillis(1).setNode(node("far")).build()))));
     pass(next(encoded(new Frame(MAILBOX, 0, echo(1)))));
     // Every tunnel begins with the news of a loss.
     inbox.lostLinks.clear();
@@ -73,7 +77,8 @@ class TunnelTest {
   @Test
   void aNodeSendsMoreThanCanBePassedOn_theRestIsDroppedAndTheLinkKept() {
     var stalled = new EmbeddedChannel(new Connection(transport, null));
-    stalled.writeInbound(Frame.of(Hello.newBuilder().setNode(node("stalled")).build()));
+    stalled.writeInbound(
+        Frame.of(Hello.newBuilder().setStartedMillis(1).setNode(node("stalled")).build()));
     stalled.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
     var segment = TunnelSegment.newBuilder().setData(ByteString.copyFrom(new byte[1 << 20]));
     Frame mebibyte = Frame.of(Relayed.newBuilder().setTo("stalled").setSegment(segment).build());

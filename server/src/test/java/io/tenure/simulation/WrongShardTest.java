@@ -169,7 +169,7 @@ class WrongShardTest {
     assertIsUnchanged("tape/x");
   }
 
-  /** These are the questions that d105f5d5 lets only an edge or a host put to the directory. */
+  /** These are the questions that 0af4bc01 lets only an edge or a host put to the directory. */
   @Test
   void theDirectoryHasTheRulesOfTheOlderVersion_newNamesAreMovedAndWritten() {
     List<String> stores = cluster.stores.stream().map(SimNode::id).toList();

@@ -160,7 +160,7 @@ public final class S3Storage implements BackupStorage {
         .toList();
   }
 
-  /** The condition is for writers of an earlier version, which put no claim. */
+  /** Where the store knows the condition, it keeps the file safe even if a claim was deleted. */
   private boolean put(String name, byte[] content) throws IOException {
     if (!retries.run("write " + name, () -> putIfAbsent(name, content))) {
       write(name, content);

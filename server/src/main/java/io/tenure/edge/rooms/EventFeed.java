@@ -68,9 +68,6 @@ final class EventFeed {
   /** The events up to this one are deleted, though this edge or a replica may still have them. */
   private long lastDeleted;
 
-  /** False if the owner that answered last is of an older version, which names no deletions. */
-  private boolean knowsOfDeletions;
-
   /** Null between passes. */
   private Pass pass;
 
@@ -133,7 +130,6 @@ final class EventFeed {
   void reached(int shard, Reply reply) {
     this.shard = shard;
     deletedUpTo(reply.getLastDeletedEvent());
-    knowsOfDeletions = reply.hasLastDeletedEvent();
     advanceTo(reply.getLastEvent());
     if (seats.isEmpty() && unsent.isEmpty()) {
       passedUpTo = latest;
@@ -155,9 +151,7 @@ final class EventFeed {
     }
     lastDeleted = number;
     for (RoomMember seat : seats) {
-      if (number == seat.seatedAfter && !knowsOfDeletions) {
-        seat.subscriber.perhapsDeleted();
-      } else if (number >= seat.seatedAfter) {
+      if (number >= seat.seatedAfter) {
         seat.subscriber.deleted();
       }
     }

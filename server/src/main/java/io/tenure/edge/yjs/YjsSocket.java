@@ -292,14 +292,6 @@ final class YjsSocket extends Socket {
     }
   }
 
-  /** A new handshake leaves the room with a whole document in either case, and loses no edit. */
-  @Override
-  public void perhapsDeleted() {
-    if (writer() != null) {
-      upload.fail(Result.refusal(Code.UNAVAILABLE, "the document may have been deleted"));
-    }
-  }
-
   @Override
   protected void deliver(View view) {
     latestView = view.peers;
@@ -339,9 +331,7 @@ final class YjsSocket extends Socket {
       close(Code.NOT_FOUND, why.detail());
       return;
     }
-    // A host of an older version lacks some methods, but the room will not stay there.
-    boolean isPassing =
-        failure.code() == Code.UNKNOWN_METHOD || Yjs.START_AGAIN.equals(why.objectsCode());
+    boolean isPassing = Yjs.START_AGAIN.equals(why.objectsCode());
     close(isPassing ? Code.UNAVAILABLE : failure.code(), why.detail());
   }
 

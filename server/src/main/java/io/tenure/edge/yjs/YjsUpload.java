@@ -139,10 +139,7 @@ final class YjsUpload {
   }
 
   private void takeLife(Result result) {
-    if (result.code() == Code.UNKNOWN_METHOD) {
-      // An older host knows no lives.
-      needsLife = false;
-    } else if (result.code() != Code.OK) {
+    if (result.code() != Code.OK) {
       fail(result);
     } else {
       YjsPayloads.life(result.value())

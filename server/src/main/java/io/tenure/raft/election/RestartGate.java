@@ -349,7 +349,7 @@ public final class RestartGate {
   private String describeHolders() {
     return ", which only %s can supply. If this lasts, vouch there too if its status asks for that,"
             .formatted(nodesOf(doubtfulHolders))
-        + " upgrade it if it runs an earlier version, and start every voter that is down.";
+        + " and start every voter that is down.";
   }
 
   private String describe(Obstacle obstacle) {

@@ -17,7 +17,7 @@ import java.util.Set;
  * @param committedIndex the highest index that it knows to be committed
  * @param committedTerm the highest term of an entry that it knows to be committed, or 0
  * @param incarnations the newest {@linkplain Incarnations incarnation} that it knows of each
- *     replica, itself included. Empty if it runs a version that has none.
+ *     replica, itself included
  * @param formerLog where the log ended that it had before it was emptied, if it knows
  * @param unmetLogs the ends of the peers' logs that have been shown not to meet that one
  */
@@ -64,21 +64,12 @@ public record Testimony(
             answer.getTerm(), log, parse(answer.getVotersList()), parse(answer.getOldVotersList()));
     return new Testimony(
         standing,
-        memoryIn(message),
+        memory(answer.getIsWitness(), answer.getIsEmptied()),
         answer.getCommittedIndex(),
         answer.getCommittedTerm(),
         Incarnations.numbersIn(message.getIncarnationsList()),
         Optional.of(Position.of(answer.getFormerLogEnd())).filter(_ -> answer.hasFormerLogEnd()),
         answer.getUnmetLogsList().stream().map(Position::of).collect(toSet()));
-  }
-
-  private static Memory memoryIn(RaftMessage message) {
-    RaftMessage.Answer answer = message.getAnswer();
-    if (message.getIncarnationsCount() == 0) {
-      // An earlier version does not say, but its other fields come close.
-      return memory(answer.getFitToLead(), answer.getLastLogIndex() == 0);
-    }
-    return memory(answer.getIsWitness(), answer.getIsEmptied());
   }
 
   private static Memory memory(boolean isWitness, boolean isEmptied) {
@@ -107,12 +98,11 @@ public record Testimony(
     return canLendTo(log) && !log.equals(Position.EMPTY) && !unmetLogs.contains(log);
   }
 
-  /** Whether both name the same incarnation of the replica, as far as they know of any. */
+  /** Whether both name the same incarnation of the replica, or neither names any. */
   boolean agreesWith(Testimony other, ReplicaId replica) {
-    return incarnations.isEmpty()
-        || other
-            .incarnations
-            .getOrDefault(replica, 0L)
-            .equals(incarnations.getOrDefault(replica, 0L));
+    return other
+        .incarnations
+        .getOrDefault(replica, 0L)
+        .equals(incarnations.getOrDefault(replica, 0L));
   }
 }

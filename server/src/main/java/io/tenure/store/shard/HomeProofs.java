@@ -111,8 +111,8 @@ final class HomeProofs {
   }
 
   /**
-   * How a shard asks a partition for a name's home. Version d105f5d5 drops {@code confirm_home}
-   * from a store's certificate. A partition of any version gives {@code confirm_map} that answer.
+   * How a shard asks a partition for a name's home. A store's certificate does not allow {@code
+   * confirm_home}, and a partition gives {@code confirm_map} the same answer.
    */
   static Question.Builder questionAbout(String object) {
     return Question.newBuilder()

@@ -22,7 +22,6 @@ import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Call;
 import io.tenure.wire.Events;
-import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -319,36 +318,6 @@ class YjsSocketTest {
   }
 
   @Test
-  void newAuthorEditsDuringTheHandshakeAndTheHostIsOlder_itsEditIsSaved() {
-    var network = node.network;
-    var refused = new ArrayList<Long>();
-    node.network =
-        (message, delivery) -> {
-          if (message instanceof Call call && call.getMethod().equals("life")) {
-            refused.add(call.getId());
-          }
-          network.accept(message, delivery);
-        };
-    node.forger =
-        reply ->
-            refused.contains(reply.getId()) && reply.getStatus() == Status.OK
-                ? reply.toBuilder().setStatus(Status.UNKNOWN_METHOD).clearValue().build()
-                : reply;
-    synced().send(UPDATE, typing(2, 0, 1, 0));
-    pass(100);
-    YjsClient author = connect();
-
-    author.send(STATE, NO_STATE);
-    author.send(UPDATE, typing(1, 0, 5, 0));
-    author.close();
-    pass(500);
-
-    assertThat(refused).isNotEmpty();
-    assertThat(author.heard()).endsWith("close 1000");
-    assertThat(synced().heard()).singleElement().asString().contains("1:0-5");
-  }
-
-  @Test
   void newAuthorEditsDuringTheHandshakeAndHangsUp_itsEditIsSaved() {
     YjsClient author = connect();
 
@@ -555,31 +524,6 @@ class YjsSocketTest {
     pass(100);
 
     assertThat(synced().heard()).containsExactly("synced 4:0-1 3:0-1 2:0-1000000");
-  }
-
-  @Test
-  void newerHostNamesADeletionFromBeforeTheSocketJoined_itStaysOpen() {
-    deleteRoomOnAnOlderHost();
-    synced().send(UPDATE, typing(2, 0, 5, 0));
-    pass(100);
-    YjsClient author = synced();
-
-    upgradeHost();
-    author.send(UPDATE, typing(3, 0, 1, 0));
-    pass(100);
-
-    assertThat(author.heard()).noneMatch(heard -> heard.startsWith("close"));
-    assertThat(synced().heard()).containsExactly("synced 3:0-1 2:0-5");
-  }
-
-  @Test
-  void newerHostNamesADeletionThatMayBeFromBeforeTheSocketJoined_itMayConnectAgain() {
-    deleteRoomOnAnOlderHost();
-    YjsClient author = synced();
-
-    upgradeHost();
-
-    assertThat(author.heard()).containsExactly("synced ", "close 1013");
   }
 
   @ParameterizedTest
@@ -820,22 +764,6 @@ class YjsSocketTest {
       pass(10);
     }
     return author;
-  }
-
-  /** Such a host tells an edge nothing of the deletion, then or later. */
-  private void deleteRoomOnAnOlderHost() {
-    node.forger = reply -> reply.toBuilder().clearLastDeletedEvent().build();
-    synced().send(UPDATE, typing(1, 0, 10, 0));
-    pass(100);
-    clients.removeLast().wire.hangUp();
-    pass(100);
-    deleteRoom();
-  }
-
-  /** The edge hears from the host when the next socket joins. */
-  private void upgradeHost() {
-    node.forger = reply -> reply;
-    connect();
   }
 
   private void loseEvents() {

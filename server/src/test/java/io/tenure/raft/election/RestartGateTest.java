@@ -548,25 +548,6 @@ class RestartGateTest {
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
   }
 
-  /** The disk of b may be old, so that a and b may have committed what only d has now. */
-  @Test
-  void aNewcomerOfAnEarlierVersionHasATail_itIsGivenUpOnlyOnceItIsStopped() {
-    gate = start("b", moving("bcd", "a", ""), standing(2, 2, 10, "abc", ""));
-    Testimony behind = restarted(standing(2, 2, 10, "abc", ""));
-    hear("c", behind);
-    hear("d", new Testimony(standing(2, 2, 20, "abc", ""), Memory.UNPROVEN, 0, Map.of()));
-
-    vouch();
-    probeUntilOverdue();
-    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
-    assertThat(gate.waitingFor().orElseThrow()).contains("only d can supply", "upgrade it");
-
-    hear("c", behind);
-    probeUntilOverdue();
-    vouch();
-    assertThat(gate.mayStand()).isTrue();
-  }
-
   @Test
   void aVoterIsVouchedFor_andALearnerHasTheOnlyCopy_itWaitsUntilAVoterHasThat() {
     assertThatItWaitsForTheOnlyCopy(WITH_LEARNER, standing(2, 2, 20, "abc", ""));
