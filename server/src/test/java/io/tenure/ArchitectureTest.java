@@ -93,6 +93,12 @@ class ArchitectureTest {
   }
 
   @Test
+  void hostsPackages_formNoCycle() {
+    JavaClasses host = SERVER.that(JavaClass.Predicates.resideInAPackage("io.tenure.host.."));
+    slices().matching("io.tenure.(**)").should().beFreeOfCycles().check(host);
+  }
+
+  @Test
   void eachLibrary_staysBehindItsPackage() {
     confine("com.alipay..", "io.tenure.raft..");
     confine("org.bouncycastle..", "io.tenure.security..");

@@ -7,9 +7,8 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.host.Host;
-import io.tenure.host.Replies;
-import io.tenure.host.Request;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.reply.Replies;
 import io.tenure.host.state.MemoryBudget;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -26,6 +25,7 @@ import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ObjectNames;
 import io.tenure.wire.Operation;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Question;
@@ -255,7 +255,7 @@ final class LocalCluster {
         () -> {
           if (!maySend.getAsBoolean()) {
             then.accept(Reply.newBuilder().setStatus(Status.INTERRUPTED).build());
-          } else if (types.apply(Request.typeNameOf(call.getObject())).isEmpty()) {
+          } else if (types.apply(ObjectNames.typeOf(call.getObject())).isEmpty()) {
             String advice =
                 "the test knows no class for %s; get any object of that class from it first"
                     .formatted(call.getObject());

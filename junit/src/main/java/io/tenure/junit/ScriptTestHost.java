@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.api.Rejected;
 import io.tenure.api.spi.JsonMapping;
-import io.tenure.host.Replies;
+import io.tenure.host.reply.Replies;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCall;
 import io.tenure.payload.WebCalls;

@@ -1,8 +1,8 @@
 package io.tenure.junit;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.object.Turn;
-import io.tenure.host.outbox.OutboxRows;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;

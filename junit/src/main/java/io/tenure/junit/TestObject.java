@@ -8,7 +8,7 @@ import io.tenure.api.WebRequest;
 import io.tenure.api.WebResponse;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
-import io.tenure.host.Replies;
+import io.tenure.host.reply.Replies;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.Reply;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Failure;
 import io.tenure.api.Json;
 import io.tenure.api.Rejected;
-import io.tenure.host.object.Turn;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Exposure;
 import io.tenure.runtime.ObjectType;

@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * loops or an edge asks it to, checks the deployer's signature, and has the code loaded.
  *
  * <p>A request is only a reason to look, and so needs no trust. Whether the host may run what it
- * has is decided elsewhere, by {@link io.tenure.host.code.DeploymentFence}.
+ * has is decided elsewhere, by {@link io.tenure.host.object.DeploymentFence}.
  */
 public final class CodeFollower implements CodeSource, Receiver {
   private static final Logger log = LoggerFactory.getLogger(CodeFollower.class);

@@ -2,6 +2,8 @@ package io.tenure.host;
 
 import io.tenure.flow.MethodBuckets;
 import io.tenure.flow.OverloadDetector;
+import io.tenure.host.object.Request;
+import io.tenure.host.reply.Replies;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Status;

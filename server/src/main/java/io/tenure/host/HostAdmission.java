@@ -10,13 +10,15 @@ import io.tenure.flow.Lag;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.OverloadDetector;
 import io.tenure.flow.PauseDetector;
-import io.tenure.host.lease.ShardClient;
+import io.tenure.host.lease.ClaimPolicy;
+import io.tenure.host.object.HostContext;
+import io.tenure.host.object.Request;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.shard.ShardClient;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,9 +33,6 @@ import java.util.function.Predicate;
 final class HostAdmission {
   private static final int MAX_CALLS = 200_000;
   private static final int TEXT_OVERHEAD_BYTES = 48;
-
-  /** For the wait in the loop's mailbox. */
-  static final Duration TARGET = Duration.ofMillis(50);
 
   /** Commits cross regions, and may be this many times later than usual. */
   private static final int COMMIT_TOLERANCE = 4;
@@ -158,7 +157,7 @@ final class HostAdmission {
 
   /** Starts an admitted call, at once unless the loop is late. A socket's has to keep its order. */
   void schedule(Request request) {
-    boolean isLate = mailboxLagNanos > TARGET.toNanos() || !intake.isEmpty();
+    boolean isLate = mailboxLagNanos > HostContext.MAILBOX_TARGET.toNanos() || !intake.isEmpty();
     if (isLate && !request.call.hasOrder()) {
       intake.add(request, holdsObject.test(request.call));
     } else {

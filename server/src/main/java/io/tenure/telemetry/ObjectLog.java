@@ -2,6 +2,7 @@ package io.tenure.telemetry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.wire.ObjectNames;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -32,7 +33,7 @@ public final class ObjectLog {
     private Map<Consumer<String>, LineSplitter> unfinished;
 
     String type() {
-      return object.substring(0, Math.max(0, object.indexOf('/')));
+      return ObjectNames.typeOf(object);
     }
 
     String name() {

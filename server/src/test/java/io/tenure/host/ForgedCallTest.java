@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.object.CallCheck;
+import io.tenure.host.reply.Replies;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Order;

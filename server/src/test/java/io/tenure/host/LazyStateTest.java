@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.object.LiveObject;
-import io.tenure.host.object.Turn;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.TurnState;
 import io.tenure.store.shard.StoredObject;
 import io.tenure.wire.ClaimResult;

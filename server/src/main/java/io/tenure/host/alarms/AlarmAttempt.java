@@ -30,12 +30,13 @@ public final class AlarmAttempt {
   private boolean hasRung;
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
-  AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
+  public AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
     this(nowMillis, chosen, _ -> true);
   }
 
   /** The turn does nothing unless the first alarm that is due may ring. */
-  AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen, Predicate<AlarmTable.Entry> mayRing) {
+  public AlarmAttempt(
+      LongSupplier nowMillis, IntConsumer chosen, Predicate<AlarmTable.Entry> mayRing) {
     this.nowMillis = nowMillis;
     this.chosen = chosen;
     this.mayRing = mayRing;
@@ -62,7 +63,7 @@ public final class AlarmAttempt {
   }
 
   /** The time of the first alarm that is due by another clock, if this turn has found one. */
-  OptionalLong firstDueAt(long otherMillis) {
+  public OptionalLong firstDueAt(long otherMillis) {
     return table == null
         ? OptionalLong.empty()
         : table.dueAt(otherMillis).stream().mapToLong(AlarmTable.Entry::nextMillis).findFirst();

@@ -4,10 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
-import io.tenure.host.HostContext;
-import io.tenure.host.Request;
-import io.tenure.host.object.Activation;
-import io.tenure.host.object.Work;
 import io.tenure.loop.Loop;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
@@ -32,7 +28,7 @@ import java.util.Map;
  */
 public final class AlarmTimers {
   /** For how long a shard leaves an object alone when it hears that a timer has taken over. */
-  static final int DEFERRAL_MILLIS = 500;
+  public static final int DEFERRAL_MILLIS = 500;
 
   /** Later alarms are left to the shard, so that few timers are pending. */
   private static final long HORIZON_MILLIS = 2_000;
@@ -48,7 +44,7 @@ public final class AlarmTimers {
   private final Map<Integer, LeaderClock> leaders = new HashMap<>();
 
   /** An object's timer stays until another replaces it, or its turn is saved. */
-  private final Map<Activation, Timer> timers = new HashMap<>();
+  private final Map<AlarmOwner, Timer> timers = new HashMap<>();
 
   private int openTurns;
 
@@ -57,7 +53,7 @@ public final class AlarmTimers {
     turns = context.meters().counter("tenure.host.alarms");
   }
 
-  void heard(WakeUp wakeUp) {
+  public void heard(WakeUp wakeUp) {
     if (wakeUp.getAllowsTimers()) {
       leaders
           .computeIfAbsent(wakeUp.getShard(), _ -> new LeaderClock(loop))
@@ -66,13 +62,13 @@ public final class AlarmTimers {
   }
 
   /** Whether timers keep up with the object's alarms, so that it needs no wake-up. */
-  boolean cover(Activation activation) {
+  public boolean cover(AlarmOwner activation) {
     Timer timer = timers.get(activation);
     return timer != null && timer.nowMillis() - timer.dueMillis < DEFERRAL_MILLIS;
   }
 
   /** Sets the object's timer if this commit changes its alarms. */
-  public void committing(Activation activation, Commit commit) {
+  public void committing(AlarmOwner activation, Commit commit) {
     for (int i = 0; i < commit.getWritesCount(); i++) {
       Entry write = commit.getWrites(i);
       if (write.getKey().equals(StateKeys.ALARMS)) {
@@ -85,8 +81,8 @@ public final class AlarmTimers {
     }
   }
 
-  private void set(Activation activation, long dueMillis) {
-    LeaderClock leader = leaders.get(activation.tenancy.shard());
+  private void set(AlarmOwner activation, long dueMillis) {
+    LeaderClock leader = leaders.get(activation.tenancy().shard());
     if (leader == null) {
       return;
     }
@@ -101,12 +97,12 @@ public final class AlarmTimers {
   }
 
   private final class Timer {
-    private final Activation activation;
+    private final AlarmOwner activation;
     private final LeaderClock leader;
     final long dueMillis;
     boolean hasRung;
 
-    Timer(Activation activation, LeaderClock leader, long dueMillis) {
+    Timer(AlarmOwner activation, LeaderClock leader, long dueMillis) {
       this.activation = activation;
       this.leader = leader;
       this.dueMillis = dueMillis;
@@ -130,9 +126,8 @@ public final class AlarmTimers {
       if (!equals(timers.get(activation))) {
         return;
       }
-      HostContext host = activation.tenancy.shared;
-      boolean mayRing = openTurns < MOST_OPEN_TURNS && !host.isFull() && !host.holdsSavedWork();
-      if (activation.isClosed() || activation.isRetiring() || !mayRing || !isSoon()) {
+      boolean mayRing = openTurns < MOST_OPEN_TURNS && activation.mayRingByTimer();
+      if (!mayRing || !isSoon()) {
         timers.remove(activation);
       } else if (nowMillis() < dueMillis) {
         start(0);
@@ -145,16 +140,15 @@ public final class AlarmTimers {
       hasRung = true;
       openTurns++;
       Call call =
-          Call.newBuilder().setObject(activation.object).setMethod(ObjectType.ALARM_HOOK).build();
+          Call.newBuilder().setObject(activation.object()).setMethod(ObjectType.ALARM_HOOK).build();
       var attempt = new AlarmAttempt(this::nowMillis, _ -> turns.increment());
-      activation.offer(
-          Request.ofHost(
-              call,
-              new Work.Ring(attempt),
-              _ -> {
-                openTurns--;
-                timers.remove(activation, this);
-              }));
+      activation.ring(
+          call,
+          attempt,
+          _ -> {
+            openTurns--;
+            timers.remove(activation, this);
+          });
     }
   }
 }

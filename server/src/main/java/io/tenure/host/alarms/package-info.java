@@ -1,4 +1,5 @@
 /**
- * Runs an object's due alarms when its shard asks for that. Only the host's loop may touch this.
+ * Chooses the alarm that a turn rings, and keeps timers for those that are due soon. Only the
+ * host's loop may touch this.
  */
 package io.tenure.host.alarms;

@@ -1,7 +1,7 @@
 package io.tenure.host.calls;
 
 import io.tenure.host.commit.OutputGate;
-import io.tenure.host.lease.Tenancy;
+import io.tenure.host.turn.TenancyView;
 import io.tenure.wire.Call;
 import io.tenure.wire.KeyedCall;
 import io.tenure.wire.Methods;
@@ -23,11 +23,11 @@ final class AnswerRelease implements OutputGate.Output {
   private static final int ATTEMPT_MILLIS = 9_000;
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
-  private final Tenancy tenancy;
+  private final TenancyView tenancy;
   private final String caller;
   private final Map<String, Set<String>> rowsByCallee = new LinkedHashMap<>(0);
 
-  AnswerRelease(Tenancy tenancy, String caller, List<KeyedCall> calls) {
+  AnswerRelease(TenancyView tenancy, String caller, List<KeyedCall> calls) {
     this.tenancy = tenancy;
     this.caller = caller;
     for (KeyedCall call : calls) {
@@ -63,7 +63,6 @@ final class AnswerRelease implements OutputGate.Output {
   /** A backup whose snapshot of the caller lacks the turn must still hold the answers. */
   private void attempt(Call release, int attemptsLeft) {
     tenancy
-        .shared
         .messaging()
         .router
         .route(
@@ -73,7 +72,7 @@ final class AnswerRelease implements OutputGate.Output {
               Status status = reply.getStatus();
               if (status != Status.OK && status != Status.UNKNOWN_METHOD && attemptsLeft > 1) {
                 Runnable again = () -> attempt(release, attemptsLeft - 1);
-                tenancy.shared.context().loop().after(PAUSE.toNanos(), again);
+                tenancy.context().loop().after(PAUSE.toNanos(), again);
               }
             });
   }

@@ -1,6 +1,5 @@
 package io.tenure.host.calls;
 
-import io.tenure.host.object.Activation;
 import io.tenure.wire.Call;
 import io.tenure.wire.CommitDecision;
 import io.tenure.wire.ListedStep;
@@ -25,7 +24,7 @@ final class Ballot {
    * One of the two consumers is called, once. The second gets the reply that was no vote in favour.
    */
   Ballot(
-      Activation root,
+      CallingObject root,
       TransactionId id,
       List<ListedStep> steps,
       long timeoutNanos,

@@ -3,13 +3,10 @@ package io.tenure.host.calls;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Context;
-import io.tenure.host.Messaging;
-import io.tenure.host.Request;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.CallRecords;
-import io.tenure.host.object.Activation;
-import io.tenure.host.object.Turn;
-import io.tenure.host.object.Work;
+import io.tenure.host.turn.Messaging;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -58,8 +55,8 @@ public final class CallingTurn {
           "a turn and its callees may make %d calls of methods that write"
               .formatted(CallJournal.MAX_CALLS));
 
-  private final Activation activation;
-  private final Request request;
+  private final CallingObject activation;
+  private final CallingRequest request;
   private final Context context;
   private final Messaging messaging;
   private final EarlierAttempts earlier;
@@ -95,11 +92,14 @@ public final class CallingTurn {
   private boolean hasAppliedPlainCall;
 
   private CallingTurn(
-      Activation activation, Request request, EarlierAttempts earlier, CallJournal journal) {
+      CallingObject activation,
+      CallingRequest request,
+      EarlierAttempts earlier,
+      CallJournal journal) {
     this.activation = activation;
     this.request = request;
-    this.context = activation.tenancy.shared.context();
-    this.messaging = activation.tenancy.shared.messaging();
+    this.context = activation.tenancy().context();
+    this.messaging = activation.tenancy().messaging();
     this.origin = request.call.getOrigin();
     this.earlier = earlier;
     this.journal = journal;
@@ -115,7 +115,8 @@ public final class CallingTurn {
   }
 
   /** For a turn whose run, with this journal, has just been cut short at its first call. */
-  public static CallingTurn begun(Activation activation, Request request, CallJournal journal) {
+  public static CallingTurn begun(
+      CallingObject activation, CallingRequest request, CallJournal journal) {
     return new CallingTurn(
         activation, request, new EarlierAttempts(CallLog.getDefaultInstance(), List.of()), journal);
   }
@@ -125,7 +126,8 @@ public final class CallingTurn {
    *
    * @throws TurnState.NotLoaded if a row has to be fetched first
    */
-  public static CallingTurn resumed(Activation activation, Request request, TurnState state) {
+  public static CallingTurn resumed(
+      CallingObject activation, CallingRequest request, TurnState state) {
     EarlierAttempts earlier = EarlierAttempts.read(request, state);
     return earlier == null
         ? null
@@ -238,7 +240,8 @@ public final class CallingTurn {
    * returned.
    */
   public KeyRecord writeNotice(Turn turn) {
-    if (request.work instanceof Work.Ring(AlarmAttempt alarm) && alarm.callKey().isEmpty()) {
+    AlarmAttempt alarm = request.alarm();
+    if (alarm != null && alarm.callKey().isEmpty()) {
       alarm.keyIn(turn, spareKey);
     }
     return CallRecords.unfinished(request, activation.wallMillis());
@@ -249,7 +252,7 @@ public final class CallingTurn {
    */
   public void callOut(Runnable resume) {
     if (hasSavedNotice) {
-      transaction.setRootKeys(orSpare(request.work.independentKeys(request)));
+      transaction.setRootKeys(orSpare(request.independentKeys()));
     }
     ObjectCall wanted = journal.wanted();
     boolean isPart = isAtomic && !wanted.isIndependent();
@@ -287,7 +290,7 @@ public final class CallingTurn {
     if (isAtomic) {
       outgoing.setAge(age);
     }
-    TurnKeys own = request.work.keys(request);
+    TurnKeys own = request.keys();
     if (wanted.isIndependent()) {
       outgoing.makeIndependentOf(transaction);
     } else if (isPart) {
@@ -341,7 +344,7 @@ public final class CallingTurn {
     // A client can start afresh under another key, but saved work would fail so for ever.
     boolean mayRecover =
         switch (outcome) {
-          case Outcome.Failed _, Outcome.Rejected _ -> request.work.isSaved(request);
+          case Outcome.Failed _, Outcome.Rejected _ -> request.isSavedWork();
           case Outcome.Unavailable _ -> true;
           default -> false;
         };
@@ -385,7 +388,7 @@ public final class CallingTurn {
     if (hasPreparedCallees()) {
       TransactionRows.put(saved, decision);
     }
-    if (request.work.isOverAfter(outcome)) {
+    if (request.isOverAfter(outcome)) {
       earlier.deleteRows(saved);
     }
   }
@@ -404,14 +407,14 @@ public final class CallingTurn {
       messaging.transactions.increment();
     }
     CallProgress progress = transaction.getProgress();
-    boolean isOver = request.work.isOverAfter(outcome);
-    boolean hasNewKeys = !request.work.independentKeys(request).equals(transaction.getRootKeys());
+    boolean isOver = request.isOverAfter(outcome);
+    boolean hasNewKeys = !request.independentKeys().equals(transaction.getRootKeys());
     List<KeyedCall> spent =
         progress.getKeyedCallsList().stream()
             .filter(it -> isOver || (hasNewKeys && it.hasFingerprint()))
             .toList();
-    if (request.work.isSaved(request) && !spent.isEmpty()) {
-      activation.onceDurable(new AnswerRelease(activation.tenancy, activation.object, spent));
+    if (request.isSavedWork() && !spent.isEmpty()) {
+      activation.onceDurable(new AnswerRelease(activation.tenancy(), activation.object(), spent));
     }
     close(decision == null ? List.of() : progress.getStepsList());
   }
@@ -420,7 +423,7 @@ public final class CallingTurn {
    * What a called turn tells its caller. If it has left no step, as after a throw, then the steps
    * of its own calls are left out too.
    */
-  public static CallProgress.Builder progressOf(Request called, ListedStep step) {
+  public static CallProgress.Builder progressOf(CallingRequest called, ListedStep step) {
     CallProgress before = called.call.getOrigin().getTransaction().getProgress();
     CallProgress.Builder progress = before.toBuilder();
     if (called.isInMidTurn()) {

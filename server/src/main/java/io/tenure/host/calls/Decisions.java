@@ -1,9 +1,6 @@
 package io.tenure.host.calls;
 
-import io.tenure.host.Request;
-import io.tenure.host.object.Activation;
-import io.tenure.host.object.Turn;
-import io.tenure.host.object.Work;
+import io.tenure.host.turn.Turn;
 import io.tenure.wire.Call;
 import io.tenure.wire.CommitDecision;
 import io.tenure.wire.ListedStep;
@@ -31,7 +28,7 @@ import java.util.Set;
 public final class Decisions {
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
-  private final Activation root;
+  private final CallingObject root;
 
   /** For each committed attempt, the callees that have yet to confirm it. */
   private final Map<MessageId, Set<String>> unconfirmed = new HashMap<>(2);
@@ -42,7 +39,7 @@ public final class Decisions {
   /** Null between transactions. */
   private MessageId open;
 
-  public Decisions(Activation root) {
+  public Decisions(CallingObject root) {
     this.root = root;
   }
 
@@ -115,19 +112,18 @@ public final class Decisions {
     }
     Call call =
         Call.newBuilder()
-            .setObject(root.object)
+            .setObject(root.object())
             .setMethod("decisions()")
             .setPriority(Priority.RECOVERY)
             .build();
     root.enqueue(
-        Request.ofHost(
-            call,
-            new Work.Planned(this::deleteRows),
-            reply -> {
-              if (reply.getEpoch() == 0) {
-                root.tenancy.shared.context().loop().after(RETRY_NANOS, this::queueDeletion);
-              }
-            }));
+        call,
+        this::deleteRows,
+        reply -> {
+          if (reply.getEpoch() == 0) {
+            root.tenancy().context().loop().after(RETRY_NANOS, this::queueDeletion);
+          }
+        });
   }
 
   private Reply.Builder deleteRows(Turn turn) {
@@ -137,6 +133,6 @@ public final class Decisions {
   }
 
   private TransactionId idOf(MessageId attempt) {
-    return TransactionId.newBuilder().setRoot(root.object).setAttempt(attempt).build();
+    return TransactionId.newBuilder().setRoot(root.object()).setAttempt(attempt).build();
   }
 }

@@ -3,9 +3,6 @@ package io.tenure.host.calls;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import io.tenure.host.Request;
-import io.tenure.host.alarms.AlarmAttempt;
-import io.tenure.host.object.Work;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -137,15 +134,15 @@ public final class EarlierAttempts {
    *
    * @throws TurnState.NotLoaded if a row has to be fetched first
    */
-  static EarlierAttempts read(Request request, TurnState state) {
-    String key = request.work.isSaved(request) ? request.work.keys(request).getKey() : "";
+  static EarlierAttempts read(CallingRequest request, TurnState state) {
+    String key = request.isSavedWork() ? request.keys().getKey() : "";
     if (key.isEmpty()) {
       KeyRecord record = request.earlierAttempt();
       return record.hasCallLog() ? new EarlierAttempts(record.getCallLog(), List.of()) : null;
     }
     ByteString row =
-        request.work instanceof Work.Ring(AlarmAttempt alarm)
-            ? rowOf(StateKeys.ALARMS_CALL_LOG, alarm.name())
+        request.alarm() != null
+            ? rowOf(StateKeys.ALARMS_CALL_LOG, request.alarm().name())
             : rowOf(StateKeys.CALL_LOG, key);
     CallLog log =
         parse(CallLog.parser(), state.get(row))

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.host.commit.OutputGate;
-import io.tenure.host.object.Activation;
 import io.tenure.wire.Call;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
@@ -32,7 +31,7 @@ final class Exchange implements OutputGate.Output {
   /** After so many checks it resends only at every so many, to spare a receiver in trouble. */
   private static final int EAGER_CHECKS = 4;
 
-  private final Activation sender;
+  private final CallingObject sender;
   private final Context context;
   private final Call.Builder call;
   private final long untilNanos;
@@ -50,13 +49,13 @@ final class Exchange implements OutputGate.Output {
    * reply that was no answer.
    */
   Exchange(
-      Activation sender,
+      CallingObject sender,
       Call.Builder call,
       long timeoutNanos,
       Predicate<Reply> isAnswer,
       Consumer<Reply> then) {
     this.sender = sender;
-    this.context = sender.tenancy.shared.context();
+    this.context = sender.tenancy().context();
     this.call = call;
     this.untilNanos = context.nanoTime() + timeoutNanos;
     this.isAnswer = isAnswer;
@@ -64,11 +63,11 @@ final class Exchange implements OutputGate.Output {
   }
 
   static Call.Builder signal(
-      Activation sender, String receiver, String method, Signal.Builder signal) {
+      CallingObject sender, String receiver, String method, Signal.Builder signal) {
     return Call.newBuilder()
         .setObject(receiver)
         .setMethod(method)
-        .setOrigin(ObjectOrigin.newBuilder().setObject(sender.object).setSignal(signal));
+        .setOrigin(ObjectOrigin.newBuilder().setObject(sender.object()).setSignal(signal));
   }
 
   static boolean isOk(Reply reply) {
@@ -95,7 +94,7 @@ final class Exchange implements OutputGate.Output {
     if (isOpen()) {
       call.setTimeLeftMillis(
           (int) Math.min(NANOSECONDS.toMillis(leftNanos()), LONGEST_ATTEMPT_MILLIS));
-      sender.tenancy.shared.messaging().router.route(call.build(), this::maySend, this::replied);
+      sender.tenancy().messaging().router.route(call.build(), this::maySend, this::replied);
     }
   }
 
@@ -107,7 +106,7 @@ final class Exchange implements OutputGate.Output {
   }
 
   private boolean maySend() {
-    return isOpen() && sender.tenancy.isValid() && !sender.tenancy.holdsMessages();
+    return isOpen() && sender.tenancy().isValid() && !sender.tenancy().holdsMessages();
   }
 
   private long leftNanos() {

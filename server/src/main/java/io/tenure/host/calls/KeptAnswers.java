@@ -2,7 +2,7 @@ package io.tenure.host.calls;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.host.TurnPlan;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;

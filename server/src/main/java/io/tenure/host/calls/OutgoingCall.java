@@ -1,9 +1,7 @@
 package io.tenure.host.calls;
 
-import io.tenure.host.Replies;
-import io.tenure.host.Request;
 import io.tenure.host.idempotency.Fingerprints;
-import io.tenure.host.object.Activation;
+import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
@@ -28,12 +26,12 @@ final class OutgoingCall {
   /** Stands for the method and the arguments, in whatever order a set's elements are listed. */
   final long fingerprint;
 
-  private final Activation caller;
+  private final CallingObject caller;
   private final ObjectCall wanted;
   private final Call.Builder call = Call.newBuilder();
   private final ObjectOrigin.Builder origin = ObjectOrigin.newBuilder();
 
-  OutgoingCall(Activation caller, Request request, ObjectCall wanted, boolean mayWrite) {
+  OutgoingCall(CallingObject caller, CallingRequest request, ObjectCall wanted, boolean mayWrite) {
     this.caller = caller;
     this.wanted = wanted;
     this.fingerprint = Fingerprints.unorderedOf(wanted);
@@ -42,12 +40,12 @@ final class OutgoingCall {
         .setArguments(wanted.arguments())
         .setQuorum(request.call.getQuorum());
     origin
-        .setObject(caller.object)
+        .setObject(caller.object())
         .setReadOnly(!mayWrite)
         .setCallNumber(caller.nextId())
         .setUnorderedFingerprint(fingerprint)
-        .setIsSavedWork(request.work.isSaved(request));
-    request.work.outboxAllowance(request).passOn(origin);
+        .setIsSavedWork(request.isSavedWork());
+    request.outboxAllowance().passOn(origin);
     ObjectOrigin above = request.call.getOrigin();
     if (request.call.hasOrigin() && !above.hasEnvelope()) {
       origin.addAllWaiting(above.getWaitingList()).addWaiting(above.getObject());
@@ -60,13 +58,13 @@ final class OutgoingCall {
   /** The failure of a call that could only wait for its own turn. */
   Optional<CallAnswer> cycleIn(CallProgress progress) {
     List<String> chain = new ArrayList<>(origin.getWaitingList());
-    chain.add(caller.object);
+    chain.add(caller.object());
     int start = chain.indexOf(wanted.callee());
     boolean isLocked = wanted.isIndependent() && objectsIn(progress).contains(wanted.callee());
     if (start < 0 && !isLocked) {
       return Optional.empty();
     }
-    caller.tenancy.shared.messaging().cycles.increment();
+    caller.tenancy().messaging().cycles.increment();
     return Optional.of(
         start >= 0
             ? CallAnswer.cycle(chain.subList(start, chain.size()))
@@ -88,13 +86,13 @@ final class OutgoingCall {
     origin.setTransaction(transaction);
     setKeys(
         CallKeys.ofCall(
-            turnKeys, caller.object, wanted.method(), journal.earlierCallsLikeWanted()));
+            turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
   }
 
   /** Gives the callee the random ids that it will also get if the spare key becomes the turn's. */
   void passOnSpareKey(TurnKeys spare, CallJournal journal) {
     origin.setSpareKey(
-        CallKeys.ofCall(spare, caller.object, wanted.method(), journal.earlierCallsLikeWanted())
+        CallKeys.ofCall(spare, caller.object(), wanted.method(), journal.earlierCallsLikeWanted())
             .getKey());
   }
 
@@ -103,7 +101,7 @@ final class OutgoingCall {
     origin.addAllClockReadings(journal.clockReadings());
     setKeys(
         CallKeys.ofCall(
-            turnKeys, caller.object, wanted.method(), journal.earlierCallsLikeWanted()));
+            turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
   }
 
   void makeIndependentOf(Transaction.Builder transaction) {

@@ -2,12 +2,9 @@ package io.tenure.host.calls;
 
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
-import io.tenure.host.Request;
-import io.tenure.host.object.Activation;
-import io.tenure.host.object.Changes;
-import io.tenure.host.object.Turn;
-import io.tenure.host.object.Work;
-import io.tenure.host.outbox.OutboxRows;
+import io.tenure.host.turn.Changes;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.wire.Call;
 import io.tenure.wire.Commit;
@@ -74,15 +71,15 @@ public final class Participant {
     }
   }
 
-  private final Activation activation;
+  private final CallingObject activation;
   private final Context context;
 
   /** Null while the object is free. */
   private Lock lock;
 
-  public Participant(Activation activation) {
+  public Participant(CallingObject activation) {
     this.activation = activation;
-    this.context = activation.tenancy.shared.context();
+    this.context = activation.tenancy().context();
   }
 
   public boolean isLocked() {
@@ -150,7 +147,7 @@ public final class Participant {
     var step = new Step(activation.nextId(), changes);
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();
-    return ListedStep.newBuilder().setObject(activation.object).setStep(step.id).build();
+    return ListedStep.newBuilder().setObject(activation.object()).setStep(step.id).build();
   }
 
   /** Writes the promise into the turn, and returns the vote that is due once that is durable. */
@@ -190,7 +187,7 @@ public final class Participant {
     if (lock.outboxHead != null) {
       scratch.put(StateKeys.OUTBOX_HEAD, lock.outboxHead);
     }
-    activation.outbox().append(scratch);
+    activation.appendToOutbox(scratch);
     return scratch.changes().commit();
   }
 
@@ -294,7 +291,7 @@ public final class Participant {
     Signal.Builder question = Signal.newBuilder().setTransaction(held.transaction);
     Call.Builder call =
         Exchange.signal(activation, held.transaction.getRoot(), Methods.INQUIRE, question);
-    activation.tenancy.shared.messaging().inquiries.increment();
+    activation.tenancy().messaging().inquiries.increment();
     held.inquiry =
         new Exchange(
             activation, call, Exchange.NO_TIMEOUT, Exchange::isOk, reply -> heard(held, reply));
@@ -315,8 +312,8 @@ public final class Participant {
   private void takeVerdict(Lock held, boolean isCommitted) {
     Signal.Builder verdict =
         Signal.newBuilder().setTransaction(held.transaction).setIsCommitted(isCommitted);
-    Call call = Exchange.signal(activation, activation.object, Methods.VERDICT, verdict).build();
-    activation.enqueue(Request.ofHost(call, new Work.Signalled(), _ -> {}));
+    Call call = Exchange.signal(activation, activation.object(), Methods.VERDICT, verdict).build();
+    activation.enqueueSignal(call);
   }
 
   private boolean isHeldBy(TransactionId transaction) {
@@ -333,7 +330,7 @@ public final class Participant {
   /** Null if the transaction has no step in this object. */
   private MessageId listedStepIn(Transaction transaction) {
     return transaction.getProgress().getStepsList().stream()
-        .filter(it -> it.getObject().equals(activation.object))
+        .filter(it -> it.getObject().equals(activation.object()))
         .map(ListedStep::getStep)
         .findFirst()
         .orElse(null);

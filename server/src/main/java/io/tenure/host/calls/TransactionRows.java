@@ -3,7 +3,6 @@ package io.tenure.host.calls;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import io.tenure.host.object.Activation;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.CommitDecision;
 import io.tenure.wire.MessageId;
@@ -38,7 +37,7 @@ public final class TransactionRows {
    *
    * @throws TurnState.NotLoaded if rows have to be fetched first
    */
-  public static void recover(Activation activation, TurnState state) {
+  public static void recover(CallingObject activation, TurnState state) {
     // The rows of EarlierAttempts lie just below, and come with the same load.
     var rows =
         state.range(
@@ -53,7 +52,7 @@ public final class TransactionRows {
         case StateKeys.DECISION ->
             parse(CommitDecision.parser(), row.getValue())
                 .ifPresent(activation.decisions()::announce);
-        case StateKeys.WAS_PREPARED -> activation.tenancy.shared.messaging().noteAtomicCalls();
+        case StateKeys.WAS_PREPARED -> activation.tenancy().messaging().noteAtomicCalls();
         default -> {}
       }
     }

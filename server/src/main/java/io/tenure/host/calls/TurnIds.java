@@ -1,7 +1,6 @@
 package io.tenure.host.calls;
 
 import io.tenure.cluster.Layout;
-import io.tenure.host.Request;
 import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Call;
 
@@ -18,9 +17,9 @@ public final class TurnIds {
   private TurnIds() {}
 
   /** To be called by the thread that runs the turn. */
-  public static String idOf(Request request, int position, Layout layout) {
+  public static String idOf(CallingRequest request, int position, Layout layout) {
     Call call = request.call;
-    String key = request.work.independentKeys(request).getKey();
+    String key = request.independentKeys().getKey();
     return RandomIds.derive(
         layout.map().getIdSecret(),
         call.getObject(),

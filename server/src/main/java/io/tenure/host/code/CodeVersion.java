@@ -1,6 +1,5 @@
 package io.tenure.host.code;
 
-import io.tenure.host.UnknownType;
 import io.tenure.runtime.ObjectType;
 import java.util.Optional;
 import java.util.function.BiFunction;

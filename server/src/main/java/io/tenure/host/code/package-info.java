@@ -1,2 +1,2 @@
-/** Which version of the application a host may run, and when it changes to the next. */
+/** The versions of the application that a host has, and where it gets the next. */
 package io.tenure.host.code;

@@ -4,7 +4,6 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.Leaders;
 import io.tenure.flow.DelayWindow;
 import io.tenure.flow.ExtraDelay;
-import io.tenure.host.HostContext;
 import io.tenure.loop.Pacer;
 import io.tenure.runtime.Limits;
 import io.tenure.wire.Address;
@@ -23,7 +22,7 @@ import java.util.function.BooleanSupplier;
 public final class CommitStream {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCH_OPERATIONS = 1000;
-  static final int WINDOW_BYTES = 8 << 20;
+  public static final int WINDOW_BYTES = 8 << 20;
 
   /** Enough for the first commits of several thousand objects. */
   private static final int BURST_BYTES = 2 << 20;
@@ -35,11 +34,10 @@ public final class CommitStream {
 
   private record Sent(Batch batch, SendTime firstSent) {}
 
-  private final HostContext shared;
   private final Context context;
   private final Leaders leaders;
   private final int shard;
-  private final BooleanSupplier declinesClaims;
+  private final BooleanSupplier wantsNoMoreObjects;
   private final Pacer pacer;
   private final BatchClock batchClock;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
@@ -66,11 +64,15 @@ public final class CommitStream {
   private boolean lossSuspected;
   private boolean wasRefused;
 
-  public CommitStream(HostContext shared, int shard, long tenancy, BooleanSupplier declinesClaims) {
-    this.declinesClaims = declinesClaims;
-    this.shared = shared;
-    this.context = shared.context();
-    this.leaders = shared.asker().leaders();
+  public CommitStream(
+      Context context,
+      Leaders leaders,
+      int shard,
+      long tenancy,
+      BooleanSupplier wantsNoMoreObjects) {
+    this.wantsNoMoreObjects = wantsNoMoreObjects;
+    this.context = context;
+    this.leaders = leaders;
     this.shard = shard;
     Duration targetDelay = Duration.ofNanos(context.layout().timeouts().commitNanos());
     this.window = new DelayWindow(BATCH_BYTES, WINDOW_BYTES, targetDelay);
@@ -241,10 +243,7 @@ public final class CommitStream {
   }
 
   private void seal() {
-
-    boolean wantsNoMore =
-        shared.isFull() || shared.claimPolicy().isCold() || declinesClaims.getAsBoolean();
-    Batch batch = open.setHostIsFull(wantsNoMore).build();
+    Batch batch = open.setHostIsFull(wantsNoMoreObjects.getAsBoolean()).build();
     assert batch.getOperationsCount() <= BATCH_OPERATIONS : "a full batch is sealed at once";
     assert inFlight.isEmpty() || inFlight.getLast().batch().getNumber() == batch.getNumber() - 1
         : "batches leave in the order of their numbers";

@@ -1,8 +1,7 @@
 package io.tenure.host.idempotency;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.Replies;
-import io.tenure.host.Request;
+import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
@@ -29,7 +28,7 @@ public final class CallRecords {
   private CallRecords() {}
 
   /** Whether the call is to run, although its key has this record. */
-  static boolean givesWayTo(Request request, KeyRecord first) {
+  static boolean givesWayTo(KeyedRequest request, KeyRecord first) {
     boolean mayBeReplaced =
         first.getStatus() == Status.CYCLE
             || (isFailure(first) && request.call.getOrigin().getInsists());
@@ -40,7 +39,7 @@ public final class CallRecords {
    * Whether a client uses the key of a half-done turn for another call. The record may be that of a
    * refused retry, which has taken over what the turn had noted.
    */
-  static boolean isHeldByAnotherCall(Request request, KeyRecord first) {
+  static boolean isHeldByAnotherCall(KeyedRequest request, KeyRecord first) {
     return !request.call.hasOrigin()
         && Keys.leavesKeyFree(first.getStatus())
         && first.getMayHaveChangedOthers()
@@ -51,7 +50,7 @@ public final class CallRecords {
    * The record with this call's number, if it must take that before its answer is repeated.
    * Otherwise null.
    */
-  static KeyRecord renumbered(Request request, KeyRecord first, long wallMillis) {
+  public static KeyRecord renumbered(KeyedRequest request, KeyRecord first, long wallMillis) {
     ObjectOrigin origin = request.call.getOrigin();
     if (!isFailure(first) || !origin.getIsSavedWork() || !isLater(request, first)) {
       return null;
@@ -70,7 +69,7 @@ public final class CallRecords {
    *
    * @param reply what a client would get: the first answer, or {@code key_reused}
    */
-  public static Reply.Builder repeat(Request request, KeyRecord first, Reply.Builder reply) {
+  public static Reply.Builder repeat(KeyedRequest request, KeyRecord first, Reply.Builder reply) {
     ObjectOrigin origin = request.call.getOrigin();
     // A call's key follows from its caller's name, so a record with a number is that caller's.
     if (reply.getStatus() == Status.KEY_REUSED && origin.hasCallNumber() && first.hasCallNumber()) {
@@ -88,7 +87,7 @@ public final class CallRecords {
   }
 
   /** The record of a reply, with what further attempts under the key need to know. */
-  public static KeyRecord of(Request request, Reply.Builder reply, long wallMillis) {
+  public static KeyRecord of(KeyedRequest request, Reply.Builder reply, long wallMillis) {
     KeyRecord.Builder record =
         KeyRecord.newBuilder()
             .setStatus(reply.getStatus())
@@ -115,7 +114,7 @@ public final class CallRecords {
    * short, a further attempt learns from it that other objects may have been changed. It is null
    * for saved work, which has no client to tell.
    */
-  public static KeyRecord unfinished(Request request, long wallMillis) {
+  public static KeyRecord unfinished(KeyedRequest request, long wallMillis) {
     if (!request.isKeyed() || request.call.getOrigin().getIsSavedWork()) {
       return null;
     }
@@ -126,7 +125,7 @@ public final class CallRecords {
         .build();
   }
 
-  private static boolean isLater(Request request, KeyRecord first) {
+  private static boolean isLater(KeyedRequest request, KeyRecord first) {
     return MessageIds.isAfter(request.call.getOrigin().getCallNumber(), first.getCallNumber());
   }
 

@@ -1,7 +1,6 @@
 package io.tenure.host.idempotency;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.Request;
 import io.tenure.wire.Call;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
@@ -54,7 +53,7 @@ public final class KeyCheck {
   }
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
-  public FoundKey check(Request request, RecentKeys recent, long horizonMillis) {
+  public FoundKey check(KeyedRequest request, RecentKeys recent, long horizonMillis) {
     StoredKeys stored = request.storedKeys();
     FoundKey asSent =
         checkSpelling(
@@ -86,7 +85,7 @@ public final class KeyCheck {
   }
 
   private FoundKey checkSpelling(
-      Request request,
+      KeyedRequest request,
       Call keys,
       long millis,
       FoundKey stored,
@@ -113,7 +112,7 @@ public final class KeyCheck {
   }
 
   private FoundKey checkKey(
-      Request request,
+      KeyedRequest request,
       String key,
       long millis,
       FoundKey stored,
@@ -140,7 +139,7 @@ public final class KeyCheck {
    * which would otherwise apply after the socket's later calls. Any other call replaces it. The
    * same goes for a turn that could not finish just then.
    */
-  public static boolean isAnswerTo(Request request, FoundKey seen) {
+  public static boolean isAnswerTo(KeyedRequest request, FoundKey seen) {
     if (!seen.hasRecord()) {
       return seen.getExpired();
     }
@@ -172,7 +171,7 @@ public final class KeyCheck {
   /**
    * Whether the call has held up the calls behind it for too long, over a shard they do not need.
    */
-  public boolean isStuckAtEarlierHome(Request request, int presentShard, long nowNanos) {
+  public boolean isStuckAtEarlierHome(KeyedRequest request, int presentShard, long nowNanos) {
     UsualSpelling usual = request.usualSpelling;
     long keyMillis = usual == null ? request.keyMillis() : usual.keyMillis;
     return askedAtBatch(request) >= 0
@@ -182,11 +181,11 @@ public final class KeyCheck {
   }
 
   /** A lookup is stale once we have forgotten a key that storage may not have had at the time. */
-  public boolean hasFreshLookup(Request request) {
+  public boolean hasFreshLookup(KeyedRequest request) {
     return askedAtBatch(request) >= lastForgottenBatch;
   }
 
-  private static long askedAtBatch(Request request) {
+  private static long askedAtBatch(KeyedRequest request) {
     return request.storedKeys() == null ? -1 : request.storedKeys().askedAtBatch;
   }
 

@@ -1,6 +1,5 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.host.Request;
 import io.tenure.wire.Answer;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
@@ -47,14 +46,14 @@ public final class KeyLookup implements Consumer<Answer> {
   }
 
   /** Whether an answer is still on its way, or has brought the result that the call will get. */
-  public static boolean needsRoom(Request request) {
+  public static boolean needsRoom(KeyedRequest request) {
     return isUnanswered(request)
         || KeyCheck.isAnswerTo(request, request.storedKeys().own)
         || (request.usualSpelling != null
             && KeyCheck.isAnswerTo(request, request.usualSpelling.found));
   }
 
-  static boolean isUnanswered(Request request) {
+  static boolean isUnanswered(KeyedRequest request) {
     return request.storedKeys().own == null
         || (request.storedKeys().rival == null && !request.call.getRivalKey().isEmpty())
         || (request.usualSpelling != null && request.usualSpelling.isUnanswered());

@@ -6,15 +6,15 @@ import io.tenure.wire.FoundKey;
 /** What storage has said about the keys of one call. */
 public final class StoredKeys {
   /** Each is null until storage has answered. */
-  FoundKey own;
+  public FoundKey own;
 
-  FoundKey rival;
+  public FoundKey rival;
 
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
-  long askedAtBatch = -1;
+  public long askedAtBatch = -1;
 
   /** The room that is set aside for the answer, or null. */
-  Limiter.Permit permit;
+  public Limiter.Permit permit;
 
   public void releasePermit() {
     Limiter.Permit held = permit;

@@ -1,7 +1,6 @@
 package io.tenure.host.idempotency;
 
 import io.tenure.cluster.Layout;
-import io.tenure.host.Request;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Formats;
@@ -57,19 +56,19 @@ public final class UsualSpelling {
   }
 
   /** A call whose keys are the same however the request's client has spelled its own. */
-  public static Call keysOf(Request request) {
+  public static Call keysOf(KeyedRequest request) {
     return request.usualSpelling == null ? request.call : request.usualSpelling.keys;
   }
 
   /** A call with the key and the marker key under which the request's outcome is to be recorded. */
-  public static Call keysToRecord(Request request, Layout layout) {
+  public static Call keysToRecord(KeyedRequest request, Layout layout) {
     return request.usualSpelling != null && layout.hasFormat(Formats.SECOND)
         ? request.usualSpelling.keys
         : request.call;
   }
 
   /** The time that is carried by the key of a record which was made for this request. */
-  public static long timeOf(Request request, KeyRecord record) {
+  public static long timeOf(KeyedRequest request, KeyRecord record) {
     return request.usualSpelling == null ? request.keyMillis() : Keys.timeOf(record.getKey());
   }
 

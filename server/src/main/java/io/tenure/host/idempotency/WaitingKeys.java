@@ -1,6 +1,5 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.host.Request;
 import io.tenure.wire.FoundKey;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,11 +12,11 @@ import java.util.List;
 public final class WaitingKeys {
   private static final int MOST_CALLS = 64;
 
-  private final List<Request> calls = new ArrayList<>(1);
+  private final List<KeyedRequest> calls = new ArrayList<>(1);
   private final List<String> keys = new ArrayList<>(1);
 
   /** A call that is left out has its key looked up later, if that proves necessary. */
-  public void add(Request request) {
+  public void add(KeyedRequest request) {
     if (!request.call.getKey().isEmpty()
         && request.usualSpelling == null
         && calls.size() < MOST_CALLS) {
@@ -43,7 +42,7 @@ public final class WaitingKeys {
       return;
     }
     Iterator<FoundKey> rest = answers.iterator();
-    for (Request request : calls) {
+    for (KeyedRequest request : calls) {
       FoundKey own = rest.next();
       FoundKey rival = hasRival(request) ? rest.next() : null;
       // An expired rival may have been an operator's, and finding that out takes a further lookup.
@@ -56,7 +55,7 @@ public final class WaitingKeys {
     }
   }
 
-  private static boolean hasRival(Request request) {
+  private static boolean hasRival(KeyedRequest request) {
     return !request.call.getRivalKey().isEmpty();
   }
 }

@@ -1,9 +1,9 @@
 package io.tenure.host.lease;
 
 import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
 import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
-import io.tenure.host.HostContext;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Formats;
@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  *
  * <p>Only {@link #holds} matters for safety. The rest decides how soon a call is answered.
  */
-final class HeldShares {
+public final class HeldShares {
   /** A use or a contest of a share is remembered for between one and two such periods. */
   private static final long PERIOD_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -47,7 +47,8 @@ final class HeldShares {
     }
   }
 
-  private final HostContext shared;
+  private final Context context;
+  private final BitSet loopShares;
   private final int shard;
   private final boolean followsLostTenancy;
   private final CommitStream stream;
@@ -75,32 +76,34 @@ final class HeldShares {
    * A tenancy that follows a lost one gets no burst for its first shares, since a burst on a slow
    * link may be what ended the last.
    */
-  HeldShares(
-      HostContext shared,
+  public HeldShares(
+      Context context,
+      BitSet loopShares,
       int shard,
       CommitStream stream,
       boolean followsLostTenancy,
       Consumer<BitSet> onGivenUp) {
     this.followsLostTenancy = followsLostTenancy;
     this.onGivenUp = onGivenUp;
-    this.shared = shared;
+    this.context = context;
+    this.loopShares = loopShares;
     this.shard = shard;
     this.stream = stream;
-    this.periodStartedNanos = shared.context().nanoTime();
+    this.periodStartedNanos = context.nanoTime();
   }
 
   /** Whether the tenancy is the heir in the log, and stays so through all that it has sent. */
-  boolean holds(int share) {
+  public boolean holds(int share) {
     return held.get(share);
   }
 
   /** An object in this share is being started here. */
-  void noteUse(int share) {
+  public void noteUse(int share) {
     used.note(share);
   }
 
   /** Another host, a move or a trial needs a free lease in this share. */
-  void makeWay(int share) {
+  public void makeWay(int share) {
     contested.note(share);
     if (isInUse() && beingGivenUp.stream().noneMatch(it -> it.shares().get(share))) {
       // The share may have passed to this tenancy since the last result, so it is given up unseen.
@@ -115,7 +118,7 @@ final class HeldShares {
   }
 
   /** To be called with the result of each batch, in order. */
-  void applied(BatchResult result) {
+  public void applied(BatchResult result) {
     ByteString before = lastResult.getShares();
     lastResult = result;
     boolean hasGivenUp = beingGivenUp.removeIf(it -> it.batch() <= result.getNumber());
@@ -142,8 +145,8 @@ final class HeldShares {
    *
    * @param wantsShares false for a host whose calls should go elsewhere
    */
-  void adjust(boolean wantsShares) {
-    Layout layout = shared.context().layout();
+  public void adjust(boolean wantsShares) {
+    Layout layout = context.layout();
     if (isInUse() || layout.hasFormat(Formats.THIRD)) {
       follow(layout.crew(shard));
       forgetOldPeriod();
@@ -160,8 +163,8 @@ final class HeldShares {
     if (!hasChanged) {
       return;
     }
-    String self = shared.context().self().getId();
-    for (int share : shared.loopShares().stream().toArray()) {
+    String self = context.self().getId();
+    for (int share : loopShares.stream().toArray()) {
       own.set(share, crew.chooseForShare(share, _ -> true).filter(self::equals).isPresent());
       // An earlier tenancy of this host may still have its own shares.
       nextInLine.set(share, own.get(share) || crew.isNextInLine(self, share));
@@ -174,8 +177,8 @@ final class HeldShares {
   }
 
   private void forgetOldPeriod() {
-    if (shared.context().nanoTime() - periodStartedNanos >= PERIOD_NANOS) {
-      periodStartedNanos = shared.context().nanoTime();
+    if (context.nanoTime() - periodStartedNanos >= PERIOD_NANOS) {
+      periodStartedNanos = context.nanoTime();
       used.endPeriod();
       contested.endPeriod();
     }

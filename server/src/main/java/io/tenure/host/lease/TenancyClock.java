@@ -35,7 +35,7 @@ public final class TenancyClock {
     renewal = firstSent;
   }
 
-  void runDown() {
+  public void runDown() {
     renewal = new SendTime(clocks.nanoTime() - reliedOnNanos, clocks.wallMillis());
   }
 
@@ -48,12 +48,12 @@ public final class TenancyClock {
     return wallClockAgrees && clocks.nanoTime() - since.nanos() < reliedOnNanos;
   }
 
-  long renewedNanos() {
+  public long renewedNanos() {
     return renewal.nanos();
   }
 
   /** By the monotonic clock. */
-  long lapsedNanos() {
+  public long lapsedNanos() {
     return clocks.nanoTime() - renewal.nanos() - reliedOnNanos;
   }
 }

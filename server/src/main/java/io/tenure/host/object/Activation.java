@@ -4,35 +4,41 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.host.Replies;
-import io.tenure.host.Request;
-import io.tenure.host.alarms.InterruptedAlarm;
+import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.alarms.AlarmOwner;
+import io.tenure.host.calls.CallingObject;
 import io.tenure.host.calls.Decisions;
 import io.tenure.host.calls.Participant;
 import io.tenure.host.code.CodeVersion;
-import io.tenure.host.code.DeploymentFence;
 import io.tenure.host.commit.OutputGate;
-import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.OutboxDispatcher;
+import io.tenure.host.outbox.OutboxOwner;
+import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.HostPresence;
 import io.tenure.host.rooms.PresenceHook;
+import io.tenure.host.rooms.RoomOwner;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.state.Resident;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.wire.Call;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import io.tenure.wire.MessageId;
+import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One object on this host, from its claim to its release: its calls, subscribers and memory. */
-public final class Activation extends IntrusiveList.Member<Activation> {
-  /** Measured: a counter with all of the host's records of it, less its name and its state. */
-  public static final int OVERHEAD_BYTES = 464;
+public final class Activation extends Resident
+    implements CallingObject, OutboxOwner, RoomOwner, AlarmOwner {
 
   /** An object that never stops loading must not keep another host waiting for ever. */
   private static final long LONGEST_WARM_UP_NANOS = SECONDS.toNanos(30);
@@ -86,6 +92,16 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     account();
   }
 
+  @Override
+  public String object() {
+    return object;
+  }
+
+  @Override
+  public Tenancy tenancy() {
+    return tenancy;
+  }
+
   public boolean hasRoomFor(Request request) {
     return runner == null
         || runner.waiting.hasRoomFor(request)
@@ -107,6 +123,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return called;
   }
 
+  @Override
   public boolean hasCalls() {
     return runner != null && !runner.waiting.isEmpty();
   }
@@ -136,7 +153,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
         || (attached.decisions != null && attached.decisions.awaitsConfirmations());
   }
 
-  /** Whether a host that is short of memory may let it go. */
+  @Override
   public boolean canSpareLease() {
     return !(hasCalls()
         || isLocked()
@@ -145,6 +162,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
         || (attached.presence != null && attached.presence.isAwaited()));
   }
 
+  @Override
   public boolean isClosed() {
     return closed;
   }
@@ -153,27 +171,36 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return retiring;
   }
 
+  @Override
   public HostPresence audience() {
     attach().presence =
         attached.presence != null ? attached.presence : new HostPresence(this, null);
     return attached.presence;
   }
 
+  @Override
   public OutboxDispatcher outbox() {
     attach().outbox = attached.outbox != null ? attached.outbox : new OutboxDispatcher(this);
     return attached.outbox;
+  }
+
+  @Override
+  public void appendToOutbox(Turn turn) {
+    outbox().append(turn);
   }
 
   boolean isOutboxAtStandstill() {
     return attached.outbox != null && attached.outbox.isAtStandstill();
   }
 
+  @Override
   public void outboxEmptied() {
     attach().outbox = null;
     rest();
   }
 
   /** Every call here is checked against this type, and runs on it. */
+  @Override
   public ObjectType type() {
     if (type == null) {
       version = tenancy.shared.fence().present();
@@ -186,6 +213,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
    * Whether a turn or an effect may start on this activation's type. If not, the activation is
    * either released, or advanced once it may. See {@link DeploymentFence}.
    */
+  @Override
   public boolean mayRunCode() {
     ObjectType pinned = type();
     DeploymentFence fence = tenancy.shared.fence();
@@ -213,15 +241,17 @@ public final class Activation extends IntrusiveList.Member<Activation> {
   }
 
   private ObjectType typeIn(CodeVersion code) {
-    return code.typeOf(Request.typeNameOf(object), object);
+    return code.typeOf(ObjectNames.typeOf(object), object);
   }
 
+  @Override
   public Participant participant() {
     attach().participant =
         attached.participant != null ? attached.participant : new Participant(this);
     return attached.participant;
   }
 
+  @Override
   public Decisions decisions() {
     attach().decisions = attached.decisions != null ? attached.decisions : new Decisions(this);
     return attached.decisions;
@@ -235,7 +265,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return attached.participant != null && attached.participant.isPrepared();
   }
 
-  /** An id that this object has never used, under any owner. */
+  @Override
   public MessageId nextId() {
     return MessageId.newBuilder()
         .setEpoch(epoch())
@@ -243,16 +273,17 @@ public final class Activation extends IntrusiveList.Member<Activation> {
         .build();
   }
 
-  /** Sends the output once the claim and all commits so far are durable. */
+  @Override
   public void onceDurable(OutputGate.Output output) {
     tenancy.hold(live.lastBatch(), output);
   }
 
+  @Override
   public long wallMillis() {
     return tenancy.shared.context().loop().wallMillis();
   }
 
-  /** The time by which the shard wakes its objects. */
+  @Override
   public long shardMillis() {
     return tenancy
         .shared
@@ -275,7 +306,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     assert !closed : "nothing is committed after the lease has been given up";
     assert live.isNext(commit) : "commits have the lease's epoch, and numbers without a gap";
     assert batch > tenancy.lastAppliedBatch() : "a new commit cannot be durable already";
-    tenancy.shared.messaging().alarmTimers.committing(this, commit);
+    tenancy.shared.alarmTimers().committing(this, commit);
     if (attached.outbox != null) {
       attached.outbox.committing(commit);
     }
@@ -284,14 +315,17 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
+  @Override
   public long epoch() {
     return live.epoch;
   }
 
+  @Override
   public int stateBytes() {
     return live.bytes();
   }
 
+  @Override
   public long lastUsedNanos() {
     return lastUsedNanos;
   }
@@ -325,7 +359,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return tenancy.nanoTime() - claimedNanos < LONGEST_WARM_UP_NANOS;
   }
 
-  /** For any use but an edge's call. */
+  @Override
   public void markUsed() {
     long nowNanos = tenancy.nanoTime();
     attach().usedSinceCallNanos += nowNanos - lastUsedNanos;
@@ -370,6 +404,31 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
+  @Override
+  public void enqueue(Call call, TurnPlan plan, Consumer<Reply.Builder> then) {
+    enqueue(Request.ofHost(call, new Work.Planned(plan), then));
+  }
+
+  @Override
+  public void enqueueHook(Call call, Consumer<Reply.Builder> then) {
+    enqueue(Request.ofHost(call, Work.Invoke.METHOD, then));
+  }
+
+  @Override
+  public void enqueueSignal(Call call) {
+    enqueue(Request.ofHost(call, new Work.Signalled(), _ -> {}));
+  }
+
+  @Override
+  public boolean mayRingByTimer() {
+    return !closed && !retiring && !tenancy.shared.isFull() && !tenancy.holdsSavedWork();
+  }
+
+  @Override
+  public void ring(Call call, AlarmAttempt attempt, Consumer<Reply.Builder> then) {
+    offer(Request.ofHost(call, new Work.Ring(attempt), then));
+  }
+
   /** The claim is committed. If the lease was inherited, the object has been running already. */
   public void claimWon(ClaimResult grant) {
     hasWonClaim = true;
@@ -402,13 +461,13 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     advance();
   }
 
-  /** Gives up the lease as soon as its claim is committed and no call is running. */
+  @Override
   public void retire() {
     retiring = true;
     advance();
   }
 
-  /** Unless calls are waiting, frees the instance and its state. The lease and sockets stay. */
+  @Override
   public void hibernate() {
     if (isGranted() && !hasCalls() && live.hibernate(tenancy.lastAppliedBatch())) {
       tenancy.shared.hibernations().increment();
@@ -416,6 +475,7 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     }
   }
 
+  @Override
   public void discardInstance() {
     if (isGranted()) {
       live.discardInstance();
@@ -491,14 +551,17 @@ public final class Activation extends IntrusiveList.Member<Activation> {
     return attached.subscribers;
   }
 
+  @Override
   public void paceAsked(Subscriptions.Id edge, int eventsPerSecond) {
     runner().paceAsked(edge, eventsPerSecond);
   }
 
+  @Override
   public void subscribed(Subscriptions.Id id) {
     attach().subscribers = Stream.concat(attached.subscribers.stream(), Stream.of(id)).toList();
   }
 
+  @Override
   public void unsubscribed(Subscriptions.Id id) {
     if (attached.presence != null) {
       attached.presence.unsubscribed(id);

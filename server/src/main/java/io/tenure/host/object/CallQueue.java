@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.host.Request;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.wire.Priority;
 import java.time.Duration;

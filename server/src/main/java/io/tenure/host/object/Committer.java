@@ -1,10 +1,9 @@
 package io.tenure.host.object;
 
-import io.tenure.host.Request;
 import io.tenure.host.calls.KeptAnswers;
-import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.UsualSpelling;
-import io.tenure.host.lease.Tenancy;
+import io.tenure.host.turn.StagedWrites;
+import io.tenure.host.turn.Turn;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Commit;

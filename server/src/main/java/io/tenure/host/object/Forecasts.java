@@ -1,7 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.host.Request;
-import io.tenure.host.lease.Tenancy;
 import io.tenure.runtime.Forecast;
 
 /** Decides which of an object's waiting calls get a {@link Forecast}. */

@@ -6,9 +6,9 @@ import java.time.Duration;
  * Sorts objects roughly by what their last turn cost and by how long ago it was. When a method is
  * flooded, each sort gets a share of the time.
  */
-final class Habits {
+public final class Habits {
   /** Of an object that has had no turn on this host. */
-  static final int UNKNOWN = 0;
+  public static final int UNKNOWN = 0;
 
   private static final long LEAST_COST_NANOS = Duration.ofMillis(1).toNanos() / 2;
   private static final long LEAST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();

@@ -1,9 +1,10 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.Request;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.state.StateCache;
+import io.tenure.host.turn.StagedWrites;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
@@ -186,7 +187,7 @@ public final class LiveObject {
     return Commit.newBuilder().setEpoch(epoch).setSequence(sequence + 1);
   }
 
-  StagedWrites stage(Turn turn) {
+  public StagedWrites stage(Turn turn) {
     return turn.stage(sequence + 1, cache.copy());
   }
 
@@ -195,7 +196,7 @@ public final class LiveObject {
   }
 
   /** The commit's writes may have been staged. If not, that is null. */
-  void committed(Commit commit, long batch, StagedWrites staged) {
+  public void committed(Commit commit, long batch, StagedWrites staged) {
     assert batch >= lastBatch : "an object's commits travel in the order of their batches";
     sequence = commit.getSequence();
     if (commit.getDeletesObject()) {

@@ -1,8 +1,8 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.Request;
 import io.tenure.host.outbox.IncomingMessage;
+import io.tenure.host.turn.Turn;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.StateKeys;

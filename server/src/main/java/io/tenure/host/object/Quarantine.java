@@ -17,8 +17,11 @@ import org.slf4j.LoggerFactory;
  *
  * @param knownSinceNanos when this host learnt of the last strike
  */
-record Quarantine(Strikes strikes, long knownSinceNanos) {
-  static final Quarantine NONE = new Quarantine(Strikes.getDefaultInstance(), 0);
+public record Quarantine(Strikes strikes, long knownSinceNanos) {
+  public static final Outcome UNSTOPPABLE =
+      new Outcome.Harmed("its code would not stop", /* stillRuns= */ true);
+
+  public static final Quarantine NONE = new Quarantine(Strikes.getDefaultInstance(), 0);
 
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
 
@@ -32,7 +35,7 @@ record Quarantine(Strikes strikes, long knownSinceNanos) {
   }
 
   /** What every call gets instead of running, if the term is not over. */
-  Optional<Outcome> refusal(long keyClockMillis, long nowNanos) {
+  public Optional<Outcome> refusal(long keyClockMillis, long nowNanos) {
     long leftMillis =
         strikes.getTermMillis() == 0
             ? 0
@@ -45,7 +48,7 @@ record Quarantine(Strikes strikes, long knownSinceNanos) {
                     .formatted(Math.ceilDiv(leftMillis, 1000), strikes.getReason())));
   }
 
-  Quarantine after(Outcome.Harmed harm, long keyClockMillis, long nowNanos) {
+  public Quarantine after(Outcome.Harmed harm, long keyClockMillis, long nowNanos) {
     long freeMillis = millisSinceStrike(keyClockMillis, nowNanos) - strikes.getTermMillis();
     int before = freeMillis > FORGIVEN_AFTER_MILLIS ? 0 : strikes.getCount();
     int count = Math.max(before + 1, harm.stillRuns() ? STRIKES_FOR_A_TERM : 1);
@@ -61,7 +64,7 @@ record Quarantine(Strikes strikes, long knownSinceNanos) {
   }
 
   /** Tells the operator, if the last strike began a term. */
-  void logTermOf(String object) {
+  public void logTermOf(String object) {
     if (strikes.getTermMillis() > 0) {
       // A client chose the name, so it must not be able to start a line of the log.
       LOG.warn(

@@ -3,8 +3,7 @@ package io.tenure.host.object;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.host.Request;
-import io.tenure.host.lease.Tenancy;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClockRates;

@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.host.Request;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.KeyRecord;

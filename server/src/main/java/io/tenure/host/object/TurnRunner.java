@@ -1,18 +1,18 @@
 package io.tenure.host.object;
 
 import io.tenure.flow.Limiter;
-import io.tenure.host.Replies;
-import io.tenure.host.Request;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
 import io.tenure.host.commit.OutputGate;
-import io.tenure.host.commit.Response;
 import io.tenure.host.idempotency.CallRecords;
-import io.tenure.host.idempotency.Repeats;
-import io.tenure.host.lease.Tenancy;
-import io.tenure.host.outbox.OutboxAllowance;
+import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.state.IntrusiveList;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.StagedWrites;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.Upkeep;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
@@ -436,7 +436,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       if (savedState != null) {
         savedState.abandon();
       }
-      commit(live.newTurn(), Trials.UNSTOPPABLE);
+      commit(live.newTurn(), Quarantine.UNSTOPPABLE);
       activation.advance();
     }
   }

@@ -1,8 +1,8 @@
 package io.tenure.host.object;
 
-import io.tenure.host.Request;
 import io.tenure.host.commit.OutputGate;
-import io.tenure.host.lease.Tenancy;
+import io.tenure.host.turn.ReadAhead;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * cache, and so it can read more than fits into memory. A page that comes after the run has ended
  * is dropped, since later turns may have outdated it.
  */
-final class WaitingRun {
+final class WaitingRun implements Turn.Waiter {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
   private static final Outcome WAITED_TOO_LONG =
       new Outcome.Unavailable(
@@ -30,7 +30,7 @@ final class WaitingRun {
               + " s for the state that it reads",
           /* hasCalledOut= */ false);
 
-  final ReadAhead readAhead = new ReadAhead();
+  private final ReadAhead readAhead = new ReadAhead();
 
   private final Activation activation;
   private final Tenancy tenancy;
@@ -52,17 +52,18 @@ final class WaitingRun {
     this.turn = turn;
   }
 
-  /**
-   * For the turn's thread. Returns the page once it is in the cache, or null if the run must end.
-   */
-  Page load(Load load) {
+  @Override
+  public ReadAhead readAhead() {
+    return readAhead;
+  }
+
+  @Override
+  public Page load(Load load) {
     return await(answer -> ask(load, answer));
   }
 
-  /**
-   * For the turn's thread. Returns true once the writes are durable, or false if the run must end.
-   */
-  boolean save(Turn early) {
+  @Override
+  public boolean save(Turn early) {
     Consumer<CompletableFuture<Boolean>> commit =
         answer -> {
           makeRoom();

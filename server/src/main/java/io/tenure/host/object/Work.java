@@ -1,17 +1,14 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.HostContext;
-import io.tenure.host.Replies;
-import io.tenure.host.Request;
-import io.tenure.host.TurnPlan;
-import io.tenure.host.WebAccess;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
-import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
-import io.tenure.host.outbox.OutboxAllowance;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.alarms.AlarmTable;
@@ -178,7 +175,11 @@ public sealed interface Work {
       reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
       reply.setAdmitsSockets(request.type().hasConnectHook());
       if (request.call.hasSubscribe()) {
-        if (!activation.tenancy.shared.subscriptions().start(request, activation)) {
+        if (!activation
+            .tenancy
+            .shared
+            .subscriptions()
+            .start(request.edge, request.call, activation)) {
           return Start.answer(Replies.NO_MEMORY.toBuilder());
         }
         reply.setSubscribed(true).addAllReadOnlyMethods(request.type().readOnlyMethods());

@@ -3,10 +3,9 @@ package io.tenure.host.object;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
-import io.tenure.host.Replies;
-import io.tenure.host.Request;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.Participant;
+import io.tenure.host.reply.Replies;
 import io.tenure.wire.MessageIds;
 import io.tenure.wire.Status;
 import io.tenure.wire.TransactionId;

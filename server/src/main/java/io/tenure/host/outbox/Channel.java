@@ -1,7 +1,8 @@
 package io.tenure.host.outbox;
 
-import io.tenure.host.Replies;
 import io.tenure.host.outbox.RoundSettlement.Answered;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.OutboxRows;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
@@ -89,7 +90,7 @@ final class Channel {
         break;
       }
       round.add(message);
-      bytes += Payloads.bytesOf(message);
+      bytes += OutboxRows.bytesOf(message);
     }
     outbox.payloads.withAll(round, () -> send(round));
   }

@@ -1,9 +1,12 @@
 package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.TurnPlan;
 import io.tenure.host.calls.EarlierAttempts;
-import io.tenure.host.object.Turn;
+import io.tenure.host.turn.Cancellations;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;

@@ -1,8 +1,9 @@
 package io.tenure.host.outbox;
 
-import io.tenure.host.TurnPlan;
 import io.tenure.host.calls.StoredAnswers;
-import io.tenure.host.object.Turn;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.Formats;
@@ -28,9 +29,6 @@ import org.slf4j.LoggerFactory;
 final class DeadLetterIntake {
   private static final Logger log = LoggerFactory.getLogger(DeadLetterIntake.class);
 
-  /** This is stored. No class can have this name. */
-  private static final String PARKED_CLASS = "(a dead letter that waits for the upgrade to end)";
-
   private static final int LETTERS_PER_TURN = 64;
   private static final int BYTES_PER_TURN = 1 << 20;
 
@@ -42,10 +40,6 @@ final class DeadLetterIntake {
     this.outbox = outbox;
   }
 
-  static boolean isParked(OutboxItem item) {
-    return item.getEffectClass().equals(PARKED_CLASS);
-  }
-
   /**
    * Keeps a failed item, which must have its payload. The caller then takes it out of the outbox in
    * the same turn. If there is no room, this returns false and writes nothing.
@@ -55,7 +49,9 @@ final class DeadLetterIntake {
     if (!mayWriteLetters()) {
       outbox.append(
           turn,
-          OutboxItem.newBuilder().setEffectClass(PARKED_CLASS).setJson(letter.toByteString()));
+          OutboxItem.newBuilder()
+              .setEffectClass(OutboxRows.PARKED_CLASS)
+              .setJson(letter.toByteString()));
     } else if (!new DeadLetterRows(turn).add(letter)) {
       logFailure(
           letter, "It waits until some of the object's dead letters are resent or discarded");
@@ -132,7 +128,7 @@ final class DeadLetterIntake {
         }
         rows.remove(List.of(item));
         count++;
-        bytes += Payloads.bytesOf(item);
+        bytes += OutboxRows.bytesOf(item);
       }
       moved = count;
       return Reply.newBuilder().setStatus(Status.OK);

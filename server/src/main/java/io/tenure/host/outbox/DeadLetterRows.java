@@ -1,6 +1,7 @@
 package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
+import io.tenure.host.turn.OutboxRows;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterHead;

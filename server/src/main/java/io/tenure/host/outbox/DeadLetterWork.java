@@ -1,10 +1,11 @@
 package io.tenure.host.outbox;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.host.Replies;
-import io.tenure.host.TurnPlan;
-import io.tenure.host.object.Activation;
-import io.tenure.host.object.Turn;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.wire.Call;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterPage;
@@ -28,7 +29,7 @@ import java.util.Optional;
  *
  * <p>One turn takes a page of the range, and says where the next page starts.
  */
-public record DeadLetterWork(Activation activation, Call call) implements TurnPlan {
+public record DeadLetterWork(OutboxOwner activation, Call call) implements TurnPlan {
   /** The object's calls wait while a page is loaded. */
   private static final int PAGE_LETTERS = 256;
 

@@ -1,6 +1,7 @@
 package io.tenure.host.outbox;
 
 import io.tenure.flow.Limiter;
+import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.runtime.Outcome;
 
 /**

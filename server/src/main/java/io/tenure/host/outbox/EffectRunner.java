@@ -1,6 +1,8 @@
 package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
+import io.tenure.host.turn.Cancellations;
+import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;

@@ -3,9 +3,11 @@ package io.tenure.host.outbox;
 import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.Messaging;
-import io.tenure.host.Replies;
-import io.tenure.host.object.Turn;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.Messaging;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
 import io.tenure.wire.Call;

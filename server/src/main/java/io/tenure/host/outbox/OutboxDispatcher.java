@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
-import io.tenure.host.Messaging;
-import io.tenure.host.Request;
-import io.tenure.host.TurnPlan;
-import io.tenure.host.object.Activation;
-import io.tenure.host.object.Turn;
-import io.tenure.host.object.Work;
+import io.tenure.host.turn.Cancellations;
+import io.tenure.host.turn.Messaging;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.loop.BackgroundWindow;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.Outgoing;
@@ -63,7 +63,7 @@ public final class OutboxDispatcher {
   final Payloads payloads = new Payloads(this);
   final DeadLetterIntake deadLetters = new DeadLetterIntake(this);
 
-  private final Activation activation;
+  private final OutboxOwner activation;
   private final EffectRunner effects;
   private final Map<String, Channel> channels = new HashMap<>();
   private final Set<Channel> withConfirmed = new LinkedHashSet<>();
@@ -91,10 +91,10 @@ public final class OutboxDispatcher {
   private long progressNanos;
   private long changedNanos;
 
-  public OutboxDispatcher(Activation activation) {
+  public OutboxDispatcher(OutboxOwner activation) {
     this.activation = activation;
-    this.context = activation.tenancy.shared.context();
-    this.messaging = activation.tenancy.shared.messaging();
+    this.context = activation.tenancy().context();
+    this.messaging = activation.tenancy().messaging();
 
     this.effects = new EffectRunner(this);
     this.progressNanos = context.nanoTime();
@@ -164,7 +164,7 @@ public final class OutboxDispatcher {
   }
 
   String object() {
-    return activation.object;
+    return activation.object();
   }
 
   long epoch() {
@@ -176,7 +176,7 @@ public final class OutboxDispatcher {
   }
 
   boolean mayRunCode() {
-    return !activation.tenancy.shared.holdsSavedWork() && activation.mayRunCode();
+    return !activation.tenancy().holdsSavedWork() && activation.mayRunCode();
   }
 
   boolean isClosed() {
@@ -185,7 +185,7 @@ public final class OutboxDispatcher {
 
   /** Any thread may ask. */
   boolean hasLease() {
-    return activation.tenancy.isValid();
+    return activation.tenancy().isValid();
   }
 
   boolean isOwner() {
@@ -195,8 +195,8 @@ public final class OutboxDispatcher {
   /** A backup holds messages back for a moment. It has no reason to hold or interrupt effects. */
   boolean maySend() {
     return isOwner()
-        && !activation.tenancy.holdsMessages()
-        && !activation.tenancy.shared.holdsSavedWork();
+        && !activation.tenancy().holdsMessages()
+        && !activation.tenancy().holdsSavedWork();
   }
 
   /** How full the stored outbox was at the last bookkeeping, which follows every addition. */
@@ -219,7 +219,7 @@ public final class OutboxDispatcher {
 
   private void count(OutboxItem item, int change) {
     heldItems += change;
-    heldEffects += item.getReceiver().isEmpty() && !DeadLetterIntake.isParked(item) ? change : 0;
+    heldEffects += item.getReceiver().isEmpty() && !OutboxRows.isParked(item) ? change : 0;
     int changeBytes = change * (item.getSerializedSize() + ITEM_OVERHEAD_BYTES);
     heldBytes += changeBytes;
     messaging.pendingItems += change;
@@ -318,7 +318,7 @@ public final class OutboxDispatcher {
             .setMethod(method)
             .setPriority(Priority.RECOVERY)
             .build();
-    activation.enqueue(Request.ofHost(call, new Work.Planned(plan), replier));
+    activation.enqueue(call, plan, replier);
   }
 
   private void tick() {
@@ -448,7 +448,7 @@ public final class OutboxDispatcher {
         durableThrough = Math.max(durableThrough, read.getLast().getId().getNumber());
       }
       for (OutboxItem item : read) {
-        if (DeadLetterIntake.isParked(item)) {
+        if (OutboxRows.isParked(item)) {
           deadLetters.addParked(item);
         } else if (item.getReceiver().isEmpty()) {
           effects.add(item);

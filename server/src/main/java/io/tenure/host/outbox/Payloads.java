@@ -1,8 +1,10 @@
 package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.TurnPlan;
-import io.tenure.host.object.Turn;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.PayloadBudget;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -32,10 +34,6 @@ final class Payloads {
 
   Payloads(OutboxDispatcher outbox) {
     this.outbox = outbox;
-  }
-
-  static int bytesOf(OutboxItem item) {
-    return item.getJson().size() + item.getPayloadBytes();
   }
 
   long bytes() {
@@ -130,7 +128,7 @@ final class Payloads {
     Fetch(List<OutboxItem> items, Runnable then) {
       this.items = items;
       this.then = then;
-      this.bytes = items.stream().mapToLong(Payloads::bytesOf).sum();
+      this.bytes = items.stream().mapToLong(OutboxRows::bytesOf).sum();
     }
 
     void start() {

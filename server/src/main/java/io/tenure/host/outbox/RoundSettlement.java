@@ -1,8 +1,9 @@
 package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.TurnPlan;
-import io.tenure.host.object.Turn;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.DeadLetter;

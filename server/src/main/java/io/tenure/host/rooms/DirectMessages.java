@@ -1,7 +1,6 @@
 package io.tenure.host.rooms;
 
-import com.google.protobuf.ByteString;
-import io.tenure.host.Replies;
+import io.tenure.host.reply.SocketPayloads;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.wire.DirectMessage;
 import io.tenure.wire.Events;
@@ -13,10 +12,6 @@ import java.util.List;
 public final class DirectMessages {
   private DirectMessages() {}
 
-  public static int bytesOf(List<SocketOutput> outputs) {
-    return outputs.stream().mapToInt(output -> payloadOf(output).size()).sum();
-  }
-
   public static void send(List<SocketOutput> outputs, List<Subscriptions.Id> lanes, Outbox outbox) {
     for (Subscriptions.Id lane : lanes) {
       String prefix = SocketIds.prefixOf(lane.edge());
@@ -27,7 +22,7 @@ public final class DirectMessages {
           batch.addDirect(
               DirectMessage.newBuilder()
                   .addAllSockets(here)
-                  .setPayload(payloadOf(output))
+                  .setPayload(SocketPayloads.of(output))
                   .setCloses(output instanceof SocketOutput.Close));
         }
       }
@@ -35,12 +30,5 @@ public final class DirectMessages {
         outbox.send(lane.edge(), batch.build());
       }
     }
-  }
-
-  private static ByteString payloadOf(SocketOutput output) {
-    return switch (output) {
-      case SocketOutput.Message message -> message.json();
-      case SocketOutput.Close close -> Replies.of(close.why()).getValue();
-    };
   }
 }

@@ -1,6 +1,5 @@
 package io.tenure.host.rooms;
 
-import io.tenure.host.object.Activation;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
 import io.tenure.wire.PresenceReport;
@@ -20,7 +19,7 @@ public final class HostPresence {
   /** Roughly what a socket's id takes in the sets that it is in, or a viewer beside its data. */
   private static final int BYTES_PER_SOCKET = 200;
 
-  private final Activation activation;
+  private final RoomOwner activation;
   private final Loop loop;
   private final Views views;
 
@@ -30,9 +29,9 @@ public final class HostPresence {
   /** The subscription under which each lane last reported. */
   private final Map<Address, Subscriptions.Id> lanes = new HashMap<>();
 
-  public HostPresence(Activation activation, PresenceHook roll) {
+  public HostPresence(RoomOwner activation, PresenceHook roll) {
     this.activation = activation;
-    this.loop = activation.tenancy.shared.context().loop();
+    this.loop = activation.tenancy().context().loop();
     this.views = new Views(activation);
     this.roll = roll;
   }

@@ -3,9 +3,6 @@ package io.tenure.host.rooms;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.Request;
-import io.tenure.host.object.Activation;
-import io.tenure.host.object.Work;
 import io.tenure.loop.Pacer;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Address;
@@ -34,7 +31,7 @@ public final class PresenceHook {
 
   private static final Duration PAUSE = Duration.ofMillis(20);
 
-  private final Activation activation;
+  private final RoomOwner activation;
 
   private final Pacer pacer;
   private final Map<Address, Set<String>> lanes = new HashMap<>();
@@ -51,10 +48,10 @@ public final class PresenceHook {
   private int count;
 
   /** The first change is due at once: whatever the object has stored of its sockets is stale. */
-  public PresenceHook(Activation activation) {
+  public PresenceHook(RoomOwner activation) {
     this.activation = activation;
 
-    this.pacer = new Pacer(activation.tenancy.shared.context().loop(), PAUSE, this::tell);
+    this.pacer = new Pacer(activation.tenancy().context().loop(), PAUSE, this::tell);
     this.change = nextChange(true);
   }
 
@@ -95,11 +92,11 @@ public final class PresenceHook {
       isQueued = true;
       Call call =
           Call.newBuilder()
-              .setObject(activation.object)
+              .setObject(activation.object())
               .setMethod(ObjectType.PRESENCE_HOOK)
               .setArguments(change)
               .build();
-      activation.enqueue(Request.ofHost(call, Work.Invoke.METHOD, this::ended));
+      activation.enqueueHook(call, this::ended);
     }
   }
 

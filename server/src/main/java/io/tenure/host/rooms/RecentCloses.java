@@ -1,5 +1,6 @@
 package io.tenure.host.rooms;
 
+import io.tenure.host.reply.SocketPayloads;
 import io.tenure.runtime.SocketOutput;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,7 +33,7 @@ public final class RecentCloses {
   public void remember(String object, List<SocketOutput> outputs) {
     for (SocketOutput output : outputs) {
       if (output instanceof SocketOutput.Close) {
-        long size = ENTRY_OVERHEAD_BYTES + 2L * DirectMessages.bytesOf(List.of(output));
+        long size = ENTRY_OVERHEAD_BYTES + 2L * SocketPayloads.bytesOf(List.of(output));
         for (String socket : output.sockets()) {
           size += SOCKET_OVERHEAD_BYTES + socket.length();
         }

@@ -2,12 +2,11 @@ package io.tenure.host.rooms;
 
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
-import io.tenure.host.Request;
-import io.tenure.host.lease.Tenancy;
-import io.tenure.host.object.Activation;
 import io.tenure.host.state.EdgeQuotas;
+import io.tenure.host.turn.TenancyView;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
+import io.tenure.wire.Call;
 import io.tenure.wire.Order;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.PresenceReport;
@@ -27,13 +26,13 @@ public final class Subscriptions {
   private static final int OVERHEAD_BYTES = 200;
 
   private static final class State {
-    final Activation activation;
+    final RoomOwner activation;
     long lastCall;
 
     /** What its last report has left the host holding. */
     long presenceBytes;
 
-    State(Activation activation) {
+    State(RoomOwner activation) {
       this.activation = activation;
     }
   }
@@ -54,9 +53,9 @@ public final class Subscriptions {
   }
 
   /** Returns false if the edge has used up its quota. */
-  public boolean start(Request request, Activation activation) {
-    remove(new Id(request.edge, request.call.getSubscribe().getReplaces()));
-    var id = new Id(request.edge, request.call.getId());
+  public boolean start(Address edge, Call call, RoomOwner activation) {
+    remove(new Id(edge, call.getSubscribe().getReplaces()));
+    var id = new Id(edge, call.getId());
     remove(id);
     if (!quotas.hasRoomFor(id.edge().node(), OVERHEAD_BYTES)) {
       return false;
@@ -126,9 +125,9 @@ public final class Subscriptions {
     ids.forEach(this::end);
   }
 
-  public List<Address> edgesOf(Tenancy tenancy) {
+  public List<Address> edgesOf(TenancyView tenancy) {
     return all.entrySet().stream()
-        .filter(entry -> entry.getValue().activation.tenancy == tenancy)
+        .filter(entry -> entry.getValue().activation.tenancy() == tenancy)
         .map(entry -> entry.getKey().edge())
         .distinct()
         .toList();

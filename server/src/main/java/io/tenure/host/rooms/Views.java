@@ -3,7 +3,6 @@ package io.tenure.host.rooms;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tenure.cluster.Context;
-import io.tenure.host.object.Activation;
 import io.tenure.loop.Pacer;
 import io.tenure.wire.Address;
 import io.tenure.wire.PresenceReport;
@@ -48,15 +47,15 @@ final class Views {
     PresenceView lastSent;
   }
 
-  private final Activation activation;
+  private final RoomOwner activation;
   private final Context context;
   private final Pacer pacer;
   private final Map<Address, Lane> lanes = new LinkedHashMap<>();
   private boolean hasHeard;
 
-  Views(Activation activation) {
+  Views(RoomOwner activation) {
     this.activation = activation;
-    this.context = activation.tenancy.shared.context();
+    this.context = activation.tenancy().context();
     this.pacer = new Pacer(context.loop(), SHORTEST_PAUSE, this::send);
   }
 
@@ -99,7 +98,7 @@ final class Views {
     if (lanes.isEmpty() || activation.isClosed()) {
       return;
     }
-    if (!activation.tenancy.isValid()) {
+    if (!activation.tenancy().isValid()) {
       pacer.request();
       return;
     }

@@ -1,8 +1,9 @@
 package io.tenure.host.state;
 
+import io.micrometer.core.instrument.Counter;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.ReadQueue;
-import io.tenure.host.lease.Tenancy;
+import io.tenure.wire.Answer;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
 import io.tenure.wire.Question;
@@ -18,12 +19,18 @@ import java.util.function.Consumer;
  * nothing fitted.
  */
 public final class Loads {
+  /** Puts a question to the tenancy's shard for as long as its answer is wanted. */
+  public interface Asker {
+    void ask(Question.Builder question, BooleanSupplier wanted, Consumer<Answer> then);
+  }
+
   private static final int PAGE_BYTES = 1 << 20;
 
   /** For reads that an object's next turn is waiting for. */
   public final ReadQueue queue;
 
-  private final Tenancy tenancy;
+  private final Asker shard;
+  private final Counter sent;
   private final Memory memory;
 
   /** Kept apart, or the results of later calls could take the room that the first call needs. */
@@ -32,11 +39,12 @@ public final class Loads {
   private final Set<Limiter.Permit> loadsOut = new LinkedHashSet<>();
   private boolean ended;
 
-  public Loads(Tenancy tenancy, Memory memory) {
-    this.tenancy = tenancy;
+  public Loads(Asker shard, Memory memory, HostBudgets buffers, Counter sent) {
+    this.shard = shard;
+    this.sent = sent;
     this.memory = memory;
-    this.queue = new ReadQueue(tenancy.shared.buffers().reads().newLimiter());
-    this.readAhead = tenancy.shared.buffers().reads().newLimiter();
+    this.queue = new ReadQueue(buffers.reads().newLimiter());
+    this.readAhead = buffers.reads().newLimiter();
   }
 
   /** Takes room for a read that is not needed yet, or returns null if there is none. */
@@ -85,8 +93,8 @@ public final class Loads {
 
   private void send(Question.Builder question, Limiter.Permit permit, Consumer<Page> then) {
     loadsOut.add(permit);
-    tenancy.shared.loads().increment();
-    tenancy.ask(
+    sent.increment();
+    shard.ask(
         question,
         () -> !ended,
         answer -> {

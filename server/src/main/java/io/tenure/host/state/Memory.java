@@ -3,8 +3,6 @@ package io.tenure.host.state;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
-import io.tenure.host.object.Activation;
-import io.tenure.host.object.IntrusiveList;
 import java.time.Duration;
 
 /**
@@ -23,10 +21,10 @@ public final class Memory {
   private final Counter refusals;
 
   /** Those that may have state to give. One that is found with calls waiting leaves meanwhile. */
-  private final IntrusiveList<Activation> awake = new IntrusiveList<>();
+  private final IntrusiveList<Resident> awake = new IntrusiveList<>();
 
   /** Those that have nothing left to give but their lease, and no sockets to keep it for. */
-  private final IntrusiveList<Activation> asleep = new IntrusiveList<>();
+  private final IntrusiveList<Resident> asleep = new IntrusiveList<>();
 
   private long bytes;
   private long recentKeyBytes;
@@ -52,12 +50,12 @@ public final class Memory {
     bytes += changeBytes;
   }
 
-  public void idle(Activation activation) {
-    awake.take(activation);
+  public void idle(Resident resident) {
+    awake.take(resident);
   }
 
-  public void woken(Activation activation) {
-    asleep.remove(activation);
+  public void woken(Resident resident) {
+    asleep.remove(resident);
   }
 
   public boolean admitsClaim() {
@@ -66,7 +64,7 @@ public final class Memory {
 
   /** As a last resort this takes even warm leases, if that would be enough. */
   boolean admitsLoad() {
-    while (!makeRoom() && excessBytes() <= (long) asleep.size() * Activation.OVERHEAD_BYTES) {
+    while (!makeRoom() && excessBytes() <= (long) asleep.size() * Resident.OVERHEAD_BYTES) {
       release(asleep.removeFirst());
     }
     boolean hasRoom = makeRoom();
@@ -108,15 +106,15 @@ public final class Memory {
 
   private boolean leasesCrowd() {
     long leases = (long) asleep.size() + awake.size();
-    return leases * Activation.OVERHEAD_BYTES > budget.bytes() * MOST_FOR_LEASES;
+    return leases * Resident.OVERHEAD_BYTES > budget.bytes() * MOST_FOR_LEASES;
   }
 
   /** The worst of a few. Keeping them all in order would cost every call two waits for memory. */
-  private Activation takeWasteful() {
+  private Resident takeWasteful() {
     long nowNanos = context.nanoTime();
-    Activation worst = awake.removeFirst();
+    Resident worst = awake.removeFirst();
     for (int left = Math.min(SAMPLE - 1, awake.size()); left > 0; left--) {
-      Activation next = awake.removeFirst();
+      Resident next = awake.removeFirst();
       boolean isWorse = waste(next, nowNanos) > waste(worst, nowNanos);
       awake.take(isWorse ? worst : next);
       worst = isWorse ? next : worst;
@@ -125,23 +123,23 @@ public final class Memory {
   }
 
   /** A load costs much the same for any size, so one board makes room for thirty counters. */
-  private static double waste(Activation activation, long nowNanos) {
-    return (nowNanos - activation.lastUsedNanos() + 1.0) * (activation.stateBytes() + 1);
+  private static double waste(Resident resident, long nowNanos) {
+    return (nowNanos - resident.lastUsedNanos() + 1.0) * (resident.stateBytes() + 1);
   }
 
-  private void shrink(Activation activation) {
-    activation.hibernate();
-    if (activation.canSpareLease()) {
-      asleep.take(activation);
+  private void shrink(Resident resident) {
+    resident.hibernate();
+    if (resident.canSpareLease()) {
+      asleep.take(resident);
     }
   }
 
-  private void release(Activation activation) {
+  private void release(Resident resident) {
     evictions.increment();
-    activation.retire();
+    resident.retire();
   }
 
-  private boolean isWarm(Activation activation) {
-    return context.nanoTime() - activation.lastUsedNanos() < WARM_NANOS;
+  private boolean isWarm(Resident resident) {
+    return context.nanoTime() - resident.lastUsedNanos() < WARM_NANOS;
   }
 }

@@ -3,7 +3,6 @@ package io.tenure.host.object;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.flow.Deadline;
-import io.tenure.host.Request;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.Order;

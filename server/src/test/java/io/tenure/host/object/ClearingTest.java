@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.tenure.host.turn.Turn;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import java.lang.management.ManagementFactory;

@@ -1,7 +1,7 @@
 package io.tenure.runtime.sql;
 
 import io.tenure.host.object.LiveObject;
-import io.tenure.host.object.Turn;
+import io.tenure.host.turn.Turn;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
 import java.time.InstantSource;

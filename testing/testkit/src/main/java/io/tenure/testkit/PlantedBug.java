@@ -126,7 +126,7 @@ public enum PlantedBug {
   CALL_OVERTAKES_READ("edge/routing/SharedReads.java", "follow(read, flights.get(read));", ""),
 
   /** A guess runs under any lease, even one that was claimed ahead of the directory's word. */
-  GUESS_TRUSTS_ANY_LEASE("host/lease/ShardClient.java", " && activation.hasBeenCalled()", ""),
+  GUESS_TRUSTS_ANY_LEASE("host/shard/ShardClient.java", " && activation.hasBeenCalled()", ""),
 
   /** No object is ever served outside its home region, which shows only while that is away. */
   NO_STANDBY_HOSTS("cluster/Crew.java", "place < rings.size()", "place < 1"),
@@ -139,14 +139,14 @@ public enum PlantedBug {
       "store/shard/Ledger.java", "heir != null && heir.getId() != claimant", "false"),
 
   /** An heir starts an object on the answer to a look, although it has given up the share since. */
-  LOOK_OUTLIVES_SHARE("host/lease/Claims.java", "!look.voidShares.get(wanted.share())", "true"),
+  LOOK_OUTLIVES_SHARE("host/object/Claims.java", "!look.voidShares.get(wanted.share())", "true"),
   /** A share also covers the leases that living hosts hold. */
   SHARE_COVERS_HELD_LEASE("store/shard/Heirs.java", ": isOrphan(lease))", ": true)"),
   /** Any host may read a generated name as unwritten, while its heir may be starting it. */
   TRIAL_IGNORES_HEIR("store/shard/UnusedNames.java", "heir.getId() == trial.getTenancy()", "true"),
   /** An heir reads a generated name as unwritten, although it has just started that object. */
   TRIAL_BESIDE_OWN_OBJECT(
-      "host/lease/ShardClient.java",
+      "host/shard/ShardClient.java",
       "boolean runs(String object) {",
       "boolean runs(String object) { if (true) return false;"),
   /** A receiver takes a copy of a message for a new one. */
@@ -171,7 +171,7 @@ public enum PlantedBug {
   /** Each attempt at a turn gives its independent calls new keys. */
   CALL_KEYS_NOT_DERIVED(
       "host/calls/CallingTurn.java",
-      "orSpare(request.work.independentKeys(request))",
+      "orSpare(request.independentKeys())",
       "orSpare(TurnKeys.getDefaultInstance())"),
 
   /** A call, and a root's verdict, do not wait for the sender's commits to be durable. */
@@ -220,7 +220,7 @@ public enum PlantedBug {
       "host/object/WoundWait.java", "turn != null && turn.mayBeWounded()", "false"),
 
   /** Calls and verdicts leave while a backup holds messages back. */
-  CALLS_IGNORE_BACKUP("host/calls/Exchange.java", " && !sender.tenancy.holdsMessages()", ""),
+  CALLS_IGNORE_BACKUP("host/calls/Exchange.java", " && !sender.tenancy().holdsMessages()", ""),
 
   /** A prepared callee whose owner has gone waits until somebody calls it. */
   PROMISE_NOT_WOKEN("host/calls/Participant.java", "head.getWakeMillis() == 0", "false"),

@@ -1,0 +1,34 @@
+package io.tenure.host.calls;
+
+import io.tenure.host.commit.OutputGate;
+import io.tenure.host.turn.HostedObject;
+import io.tenure.host.turn.Turn;
+import io.tenure.wire.Call;
+import io.tenure.wire.MessageId;
+
+/** What a transaction needs of an object that takes part in it, as its root or as a callee. */
+public interface CallingObject extends HostedObject {
+  Decisions decisions();
+
+  Participant participant();
+
+  /** An id that this object has never used, under any owner. */
+  MessageId nextId();
+
+  /** Sends the output once the claim and all commits so far are durable. */
+  void onceDurable(OutputGate.Output output);
+
+  long wallMillis();
+
+  /** Whether any call is running or waiting. */
+  boolean hasCalls();
+
+  /** Forgets the object's plain fields, which may show writes that have been dropped. */
+  void discardInstance();
+
+  /** Writes the messages and effects that the turn has posted into the object's outbox. */
+  void appendToOutbox(Turn turn);
+
+  /** Queues a signal from the object to itself, whose reply nobody awaits. */
+  void enqueueSignal(Call call);
+}

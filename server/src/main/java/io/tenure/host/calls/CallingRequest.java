@@ -1,0 +1,94 @@
+package io.tenure.host.calls;
+
+import io.tenure.cluster.Layout;
+import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.idempotency.KeyedRequest;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.usage.CallTrace;
+import io.tenure.runtime.Outcome;
+import io.tenure.wire.Call;
+import io.tenure.wire.TurnKeys;
+import java.util.function.Supplier;
+
+/** The part of a request that its turn needs in order to call other objects. */
+public abstract class CallingRequest extends KeyedRequest implements Turn.IdSource {
+  private CallingTurn calls;
+  private String spareKey;
+
+  protected CallingRequest(Call call) {
+    super(call);
+  }
+
+  public abstract boolean isReadOnly();
+
+  public abstract long leftNanos(long nowNanos);
+
+  /** Null unless the call is traced. */
+  public abstract CallTrace trace();
+
+  /** Null unless the turn rings an alarm. */
+  protected abstract AlarmAttempt alarm();
+
+  /** Whether it is tried until it takes effect, or was called by such work. */
+  protected abstract boolean isSavedWork();
+
+  /** Whether saved work that has ended so is never tried again. */
+  protected abstract boolean isOverAfter(Outcome outcome);
+
+  /** The keys that are the same in every attempt at this turn, on any host. They may be empty. */
+  protected abstract TurnKeys keys();
+
+  /** The keys from which those of its independent calls follow. */
+  protected abstract TurnKeys independentKeys();
+
+  /** How much its turn may send and start. */
+  protected abstract OutboxAllowance outboxAllowance();
+
+  /** Null unless the turn calls other objects. */
+  public CallingTurn calls() {
+    return calls;
+  }
+
+  public void setCalls(CallingTurn calls) {
+    this.calls = calls;
+  }
+
+  /** Stands in for the key of a turn that has none. It is drawn when it is first needed. */
+  public String spareKey(Supplier<String> draw) {
+    if (spareKey == null) {
+      spareKey =
+          call.getOrigin().getSpareKey().isEmpty() ? draw.get() : call.getOrigin().getSpareKey();
+    }
+    return spareKey;
+  }
+
+  /** What runs next is another turn than before, and shares no call and no key with that. */
+  public void beginAnotherTurn() {
+    abandonAttempt();
+    calls = null;
+    spareKey = null;
+  }
+
+  /** Whether its turn has begun its calls, and has neither ended nor been aborted. */
+  public boolean isInMidTurn() {
+    return calls != null && calls.isOpen();
+  }
+
+  public void abandonAttempt() {
+    if (calls != null) {
+      calls.abandon();
+    }
+  }
+
+  @Override
+  public boolean mayHaveChangedOthers() {
+    return earlierAttempt().getMayHaveChangedOthers()
+        || (calls != null && calls.mayHaveChangedOthers());
+  }
+
+  @Override
+  public String idAt(int position, Layout layout) {
+    return TurnIds.idOf(this, position, layout);
+  }
+}

@@ -1,0 +1,67 @@
+package io.tenure.host.idempotency;
+
+import io.tenure.wire.Call;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+
+/** The part of a request that holds its idempotency key, and what storage has said of that. */
+public abstract class KeyedRequest {
+  public final Call call;
+
+  /** Null unless a client has written its key in quotes or in capitals. */
+  public final UsualSpelling usualSpelling;
+
+  private StoredKeys storedKeys;
+  private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
+
+  protected KeyedRequest(Call call) {
+    this.call = call;
+    this.usualSpelling = UsualSpelling.of(call);
+  }
+
+  /** Whether the key is looked up and the outcome recorded. */
+  public abstract boolean isKeyed();
+
+  /** The time that the key carries, or {@link Keys#NO_TIME}. */
+  public abstract long keyMillis();
+
+  public abstract long queuedNanos();
+
+  public abstract boolean isAnswered();
+
+  /** Whether this attempt or an earlier one has made a call that cannot be rolled back. */
+  public abstract boolean mayHaveChangedOthers();
+
+  /** Null unless the key has had to be looked up. */
+  public StoredKeys storedKeys() {
+    return storedKeys;
+  }
+
+  public StoredKeys beginLookup() {
+    storedKeys = storedKeys != null ? storedKeys : new StoredKeys();
+    return storedKeys;
+  }
+
+  public void releaseLookupPermit() {
+    if (storedKeys != null) {
+      storedKeys.releasePermit();
+    }
+  }
+
+  /** What unfinished attempts under its key have noted of their plain calls. It is mostly empty. */
+  public KeyRecord earlierAttempt() {
+    return earlierAttempt;
+  }
+
+  /** The call is to run, although its key or its rival key has this record. */
+  public void takeOver(KeyRecord earlier) {
+    boolean hasLaterLog =
+        earlier.getCallLog().getRevision() > earlierAttempt.getCallLog().getRevision();
+    if (hasLaterLog && Fingerprints.match(earlier, call)) {
+      earlierAttempt = earlierAttempt.toBuilder().setCallLog(earlier.getCallLog()).build();
+    }
+    if (earlier.getMayHaveChangedOthers()) {
+      earlierAttempt = earlierAttempt.toBuilder().setMayHaveChangedOthers(true).build();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tenure.host.object;
+
+import io.tenure.cluster.Layout;
+import io.tenure.host.code.UnknownType;
+import io.tenure.host.reply.Replies;
+import io.tenure.payload.WebCalls;
+import io.tenure.runtime.ObjectType;
+import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Lengths;
+import io.tenure.wire.Methods;
+import io.tenure.wire.RegistryCalls;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+
+/**
+ * Checks what an edge or another host names, before this host claims or stores anything under it. A
+ * shard would refuse the whole batch, and with it the commits of other objects.
+ */
+public final class CallCheck {
+  private CallCheck() {}
+
+  /** The answer to a call that cannot be taken, or null. */
+  public static Reply.Builder refusalOf(Call call, Layout layout) {
+    if (!Lengths.fits(call.getObject())
+        || !Lengths.fits(call.getKey())
+        || !Lengths.fits(call.getOrigin().getObject())
+        || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
+      return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
+    }
+    if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call)) {
+      return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
+    }
+    if (call.getShard() != 0 && !layout.isShard(call.getShard())) {
+      // The sender's map may be newer than ours, and it will try again.
+      return Reply.newBuilder().setStatus(Status.NOT_HERE);
+    }
+    if (call.hasOrder() && (call.getShard() == 0 || call.getGuessed())) {
+      // A socket's call follows its subscription, whose shard is known.
+      return Reply.newBuilder().setStatus(Status.NOT_HERE);
+    }
+    return null;
+  }
+
+  /** Why this type may not run the call for its caller, or null if it may. */
+  public static Reply.Builder mistakeIn(Call call, String typeName, ObjectType type) {
+    String method = call.getMethod();
+    if (WebCalls.isMethod(method) && !call.hasOrigin()) {
+      return WebAccess.mistakeIn(call, typeName, type);
+    }
+    // An operator's methods run none of the type's code, so they also serve one that is gone.
+    if (type instanceof UnknownType && (call.hasOrigin() || !Methods.isOperators(method))) {
+      return unknownType(typeName);
+    }
+    if (call.getOrigin().hasEnvelope() && (method.isEmpty() || method.contains("("))) {
+      return Replies.error(Status.UNKNOWN_METHOD, "a message must name a method of its receiver");
+    }
+    if (Methods.isOperators(method) && call.getObject().equals(RegistryCalls.OBJECT)) {
+      return Replies.error(
+          Status.FORBIDDEN, "this object holds the cluster's code, and only a deploy changes it");
+    }
+    if (Methods.isOperators(method) || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
+      // The edge has decided who may do these. A token that only reads may still open a socket.
+      return null;
+    }
+    if (!method.isEmpty() && !isVisible(method, call, type)) {
+      var visible =
+          type.methods().stream().filter(it -> isVisible(it, call, type)).sorted().toList();
+      return Replies.error(
+          Status.UNKNOWN_METHOD,
+          "%s has no method '%s'; it has %s".formatted(typeName, method, visible));
+    }
+    if ((call.getFromQuery() || call.getOrigin().getReadOnly())
+        && !type.readOnlyMethods().contains(method)) {
+      return Replies.error(
+          Status.NOT_READ_ONLY, "%s.%s writes, so use POST".formatted(typeName, method));
+    }
+    if (call.getCaller().getReadOnly() && !type.readOnlyMethods().contains(method)) {
+      return Replies.error(
+          Status.FORBIDDEN,
+          "%s.%s writes, and the token may only read this object".formatted(typeName, method));
+    }
+    return null;
+  }
+
+  static Reply.Builder unknownType(String typeName) {
+    return Replies.error(Status.UNKNOWN_TYPE, "there is no type '%s'".formatted(typeName));
+  }
+
+  private static boolean isVisible(String method, Call call, ObjectType type) {
+    return type.methods().contains(method)
+        && (call.hasOrigin() || !type.exposure().internalMethods().contains(method));
+  }
+
+  /** The host goes by the time of the call's own key when it looks up or records another form. */
+  private static boolean fitsKey(String form, Call call) {
+    return form.isEmpty()
+        || (Lengths.fits(form) && Keys.timeOf(form) == Keys.timeOf(call.getKey()));
+  }
+
+  public static boolean isSound(ClaimAhead claim, Layout layout) {
+    return Lengths.fits(claim.getObject()) && layout.isShard(claim.getShard());
+  }
+}

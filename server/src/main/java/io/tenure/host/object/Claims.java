@@ -1,0 +1,215 @@
+package io.tenure.host.object;
+
+import io.tenure.host.idempotency.WaitingKeys;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Claim;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Look;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Question;
+import io.tenure.wire.Shares;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Gets a tenancy the leases of the objects that it is to start.
+ *
+ * <p>In a share that it {@linkplain HeldShares holds}, it first <em>looks</em>: it asks the shard
+ * for the lease without a log entry. If the lease is free, nobody else can take it, so the object
+ * starts at once, and its claim travels with its first commit. Any other object starts only once
+ * its claim has won in the log, which takes one more round trip between regions.
+ *
+ * <p>A look may be answered by a deposed leader, and late. Two rules make that safe. The replica
+ * must have applied all that this tenancy knew to be applied when it asked, so it shows an object
+ * that ran here as held until it has all of its commits. And the answer is void in any share that
+ * was given up after the asking.
+ */
+public final class Claims {
+  private record Wanted(Activation activation, Claim.Builder claim, WaitingKeys keys) {
+    int share() {
+      return Shares.of(activation.object);
+    }
+  }
+
+  private record Inherited(Activation activation, long batch) {}
+
+  /** One question that has not been answered yet. */
+  private static final class OpenLook {
+    final List<Wanted> objects = new ArrayList<>();
+    final BitSet voidShares = new BitSet(0);
+    int names;
+  }
+
+  private final Tenancy tenancy;
+  private final Set<OpenLook> openLooks = new LinkedHashSet<>();
+
+  private final Map<String, WaitingKeys> keysOfClaims = new HashMap<>();
+
+  /** The objects that run although their claims are not applied yet, oldest first. */
+  private final ArrayDeque<Inherited> uncommitted = new ArrayDeque<>();
+
+  /** They wait for the end of the loop's present tasks, so that many share one look. */
+  private Map<String, Wanted> gathered = new LinkedHashMap<>();
+
+  Claims(Tenancy tenancy) {
+    this.tenancy = tenancy;
+  }
+
+  void begin(Activation activation, Claim.Builder claim) {
+    tenancy.shared.claims().increment();
+    tenancy.shares.noteUse(Shares.of(activation.object));
+    if (gathered.isEmpty()) {
+      tenancy.shared.context().loop().execute(this::askForGathered);
+    }
+    gathered.put(activation.object, new Wanted(activation, claim, new WaitingKeys()));
+  }
+
+  /** If the call's object has yet to be asked for, the call's key is looked up with it. */
+  public void addKeyOf(Request request) {
+    Wanted wanted = gathered.get(request.call.getObject());
+    if (wanted != null) {
+      wanted.keys().add(request);
+    }
+  }
+
+  /** Logs a claim, and returns the number of its batch. */
+  long send(String object, Claim.Builder claim) {
+
+    return tenancy.stream.add(Operation.newBuilder().setObject(object).setClaim(claim).build());
+  }
+
+  /** The objects with the most calls waiting go first. */
+  private void askForGathered() {
+    if (gathered.isEmpty()) {
+      return;
+    }
+    List<Wanted> all = new ArrayList<>(gathered.values());
+    gathered = new LinkedHashMap<>();
+    all.sort(Comparator.comparingInt(it -> -it.keys().all().size()));
+    var look = new OpenLook();
+    for (Wanted wanted : all) {
+      if (!tenancy.shares.holds(wanted.share()) && !mayHaveLeft(wanted.share())) {
+        claimInLog(wanted);
+        continue;
+      }
+      int names = 1 + wanted.keys().all().size();
+      if (look.names + names > Shares.MOST_NAMES_PER_LOOK) {
+        ask(look);
+        look = new OpenLook();
+      }
+      look.names += names;
+      look.objects.add(wanted);
+      if (!tenancy.shares.holds(wanted.share())) {
+        look.voidShares.set(wanted.share());
+      }
+    }
+    if (!look.objects.isEmpty()) {
+      ask(look);
+    }
+  }
+
+  /** A look then brings the forward, which a claim would take a log entry to learn. */
+  private boolean mayHaveLeft(int share) {
+    return tenancy.shared.context().layout().isLeavingOrGone(tenancy.shard(), share);
+  }
+
+  /**
+   * The shard looks a claim's keys up on its loop, and an opaque key might have to come from disk.
+   */
+  private void claimInLog(Wanted wanted) {
+    List<String> keys = wanted.keys().all();
+    if (!keys.isEmpty() && keys.stream().allMatch(key -> Keys.timeOf(key) != Keys.NO_TIME)) {
+      wanted.claim().addAllKeys(keys);
+      keysOfClaims.put(wanted.activation().object, wanted.keys());
+    }
+    send(wanted.activation().object, wanted.claim());
+  }
+
+  /** To be called with the outcome of each claim, before its object starts. */
+  void decided(ClaimResult outcome) {
+    WaitingKeys keys = keysOfClaims.remove(outcome.getObject());
+    if (keys != null) {
+      keys.found(outcome.getKeysList(), tenancy.lastAppliedBatch());
+    }
+  }
+
+  private void ask(OpenLook look) {
+    Look.Builder question = Look.newBuilder().setTenancy(tenancy.id());
+    for (Wanted wanted : look.objects) {
+      question.addObjects(
+          Look.Wanted.newBuilder()
+              .setObject(wanted.activation().object)
+              .addAllKeys(wanted.keys().all()));
+    }
+    openLooks.add(look);
+    tenancy.ask(
+        Question.newBuilder().setLook(question),
+        () -> openLooks.contains(look),
+        answer -> tenancy.startInSlices(() -> answered(look, answer.getLook())));
+  }
+
+  /** The answer lists the inherited leases and the forwards, in the order of the question. */
+  private void answered(OpenLook look, BatchResult answer) {
+    tenancy.reach(answer.getIndex());
+    int next = 0;
+    for (Wanted wanted : look.objects) {
+      Activation activation = wanted.activation();
+      boolean isListed =
+          next < answer.getClaimsCount()
+              && answer.getClaims(next).getObject().equals(activation.object);
+      ClaimResult grant = isListed ? answer.getClaims(next++) : null;
+      if (isListed && grant.getLease().getMovedTo() != 0) {
+        tenancy.decided(grant);
+      } else if (isListed && !look.voidShares.get(wanted.share()) && mayStartAtOnce(activation)) {
+        start(wanted, grant);
+      } else {
+        claimInLog(wanted);
+      }
+    }
+    openLooks.remove(look);
+  }
+
+  /**
+   * The shard puts an ordinary claim off while the name is on trial. An object whose jar has been
+   * replaced is to be released as soon as it is claimed, without running.
+   */
+  private boolean mayStartAtOnce(Activation activation) {
+    return !tenancy.shared.namesOnTrial().contains(activation.object) && !activation.isRetiring();
+  }
+
+  private void start(Wanted wanted, ClaimResult grant) {
+    Activation activation = wanted.activation();
+    tenancy.shared.inherited().increment();
+    long batch =
+        send(activation.object, Claim.newBuilder().setInheritedEpoch(grant.getLease().getEpoch()));
+    uncommitted.add(new Inherited(activation, batch));
+    wanted.keys().found(grant.getKeysList(), tenancy.lastAppliedBatch());
+    activation.granted(grant, batch);
+  }
+
+  void sharesGivenUp(BitSet shares) {
+    openLooks.forEach(look -> look.voidShares.or(shares));
+  }
+
+  /** To be called with the number of each batch that has been applied. */
+  void applied(long batch) {
+    while (!uncommitted.isEmpty() && uncommitted.element().batch() <= batch) {
+      uncommitted.remove().activation().claimWon(ClaimResult.getDefaultInstance());
+    }
+  }
+
+  void end() {
+    gathered.clear();
+    openLooks.clear();
+    uncommitted.clear();
+  }
+}

@@ -1,0 +1,106 @@
+package io.tenure.host.object;
+
+import io.micrometer.core.instrument.Counter;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
+import io.tenure.flow.OverloadDetector;
+import io.tenure.host.alarms.AlarmTimers;
+import io.tenure.host.lease.ClaimPolicy;
+import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.state.HostBudgets;
+import io.tenure.host.state.Memory;
+import io.tenure.host.state.MemoryBudget;
+import io.tenure.host.turn.Messaging;
+import io.tenure.host.usage.CostlyObjects;
+import io.tenure.runtime.Turns;
+import io.tenure.wire.Shares;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * What all of a host's tenancies and activations use.
+ *
+ * @param loopShares the shares whose calls come to this loop of the process
+ * @param namesOnTrial the unwritten names that this loop is reading, or waits to read
+ */
+public record HostContext(
+    Context context,
+    Turns turns,
+    IdleRelease idleRelease,
+    GroupClient asker,
+    Subscriptions subscriptions,
+    Memory memory,
+    HostBudgets buffers,
+    OutputSizes outputSizes,
+    OverloadDetector overload,
+    Messaging messaging,
+    AlarmTimers alarmTimers,
+    DeploymentFence fence,
+    ClaimPolicy claimPolicy,
+    CostlyObjects costlyObjects,
+    BitSet loopShares,
+    Set<String> namesOnTrial,
+    Counter strikes,
+    Counter claims,
+    Counter inherited,
+    Counter sharesContested,
+    Counter commits,
+    Counter loads,
+    Counter hibernations,
+    Counter keyLookups,
+    Counter handovers,
+    Counter tenanciesLost) {
+
+  /** The longest that a call should wait in the loop's mailbox. */
+  public static final Duration MAILBOX_TARGET = Duration.ofMillis(50);
+
+  public HostContext(
+      Context context,
+      Turns turns,
+      IdleRelease idleRelease,
+      MemoryBudget budget,
+      GroupClient asker,
+      Messaging messaging,
+      DeploymentFence fence) {
+    this(
+        context,
+        turns,
+        idleRelease,
+        asker,
+        new Subscriptions(context, budget.buffers().subscriptions()),
+        new Memory(context, budget),
+        budget.buffers(),
+        new OutputSizes(),
+        new OverloadDetector(MAILBOX_TARGET, 0, context.nanoTime()),
+        messaging,
+        new AlarmTimers(context),
+        fence,
+        new ClaimPolicy(),
+        new CostlyObjects(context.nanoTime()),
+        Shares.all(),
+        new HashSet<>(),
+        context.meters().counter("tenure.host.strikes"),
+        context.meters().counter("tenure.host.claims"),
+        context.meters().counter("tenure.host.claims.inherited"),
+        context.meters().counter("tenure.host.shares.contested"),
+        context.meters().counter("tenure.host.commits"),
+        context.meters().counter("tenure.host.loads"),
+        context.meters().counter("tenure.host.hibernations"),
+        context.meters().counter("tenure.host.key.lookups"),
+        context.meters().counter("tenure.host.handovers"),
+        context.meters().counter("tenure.host.tenancies.lost"));
+  }
+
+  /** Whether the cluster is a restored copy whose alarms, messages and effects must wait. */
+  public boolean holdsSavedWork() {
+    return context.layout().map().getRestore().getHoldsWork();
+  }
+
+  /** It is so far behind with its calls that more objects would be worse off here. */
+  public boolean isFull() {
+    return overload.isStanding() || overload.isOverloaded();
+  }
+}

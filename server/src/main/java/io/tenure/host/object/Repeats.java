@@ -1,0 +1,179 @@
+package io.tenure.host.object;
+
+import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.idempotency.CallRecords;
+import io.tenure.host.idempotency.Fingerprints;
+import io.tenure.host.idempotency.KeyCheck;
+import io.tenure.host.idempotency.KeyLookup;
+import io.tenure.host.idempotency.StoredKeys;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.Turn;
+import io.tenure.wire.CallerKeys;
+import io.tenure.wire.EarlierHome;
+import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyRecord;
+import io.tenure.wire.Keys;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Answers the calls of one object whose keys have been used, and asks storage where that is in
+ * doubt.
+ */
+public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
+  /**
+   * How a call is answered because of its key, or null if it is to run.
+   *
+   * @throws TurnState.NotLoaded if a kept answer has to be fetched first
+   */
+  public Start answerTo(Request request, Turn turn) {
+    FoundKey seen = check(request);
+    if (seen == null) {
+      return Start.AWAIT_KEY;
+    }
+    if (seen.getExpired() && mayIgnoreExpiry(request)) {
+      request.releaseLookupPermit();
+      return null;
+    } else if (seen.getExpired() && KeptAnswers.areKeptFor(request.call)) {
+      // A load would wait for the very room that the key's lookup holds.
+      request.releaseLookupPermit();
+      seen = KeptAnswers.find(turn, request.call);
+    }
+    KeyRecord first = seen.getRecord();
+    if (seen.getExpired() && request.call.hasOrder()) {
+      // If the key clock is later set back, a resend must not apply behind the socket's next call.
+      return Start.recorded(repeat(request, seen), request, activation);
+    } else if (!KeyCheck.isAnswerTo(request, seen)) {
+      request.takeOver(first);
+      return null;
+    }
+    KeptAnswers.addIfMissing(turn, request.call, first);
+    return new Start.Answer(
+        repeat(request, seen), CallRecords.renumbered(request, first, activation.wallMillis()));
+  }
+
+  /** The age of a key does not show that it was used, so it counts only if it may have been. */
+  private static boolean mayIgnoreExpiry(Request request) {
+    return !request.isKeyed()
+        && request.keyMillis() != Keys.NO_TIME
+        && (request.isReadOnly()
+            || !request.call.getOrigin().getTransaction().getFollowsPlainCalls());
+  }
+
+  private FoundKey check(Request request) {
+    long horizonMillis =
+        Math.max(tenancy.keyClock().getHorizonMillis(), tenancy.keyClock().getRefusedUntilMillis());
+    return keys.check(request, tenancy.recentKeys, horizonMillis);
+  }
+
+  /** Results may be large, so a call that is not yet first is looked up only if there is room. */
+  public void lookUpIfNeeded(Request request, boolean isFirst) {
+    if (!request.needsKeyCheck() || keys.hasFreshLookup(request) || check(request) != null) {
+      return;
+    }
+    StoredKeys stored = request.beginLookup();
+    int mostBytes = keys.largestResultBytes();
+    boolean needsPermit = mostBytes > Keys.TINY_RESULT_BYTES && stored.permit == null;
+    if (needsPermit && !isFirst) {
+      stored.permit = tenancy.loads.tryToReadAhead(mostBytes);
+      if (stored.permit == null) {
+        return;
+      }
+      needsPermit = false;
+    }
+    long batch = tenancy.lastAppliedBatch();
+    stored.own = null;
+    stored.rival = null;
+    stored.askedAtBatch = batch;
+    BooleanSupplier isWanted = () -> !request.isAnswered() && stored.askedAtBatch == batch;
+    if (needsPermit) {
+      tenancy.loads.queue.submit(
+          mostBytes,
+          isWanted,
+          permit -> {
+            stored.permit = permit;
+            lookUpKey(request, isWanted);
+          });
+    } else {
+      lookUpKey(request, isWanted);
+    }
+  }
+
+  private void lookUpKey(Request request, BooleanSupplier isWanted) {
+    tenancy.shared.keyLookups().increment();
+    find(request, request.call.getKey(), isWanted, found -> request.storedKeys().own = found);
+    if (!request.call.getRivalKey().isEmpty()) {
+      find(
+          request,
+          request.call.getRivalKey(),
+          isWanted,
+          found -> noteRival(request, isWanted, found));
+    }
+    if (request.usualSpelling != null) {
+      request.usualSpelling.lookUp((key, note) -> find(request, key, isWanted, note));
+    }
+  }
+
+  /** A rival whose record has expired does not count if it was an operator's: see CallerKeys. */
+  private void noteRival(Request request, BooleanSupplier isWanted, FoundKey rival) {
+    String marker =
+        rival.getExpired() ? CallerKeys.operatorsMarker(request.call.getRivalKey()) : "";
+    if (marker.isEmpty()) {
+      request.storedKeys().rival = KeyLookup.withoutResult(rival);
+    } else {
+      find(
+          request,
+          marker,
+          isWanted,
+          found ->
+              request.storedKeys().rival =
+                  found.hasRecord() || found.getExpired() ? FoundKey.getDefaultInstance() : rival);
+    }
+  }
+
+  private void find(
+      Request request, String key, BooleanSupplier isWanted, Consumer<FoundKey> note) {
+    List<EarlierHome> earlier = keys.earlierHomesOf(Keys.timeOf(key), tenancy.shard());
+    var lookup =
+        new KeyLookup(
+            1 + earlier.size(),
+            found -> {
+              note.accept(found);
+              if (!KeyLookup.needsRoom(request)) {
+                // The turn may need a load, and would wait for the very room that this holds.
+                request.releaseLookupPermit();
+              }
+              activation.advance();
+            });
+    Question.Builder question = Question.newBuilder().setObject(activation.object).setFindKey(key);
+    tenancy.ask(question, isWanted, lookup);
+    for (EarlierHome home : earlier) {
+      tenancy
+          .shared
+          .asker()
+          .ask(home.getShard(), question.setMinIndex(home.getIndex()), isWanted, lookup);
+    }
+  }
+
+  private Reply.Builder repeat(Request request, FoundKey seen) {
+    KeyRecord first = seen.getRecord();
+    if (seen.getExpired() || first.getStatus() == Status.KEY_EXPIRED) {
+      String why =
+          first.getValue().isEmpty()
+              ? "the idempotency key is older than the key window"
+              : first.getValue().toStringUtf8();
+      return Replies.error(Status.KEY_EXPIRED, why)
+          .setIsRepeat(request.call.hasOrigin())
+          .setKeyClockMillis(tenancy.keyClock().getNowMillis());
+    }
+    Reply.Builder reply =
+        Fingerprints.match(first, request.call)
+            ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
+            : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
+    return CallRecords.repeat(request, first, reply);
+  }
+}

@@ -1,0 +1,346 @@
+package io.tenure.host.object;
+
+import io.tenure.cluster.Context;
+import io.tenure.host.commit.CommitStream;
+import io.tenure.host.commit.OutputGate;
+import io.tenure.host.idempotency.RecentKeys;
+import io.tenure.host.lease.HeldShares;
+import io.tenure.host.lease.TenancyClock;
+import io.tenure.host.state.IntrusiveList;
+import io.tenure.host.state.Loads;
+import io.tenure.host.turn.Messaging;
+import io.tenure.host.turn.TenancyView;
+import io.tenure.wire.Answer;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Claim;
+import io.tenure.wire.ClaimResult;
+import io.tenure.wire.Commit;
+import io.tenure.wire.KeyClock;
+import io.tenure.wire.OpenTenancy;
+import io.tenure.wire.Operation;
+import io.tenure.wire.Question;
+import io.tenure.wire.Release;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
+import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * This host's hold on one shard, and with it on every lease that it has there.
+ *
+ * <p>When its clock runs out it is suspended: no turn starts and no output leaves. If a later batch
+ * is applied, then nobody replaced it, and it carries on with everything still in memory.
+ */
+public final class Tenancy implements TenancyView {
+  public static final Reply NOT_HERE = Reply.newBuilder().setStatus(Status.NOT_HERE).build();
+
+  /** For so long a claim that is put off is repeated, although no call waits for it. */
+  private static final long UNAWAITED_CLAIM_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A quarter of the messages that the loop takes from its mailbox in one pass. */
+  private static final int TURNS_PER_SLICE = 64;
+
+  public final HostContext shared;
+  public final CommitStream stream;
+  public final HeldShares shares;
+  public final Claims claims = new Claims(this);
+  public final Loads loads;
+  public final RecentKeys recentKeys;
+  public final Activations activations;
+
+  /** The runners of those that are not at rest. */
+  public final IntrusiveList<TurnRunner> runners = new IntrusiveList<>();
+
+  private final int shard;
+  private final long id;
+  private final TenancyClock clock;
+  private final OutputGate gate;
+  private final StalledObjects stalled = new StalledObjects();
+  private volatile boolean isWindowFull;
+
+  // These three belong to startInSlices.
+  private boolean isInSlice;
+  private boolean isNextSliceDue;
+  private int turnsLeftInSlice;
+
+  /** The highest index of the log that any of its activations is based on. */
+  private long reachedIndex;
+
+  private BatchResult lastResult = BatchResult.getDefaultInstance();
+
+  public Tenancy(
+      HostContext shared,
+      int shard,
+      long id,
+      OpenTenancy terms,
+      boolean followsLostOne,
+      BooleanSupplier declinesClaims) {
+    this.shared = shared;
+    this.shard = shard;
+    this.id = id;
+    long salt = shared.context().random().nextLong();
+    this.activations = new Activations(salt);
+    this.recentKeys = new RecentKeys(salt);
+    this.clock = new TenancyClock(terms.getLengthMillis(), shared.context().loop());
+    BooleanSupplier wantsNoMoreObjects =
+        () -> shared.isFull() || shared.claimPolicy().isCold() || declinesClaims.getAsBoolean();
+    this.stream =
+        new CommitStream(shared.context(), shared.asker().leaders(), shard, id, wantsNoMoreObjects);
+    this.shares =
+        new HeldShares(
+            shared.context(),
+            shared.loopShares(),
+            shard,
+            stream,
+            followsLostOne,
+            claims::sharesGivenUp);
+    this.gate = new OutputGate(stream, this::isValid, shared.buffers().output().newLimiter());
+    this.loads = new Loads(this::ask, shared.memory(), shared.buffers(), shared.loads());
+  }
+
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public int shard() {
+    return shard;
+  }
+
+  @Override
+  public Context context() {
+    return shared.context();
+  }
+
+  @Override
+  public Messaging messaging() {
+    return shared.messaging();
+  }
+
+  @Override
+  public boolean holdsSavedWork() {
+    return shared.holdsSavedWork();
+  }
+
+  public long nanoTime() {
+    return shared.context().nanoTime();
+  }
+
+  @Override
+  public boolean isValid() {
+    return clock.isValid();
+  }
+
+  /** How long ago it ceased to be valid. Negative while it is. */
+  public long lapsedNanos() {
+    return clock.lapsedNanos();
+  }
+
+  /** When the batch that renewed it last was first sent. */
+  public long renewedNanos() {
+    return clock.renewedNanos();
+  }
+
+  public boolean isUnused() {
+    return activations.size() == 0 && gate.isEmpty();
+  }
+
+  public KeyClock keyClock() {
+    return lastResult.getKeyClock();
+  }
+
+  @Override
+  public boolean holdsMessages() {
+    return lastResult.getHoldsMessages();
+  }
+
+  public long lastAppliedBatch() {
+    return stream.lastApplied();
+  }
+
+  public long nextBatch() {
+    return stream.nextBatch();
+  }
+
+  public Activation claim(String object, Claim.Builder claim) {
+    var activation = new Activation(this, object);
+    activations.add(activation);
+    claims.begin(activation, claim);
+    return activation;
+  }
+
+  /** Lets another host claim the object once it is released. */
+  public void makeWayFor(String object) {
+    if (shares.holds(Shares.of(object))) {
+      shares.makeWay(Shares.of(object));
+    }
+  }
+
+  public void release(Activation activation) {
+    activations.remove(activation);
+    activation.close(NOT_HERE);
+    Release release = Release.newBuilder().setEpoch(activation.epoch()).build();
+    stream.add(Operation.newBuilder().setObject(activation.object).setRelease(release).build());
+  }
+
+  /** Whether a turn may start now. If not, the activation is advanced when one may. */
+  public boolean mayRun(Activation activation, int expectedBytes) {
+    if (mayRun(expectedBytes)) {
+      turnsLeftInSlice -= isInSlice ? 1 : 0;
+      return true;
+    }
+    stalled.add(activation, expectedBytes);
+    return false;
+  }
+
+  private boolean mayRun(int expectedBytes) {
+    checkWindow();
+    return (!isInSlice || turnsLeftInSlice > 0)
+        && mayStart(expectedBytes)
+        && shared.memory().allowsTurns();
+  }
+
+  /**
+   * Runs something that may make thousands of objects ready at once, as the answers to an heir's
+   * claims do. Only a slice of their turns starts in each pass of the loop, and the rest are
+   * stalled, so the calls of the host's other objects do not wait behind them all.
+   */
+  void startInSlices(Runnable readying) {
+    turnsLeftInSlice = isNextSliceDue ? 0 : TURNS_PER_SLICE;
+    isInSlice = true;
+    readying.run();
+    isInSlice = false;
+    if (turnsLeftInSlice == 0 && !isNextSliceDue) {
+      isNextSliceDue = true;
+      shared.context().loop().execute(this::startNextSlice);
+    }
+  }
+
+  private void startNextSlice() {
+    isNextSliceDue = false;
+    startInSlices(() -> stalled.wake(this::mayRun));
+  }
+
+  /**
+   * The last check before a turn's code runs, on whichever thread. Since the turn was scheduled,
+   * the process may have been frozen, or a thousand other turns may have taken the room.
+   */
+  public boolean mayStart(int expectedBytes) {
+    return isValid() && !isWindowFull && gate.hasRoomFor(expectedBytes);
+  }
+
+  private void checkWindow() {
+    if (isWindowFull == stream.hasRoom()) {
+      isWindowFull = !stream.hasRoom();
+    }
+  }
+
+  /** Returns the number of the batch that carries the commit. */
+  public long commit(String object, Commit commit) {
+    shared.commits().increment();
+    return stream.add(Operation.newBuilder().setObject(object).setCommit(commit).build());
+  }
+
+  public void hold(long batch, OutputGate.Output output) {
+    gate.hold(batch, output);
+    checkWindow();
+  }
+
+  /** Asks the shard, to be answered only from state that has all that we have seen applied. */
+  public void ask(Question.Builder question, BooleanSupplier wanted, Consumer<Answer> then) {
+    shared.asker().ask(shard, question.setMinIndex(reachedIndex), wanted, then);
+  }
+
+  /** What is read from now on must include this much of the log. */
+  void reach(long index) {
+    reachedIndex = Math.max(reachedIndex, index);
+  }
+
+  /** Whether a leader has put off an inherited claim, so that its object must not be heard. */
+  public boolean hasLostInheritedClaim(BatchResult result) {
+    return result.getClaimsCount() > 0
+        && result.getClaimsList().stream()
+            .filter(claim -> claim.getLease().getTenancy() != id)
+            .map(claim -> activations.get(claim.getObject()))
+            .anyMatch(activation -> activation != null && activation.isGranted());
+  }
+
+  /** The shard has applied the oldest batch in flight. */
+  public void applied(BatchResult result) {
+    stream.keepPace(result.getPace());
+    clock.renewed(stream.applied(result.getLeaderNanos()));
+    lastResult = result;
+    reach(result.getIndex());
+    shares.applied(result);
+    gate.release();
+    recentKeys.forgetOld(stream.lastApplied(), nanoTime());
+    claims.applied(result.getNumber());
+    startInSlices(
+        () -> {
+          result.getClaimsList().forEach(this::decided);
+          checkWindow();
+          stalled.wake(this::mayRun);
+        });
+    if (!isValid()) {
+      // The answer took too long to be of use, so renew at once.
+      stream.nextBatch();
+    }
+  }
+
+  void decided(ClaimResult claim) {
+    claims.decided(claim);
+    Activation activation = activations.get(claim.getObject());
+    if (claim.getLease().getTenancy() == id) {
+      activation.claimWon(claim);
+    } else if (claim.getLease().getMovedTo() != 0) {
+      activations.remove(activation);
+      activation.close(
+          Reply.newBuilder()
+              .setStatus(Status.MOVED)
+              .setMovedTo(claim.getLease().getMovedTo())
+              .build());
+    } else if (claim.getHasNoHome()) {
+      activations.remove(activation);
+      activation.close(Reply.newBuilder().setStatus(Status.NEEDS_HOME).build());
+    } else if (claim.getHolder().isEmpty() && isAbandoned(activation)) {
+      activations.remove(activation);
+      activation.close(NOT_HERE);
+    } else if (claim.getHolder().isEmpty()) {
+      // The claim was put off, an heir has yet to make way, or a move is in its last moments.
+      shared.claims().increment();
+      claims.send(claim.getObject(), Claim.newBuilder());
+    } else {
+      activations.remove(activation);
+      activation.close(
+          Reply.newBuilder()
+              .setStatus(Status.REDIRECT)
+              .setHolder(claim.getHolder())
+              .setTenancy(claim.getLease().getTenancy())
+              .setEpoch(claim.getLease().getEpoch())
+              .build());
+    }
+  }
+
+  private boolean isAbandoned(Activation unclaimed) {
+    return !unclaimed.isInUse() && nanoTime() - unclaimed.claimedNanos > UNAWAITED_CLAIM_NANOS;
+  }
+
+  /**
+   * Ends it before its time. Not even a turn that is queued on another thread starts after this.
+   */
+  public void giveUp() {
+    clock.runDown();
+    end();
+  }
+
+  /** Drops every object. Whatever was not known to be durable is left to the edges to retry. */
+  public void end() {
+    gate.abandon();
+    loads.end();
+    claims.end();
+    activations.removeAll().forEach(activation -> activation.close(NOT_HERE));
+    stream.close();
+  }
+}

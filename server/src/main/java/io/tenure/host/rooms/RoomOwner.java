@@ -1,0 +1,21 @@
+package io.tenure.host.rooms;
+
+import io.tenure.host.turn.HostedObject;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import java.util.function.Consumer;
+
+/** What subscriptions and presence need of the object that their sockets are connected to. */
+public interface RoomOwner extends HostedObject {
+  HostPresence audience();
+
+  void subscribed(Subscriptions.Id id);
+
+  void unsubscribed(Subscriptions.Id id);
+
+  /** An edge asks that the object emit no more events than this. */
+  void paceAsked(Subscriptions.Id edge, int eventsPerSecond);
+
+  /** Queues a turn that runs one of the object's hooks for sockets. */
+  void enqueueHook(Call call, Consumer<Reply.Builder> then);
+}

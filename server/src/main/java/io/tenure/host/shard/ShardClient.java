@@ -1,0 +1,536 @@
+package io.tenure.host.shard;
+
+import io.tenure.cluster.Crew;
+import io.tenure.cluster.Layout;
+import io.tenure.host.lease.ClaimPolicy;
+import io.tenure.host.object.Activation;
+import io.tenure.host.object.Activations;
+import io.tenure.host.object.DeploymentFence;
+import io.tenure.host.object.HostContext;
+import io.tenure.host.object.Request;
+import io.tenure.host.object.Tenancy;
+import io.tenure.host.reply.Replies;
+import io.tenure.wire.Address;
+import io.tenure.wire.Answer;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.Claim;
+import io.tenure.wire.Contested;
+import io.tenure.wire.Generations;
+import io.tenure.wire.OpenTenancy;
+import io.tenure.wire.Question;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
+import io.tenure.wire.Status;
+import io.tenure.wire.Suspended;
+import io.tenure.wire.Timeouts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This host's dealings with one shard, over one tenancy after another. At the front of the shard's
+ * crew it always keeps one. As a standby it takes one only when it is called on.
+ */
+public final class ShardClient implements DeploymentFence.ShardView {
+  private static final Logger log = LoggerFactory.getLogger(ShardClient.class);
+
+  private static final long WARN_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long STAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** An object that is in use stays for so long, however another host insists on it. */
+  private static final long LEAST_TURN_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final Reply UNREACHABLE =
+      Reply.newBuilder().setStatus(Status.SHARD_UNREACHABLE).build();
+
+  private final HostContext shared;
+  private final int shard;
+  private final List<Request> awaitingTenancy = new ArrayList<>();
+  private final LateRenewals lateRenewals;
+  private Tenancy tenancy;
+  private TenancyFit fit;
+  private IdleSweep sweep;
+  private Rebalancer rebalancer;
+
+  /** Null unless the host is stopping. */
+  private Departure departure;
+
+  private boolean hasLostTenancy;
+  private boolean hasSeenHomeLead;
+  private boolean opening;
+  private long openingSinceNanos;
+
+  /**
+   * It was out of touch for so long that its objects have gone to other hosts. Until it has a
+   * tenancy again, edges get there sooner if they are turned away than if they wait for a redirect.
+   */
+  private boolean isReturning;
+
+  private long lastClaimNanos;
+  private long warnedNanos;
+  private int callCount;
+
+  /** What the shard's leader last said of its commits. */
+  private long commitNanos;
+
+  public ShardClient(HostContext shared, int shard) {
+    this.shared = shared;
+    this.shard = shard;
+    this.warnedNanos = nanoTime();
+    this.lateRenewals = new LateRenewals(nanoTime());
+  }
+
+  @Override
+  public boolean isReady() {
+    return tenancy != null && tenancy.isValid();
+  }
+
+  public boolean isAtFront() {
+    return crew().isAtFront(shared.context().self().getId());
+  }
+
+  private boolean shouldOwn(String object) {
+    return crew().ownerOf(object).orElse("").equals(shared.context().self().getId());
+  }
+
+  private Crew crew() {
+    return shared.context().layout().crew(shard);
+  }
+
+  /** Returns how many calls have come since this was last asked. */
+  public int takeCallCount() {
+    int count = callCount;
+    callCount = 0;
+    return count;
+  }
+
+  @Override
+  public Activations activations() {
+    return tenancy == null ? null : tenancy.activations;
+  }
+
+  public int activationCount() {
+    return tenancy == null ? 0 : tenancy.activations.size();
+  }
+
+  public long recentKeyBytes() {
+    return tenancy == null ? 0 : tenancy.recentKeys.bytes();
+  }
+
+  public long commitDelayNanos() {
+    return tenancy == null ? 0 : tenancy.stream.extraDelayNanos();
+  }
+
+  /** 0 while there is no tenancy. */
+  public long tenancyId() {
+    return tenancy == null ? 0 : tenancy.id();
+  }
+
+  /** Whether the object may be running here, even if the shard does not know that yet. */
+  public boolean runs(String object) {
+    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
+    return activation != null && activation.isGranted();
+  }
+
+  /** A claim that is still on its way counts too. */
+  public boolean holds(String object) {
+    return tenancy != null && tenancy.activations.get(object) != null;
+  }
+
+  /** Whether another host would serve a further object of this shard better. */
+  public boolean declinesClaims() {
+    return shared.claimPolicy().declines()
+        || lateRenewals.wereRecent(nanoTime())
+        || (shared.claimPolicy().awaitsHomeLeaders() && !hasSeenHomeLead && isHomeLedFromAfar());
+  }
+
+  /** It would turn a claimant away even if no other host were left. */
+  public boolean isLate() {
+    return lateRenewals.arePersistent();
+  }
+
+  private boolean isHomeLedFromAfar() {
+    Layout layout = shared.context().layout();
+    String home = layout.group(shard).getHome();
+    return home.equals(shared.context().self().getRegion())
+        && !home.equals(shared.asker().leaders().guess(shard).map(layout::regionOf).orElse(home));
+  }
+
+  /** Empty unless the call would cause a claim that this host declines. */
+  public Optional<Status> refusalToClaimFor(Call call) {
+    return declinesClaims() && !holds(call.getObject())
+        ? ClaimPolicy.refusalOf(call)
+        : Optional.empty();
+  }
+
+  public void offer(Request request) {
+    // The host has asked this already, but the call may have waited for a tenancy or a lookup
+    // since.
+    Optional<Status> refusal = refusalToClaimFor(request.call);
+    if (refusal.isPresent()) {
+      request.reply(refusal.get());
+      return;
+    }
+    callCount++;
+    Activation activation =
+        tenancy == null ? null : tenancy.activations.get(request.call.getObject());
+    if (activation != null && !activation.hasRoomFor(request)) {
+      activation.shed(request);
+    } else if (activation != null && activation.isGranted() && !request.call.getChosen()) {
+      // An edge that chooses us for an object that we think we hold may know better than we do.
+      activation.offer(request);
+    } else if (isUnreachable()) {
+      request.reply(Status.SHARD_UNREACHABLE);
+    } else if (activation != null) {
+      activation.offer(request);
+      tenancy.claims.addKeyOf(request);
+    } else if (departure != null
+        || request.call.hasOrder()
+        || !(request.call.getChosen() || shouldOwn(request.call.getObject()))) {
+      request.reply(Status.NOT_HERE);
+    } else if (tenancy == null) {
+      awaitingTenancy.add(request);
+      open();
+    } else if (!shared.memory().admitsClaim()) {
+      request.reply(
+          ClaimPolicy.refusalOf(request.call)
+              .map(Reply.newBuilder()::setStatus)
+              .orElseGet(Replies.NO_MEMORY::toBuilder));
+    } else {
+      claim(request.call.getObject(), claimFor(request.call)).offer(request);
+      tenancy.claims.addKeyOf(request);
+    }
+  }
+
+  /** A lease alone does not show it: one that was claimed ahead may lie in the wrong shard. */
+  public boolean isKnownHomeOf(String object) {
+    Activation activation = tenancy == null ? null : tenancy.activations.get(object);
+    return activation != null && activation.hasBeenCalled();
+  }
+
+  /** This only saves time, so it is skipped whenever something is amiss. */
+  public void claimAhead(String object) {
+    if (isReady()
+        && departure == null
+        && !holds(object)
+        && !declinesClaims()
+        && shared.memory().makeRoom()) {
+      claim(object, Claim.newBuilder());
+    }
+  }
+
+  /** A socket that only listens is sent to another edge instead. */
+  private static Claim.Builder claimFor(Call call) {
+    return Claim.newBuilder()
+        .setContests(call.getContests())
+        .setInsists(call.getContests() && !call.getMethod().isEmpty());
+  }
+
+  private Activation claim(String object, Claim.Builder claim) {
+    lastClaimNanos = nanoTime();
+    if (!shouldOwn(object)) {
+      rebalancer.expectStrays();
+    }
+    return tenancy.claim(object, claim);
+  }
+
+  public void dropExpiredCalls() {
+    if (tenancy != null) {
+      tenancy.runners.toList().forEach(runner -> runner.activation.dropExpired());
+    }
+  }
+
+  private boolean isUnreachable() {
+    if (isReturning || lateRenewals.arePersistent()) {
+      return true;
+    }
+    return tenancy != null
+        ? tenancy.stream.unansweredNanos() > stretchedTimeouts().shardUnreachableNanos()
+        : opening && nanoTime() - openingSinceNanos > stretchedTimeouts().shardUnreachableNanos();
+  }
+
+  private void open() {
+    if (opening) {
+      return;
+    }
+    opening = true;
+    openingSinceNanos = nanoTime();
+    if (!isAtFront()) {
+      // A standby is mostly called on because home has gone, and the leader that it knew with it.
+      shared.asker().leaders().doubt(shard);
+    }
+    long lengthMillis = Duration.ofNanos(timeouts().tenancyNanos()).toMillis();
+    OpenTenancy terms =
+        OpenTenancy.newBuilder()
+            .setLengthMillis((int) lengthMillis)
+            .setEpochFloor(Generations.epochFloor(shared.context().layout().map().getGeneration()))
+            .build();
+    Question.Builder question = Question.newBuilder().setOpenTenancy(terms);
+    shared.asker().ask(shard, question, () -> true, answer -> opened(answer, terms));
+  }
+
+  private void opened(Answer answer, OpenTenancy asked) {
+    opening = false;
+    int lengthMillis = Math.max(asked.getLengthMillis(), answer.getTenancyMillis());
+    OpenTenancy terms = asked.toBuilder().setLengthMillis(lengthMillis).build();
+    fit =
+        new TenancyFit(
+            Timeouts.ofMillis(asked.getLengthMillis()),
+            Timeouts.ofMillis(lengthMillis),
+            nanoTime());
+    tenancy =
+        new Tenancy(
+            shared, shard, answer.getTenancy(), terms, hasLostTenancy, this::declinesClaims);
+    hasLostTenancy = false;
+
+    lateRenewals.tenancyOpened();
+    sweep = new IdleSweep(tenancy);
+    rebalancer = new Rebalancer(tenancy, crew());
+    tenancy.nextBatch();
+    adjustShares();
+    lastClaimNanos = nanoTime();
+    List<Request> requests = List.copyOf(awaitingTenancy);
+    awaitingTenancy.clear();
+    requests.forEach(this::offer);
+  }
+
+  /**
+   * A host that needs a lease in another's share waits for a further commit. So a host that turns
+   * objects away has no shares, and no host has any while commits are slow.
+   */
+  private void adjustShares() {
+    tenancy.shares.adjust(departure == null && !declinesClaims() && !fit.areCommitsSlow());
+  }
+
+  public void receive(BatchResult result) {
+    if (tenancy == null
+        || result.getTenancy() != tenancy.id()
+        || result.getVerdict() == BatchResult.Verdict.INHERITED) {
+      return;
+    }
+    long next = tenancy.lastAppliedBatch() + 1;
+    commitNanos = Duration.ofMillis(result.getCommitMillis()).toNanos();
+    fit.heard(commitNanos, nanoTime());
+    switch (result.getVerdict()) {
+      case TENANCY_ENDED, FENCED -> lose(result.getVerdict());
+
+      case APPLIED -> {
+        if (result.getNumber() == next && tenancy.hasLostInheritedClaim(result)) {
+          giveUp("has put off an inherited claim");
+        } else if (result.getNumber() == next) {
+          isReturning = false;
+          hasSeenHomeLead = hasSeenHomeLead || !isHomeLedFromAfar();
+          tenancy.applied(result);
+          lateRenewals.answered(
+              tenancy.renewedNanos(), -tenancy.lapsedNanos(), nanoTime(), fit.granted());
+        } else if (result.getNumber() > next) {
+          // The answers in between carried the outcomes of claims.
+          suspectLoss();
+        }
+      }
+      default -> suspectLoss();
+    }
+  }
+
+  private void lose(BatchResult.Verdict why) {
+    log.warn("Shard {} says {}: dropping {} objects", shard, why, activationCount());
+    shared.tenanciesLost().increment();
+    Tenancy ended = tenancy;
+    tenancy = null;
+    sweep = null;
+    rebalancer = null;
+    if (why == BatchResult.Verdict.TENANCY_ENDED
+        && ended.lastAppliedBatch() == 0
+        && !fit.isTooShort(true)) {
+      lateRenewals.firstBatchCameTooLate(nanoTime());
+    }
+    ended.end();
+    hasLostTenancy = true;
+
+    boolean reopens = isAtFront() && departure == null;
+    isReturning = reopens && ended.lapsedNanos() > stretchedTimeouts().shardUnreachableNanos();
+    if (reopens) {
+      open();
+    }
+  }
+
+  /**
+   * If no edge has called the object lately, then perhaps none can, and another host should. If one
+   * edge's calls cannot get here, the next host may be within reach of all. Otherwise the object
+   * goes to and fro, and serves each side in turn.
+   */
+  public void contested(Contested contested) {
+    if (tenancy == null) {
+      return;
+    }
+    Activation activation = tenancy.activations.get(contested.getObject());
+    if (contested.getIsShare()) {
+      shared.sharesContested().increment();
+      tenancy.shares.makeWay(Shares.of(contested.getObject()));
+    } else if (activation != null
+        && activation.isGranted()
+        && (contested.getIsMoving()
+            || (contested.getInsists() && activation.hasServedFor(LEAST_TURN_NANOS))
+            || isUncalled(activation))) {
+      if (!contested.getIsMoving()) {
+        tenancy.makeWayFor(activation.object);
+      }
+      activation.retire();
+    }
+  }
+
+  private boolean isUncalled(Activation activation) {
+    return !activation.isWarmingUp()
+        && nanoTime() - activation.lastCalledNanos() > timeouts().shardUnreachableNanos();
+  }
+
+  public void forEachActivation(Consumer<Activation> action) {
+    for (int part = 0; tenancy != null && part < Activations.PARTS; part++) {
+      tenancy.activations.copyOfPart(part).forEach(action);
+    }
+  }
+
+  public void suspectLoss() {
+    if (tenancy != null) {
+      tenancy.stream.suspectLoss();
+    }
+  }
+
+  public void leaderChanged() {
+    if (tenancy != null) {
+      tenancy.stream.leaderChanged();
+    }
+  }
+
+  public void refused() {
+    if (tenancy != null) {
+      tenancy.stream.refused();
+    }
+  }
+
+  public void leaderServes() {
+    if (tenancy != null) {
+      tenancy.stream.leaderServes();
+    }
+  }
+
+  /** From now on it claims nothing, and gives up what it has. */
+  public void leave() {
+    departure = departure != null ? departure : new Departure(shared, shard);
+  }
+
+  /** The shard has given all its shares away, and will never answer again. */
+  public void shardRetired() {
+    turnAwayClaimants();
+    if (tenancy != null) {
+      Tenancy ended = tenancy;
+      tenancy = null;
+      ended.giveUp();
+    }
+  }
+
+  public boolean hasLeft() {
+    return tenancy == null && !opening && !departure.awaitsShard();
+  }
+
+  public void tick() {
+    if (isUnreachable()) {
+      turnAwayClaimants();
+    }
+    if (tenancy != null && departure == null) {
+      giveUpIfUnfit();
+    }
+    if (tenancy != null) {
+      adjustShares();
+    }
+    if (departure != null) {
+      if (tenancy != null && departure.windDown(tenancy)) {
+        Tenancy ended = tenancy;
+        tenancy = null;
+        departure.end(ended);
+      }
+      return;
+    }
+    // An empty tenancy is how a late host finds out that its answers are timely again.
+    boolean keepsOne = isAtFront() || lateRenewals.arePersistent();
+    if (tenancy == null) {
+      if (keepsOne) {
+        open();
+      }
+      return;
+    }
+    boolean isNeeded = keepsOne || !tenancy.isUnused() || nanoTime() - lastClaimNanos < STAY_NANOS;
+    tenancy.stream.tick(isNeeded);
+    if (!isNeeded && tenancy.stream.isEmpty()) {
+      // If it were left to run out, shares could pass to it that nobody would serve.
+      end();
+    } else if (tenancy.isValid()) {
+      sweep.tick();
+      rebalancer.tick(crew());
+    } else {
+      warnSubscribers();
+    }
+  }
+
+  private void giveUpIfUnfit() {
+    if (fit.isTooShort(lateRenewals.arePersistent())) {
+      lateRenewals.excuse(nanoTime());
+      giveUp("commits too slowly for a tenancy of this length");
+      open();
+    } else if (fit.isTooLong()) {
+      giveUp("no longer needs so long a tenancy");
+    } else if (lateRenewals.arePersistent() && !tenancy.isUnused()) {
+      giveUp("keeps answering too late");
+    }
+  }
+
+  private void giveUp(String why) {
+    log.warn("Shard {} {}: giving up {} objects", shard, why, activationCount());
+    shared.tenanciesLost().increment();
+    hasLostTenancy = true;
+    end();
+  }
+
+  /** It is dead here before the shard is told, since the shard will then wait for no clock. */
+  private void end() {
+    Tenancy ended = tenancy;
+    tenancy = null;
+    ended.giveUp();
+    shared.asker().ask(shard, Question.newBuilder().setEndTenancy(ended.id()), () -> true, _ -> {});
+  }
+
+  private void turnAwayClaimants() {
+    awaitingTenancy.forEach(request -> request.reply(Status.SHARD_UNREACHABLE));
+    awaitingTenancy.clear();
+    if (tenancy != null) {
+      tenancy.runners.toList().forEach(runner -> runner.activation.turnAway(UNREACHABLE));
+    }
+  }
+
+  private void warnSubscribers() {
+    if (nanoTime() - warnedNanos >= WARN_NANOS) {
+      warnedNanos = nanoTime();
+      Suspended warning = Suspended.newBuilder().setShard(shard).build();
+      for (Address edge : shared.subscriptions().edgesOf(tenancy)) {
+        shared.context().outbox().send(edge, warning);
+      }
+    }
+  }
+
+  private Timeouts stretchedTimeouts() {
+    return timeouts().stretchedFor(commitNanos);
+  }
+
+  private Timeouts timeouts() {
+    return shared.context().layout().timeouts();
+  }
+
+  private long nanoTime() {
+    return shared.context().nanoTime();
+  }
+}

@@ -1,0 +1,30 @@
+package io.tenure.host.turn;
+
+import io.tenure.host.reply.SocketPayloads;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.SocketOutput;
+import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.wire.Commit;
+import java.util.List;
+
+/** All that a turn has done to its object, but has not committed. */
+public record Changes(Commit commit, List<SocketOutput> socketOutputs, List<Outgoing> posted) {
+  public boolean isEmpty() {
+    return commit.getSerializedSize() == 0 && socketOutputs.isEmpty() && posted.isEmpty();
+  }
+
+  long postedBytes() {
+    return posted.stream().mapToLong(it -> it.json().size()).sum();
+  }
+
+  public long bytes() {
+    return postedBytes() + commit.getSerializedSize() + SocketPayloads.bytesOf(socketOutputs);
+  }
+
+  /**
+   * Whether one commit can hold them. Those of a single run always fit, but several calls add up.
+   */
+  public boolean fitOneCommit() {
+    return bytes() <= Limits.WRITTEN_BYTES && commit.getClearsCount() <= Limits.CLEARED_MAPS;
+  }
+}

@@ -1,0 +1,11 @@
+package io.tenure.wire;
+
+/** An object's full name is "type/name". The name may have slashes of its own. */
+public final class ObjectNames {
+  private ObjectNames() {}
+
+  /** Returns an empty string if there is no slash. */
+  public static String typeOf(String object) {
+    return object.substring(0, Math.max(0, object.indexOf('/')));
+  }
+}

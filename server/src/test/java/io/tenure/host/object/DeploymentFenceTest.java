@@ -1,0 +1,110 @@
+package io.tenure.host.object;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tenure.cluster.Context;
+import io.tenure.cluster.GroupClient;
+import io.tenure.cluster.Layout;
+import io.tenure.host.code.CodeSource;
+import io.tenure.host.code.CodeVersion;
+import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Address;
+import io.tenure.wire.BatchResult;
+import io.tenure.wire.Call;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Envelope;
+import io.tenure.wire.Formats;
+import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
+import io.tenure.wire.ObjectOrigin;
+import io.tenure.wire.Question;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Hosts whose readings of the registry never end, as when its shard is down. */
+class DeploymentFenceTest {
+  private static final int SHARD = 2;
+
+  private record WithoutRegistry(CodeVersion present) implements CodeSource {
+    @Override
+    public void catchUp(Runnable then) {}
+  }
+
+  private final ManualLoop loop = new ManualLoop();
+  private final List<Message> sent = new ArrayList<>();
+  private Layout layout = layoutOf(Formats.THIRD);
+
+  @Test
+  void newCodeSendsAMessage_aHostWithEarlierCodeDoesNotTakeIt() {
+    ObjectOrigin.Builder sender =
+        ObjectOrigin.newBuilder().setEnvelope(Envelope.getDefaultInstance());
+    Call message = Call.newBuilder().setMethod("addedMethod").setOrigin(sender).build();
+    List<Call> routed = new ArrayList<>();
+
+    fenceAt(2).stamping((call, _, _) -> routed.add(call)).route(message, () -> true, _ -> {});
+
+    assertThat(fenceAt(1).comesTooEarly(routed.getFirst())).isTrue();
+    assertThat(fenceAt(2).comesTooEarly(routed.getFirst())).isFalse();
+  }
+
+  @Test
+  void upgradeEnds_theShardIsMarkedAtOnce_soThatNoLaterHostNeedsTheRegistry() {
+    BatchResult unmarked = BatchResult.newBuilder().setShard(SHARD).build();
+    layout = layoutOf(Formats.THIRD - 1);
+    DeploymentFence fence = fenceAt(0);
+    fence.heard(unmarked);
+    loop.runFor(10);
+    assertThat(sent).isEmpty();
+
+    layout = layoutOf(Formats.THIRD);
+    fence.heard(unmarked);
+    fence.heard(unmarked);
+    loop.runFor(10);
+
+    assertThat(sent)
+        .singleElement()
+        .matches(it -> it instanceof Question question && question.hasRaiseMark());
+  }
+
+  @Test
+  void shardIsNew_itIsNotMarkedWithoutTheRegistry() {
+    DeploymentFence fence = fenceAt(0);
+    for (int i = 0; i < 2; i++) {
+      fence.heard(BatchResult.newBuilder().setShard(SHARD).build());
+      loop.runFor(10);
+    }
+
+    assertThat(sent).isEmpty();
+    assertThat(fence.allows(SHARD, fence.present())).isFalse();
+  }
+
+  private DeploymentFence fenceAt(long deployment) {
+    var context =
+        new Context(
+            NodeInfo.getDefaultInstance(),
+            Address.host("host"),
+            loop,
+            (_, message) -> sent.add(message),
+            new SplittableRandom(1),
+            () -> layout,
+            new SimpleMeterRegistry());
+    var code = new WithoutRegistry(new CodeVersion(deployment, (_, _) -> Optional.empty()));
+    return new DeploymentFence(context, new GroupClient(context), code, _ -> null);
+  }
+
+  private static Layout layoutOf(int format) {
+    Group.Builder shard =
+        Group.newBuilder()
+            .setId(SHARD)
+            .setKind(Group.Kind.SHARD)
+            .setFounded(true)
+            .addMembers("store");
+    return new Layout(
+        ClusterMap.newBuilder().setVersion(1).setFormat(format).addGroups(shard).build());
+  }
+}
