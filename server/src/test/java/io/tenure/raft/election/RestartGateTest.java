@@ -424,7 +424,8 @@ class RestartGateTest {
 
     vouch();
 
-    assertThat(gate.waitingFor().orElseThrow()).contains("only c can", "vouch there", "upgrade");
+    assertThat(gate.waitingFor().orElseThrow())
+        .contains("only c can", "vouch there", "start every voter");
   }
 
   @Test
