@@ -7,6 +7,10 @@ Older journal entries use the old names. This table leads from those to the pres
 |---|---|
 | the package `store.kv` | `kv` |
 | the package `raft.api` | `group` |
+| `host.Request`, `host.HostContext`, `host.lease.Tenancy`, `host.code.DeploymentFence` | `host.object` |
+| `host.lease.ShardClient` and the classes that release objects | `host.shard` |
+| `host.object.Turn`, `host.TurnPlan`, `host.Messaging` | `host.turn` |
+| `host.object.Trials` | `host.trial` |
 | `edge.http.Yjs*` | `edge.yjs` |
 | `edge.http.Holding`, `ReadThrottle` and the other meters | `edge.metering` |
 | `app.Appetite` | `runtime.sandbox.AllocationMonitor` |

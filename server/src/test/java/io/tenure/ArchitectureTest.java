@@ -8,6 +8,8 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.tenure.host.idempotency.RecentKeys;
+import io.tenure.host.state.CachedRange;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -32,7 +34,8 @@ class ArchitectureTest {
           Map.entry("telemetry", "wire"),
           Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
-          Map.entry("runtime", "api api.spi loop flow payload runtime.sandbox"),
+          Map.entry("runtime", "api api.spi loop flow payload runtime.sandbox runtime.alarms"),
+          Map.entry("runtime.alarms", "runtime"),
           Map.entry("runtime.sandbox", "api runtime"),
           Map.entry("raft", "wire loop flow kv group"),
           Map.entry("store.export", "wire loop kv group"),
@@ -40,13 +43,15 @@ class ArchitectureTest {
           Map.entry("store.directory", "wire loop kv group store.export store.trial"),
           Map.entry("store.shard", "wire loop kv group store.export store.trial"),
           Map.entry("coordinator", "wire loop kv group cluster"),
-          Map.entry("host", "wire loop cluster flow payload runtime api api.spi telemetry"),
+          Map.entry(
+              "host",
+              "wire loop cluster flow payload runtime runtime.alarms api api.spi telemetry"),
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
           Map.entry("code", "wire loop cluster host runtime security"),
           Map.entry("code.local", "wire code host runtime"),
           Map.entry("code.command", "wire admin code code.local runtime security yjs"),
-          Map.entry("backup", "wire cluster admin security store.shard runtime"),
+          Map.entry("backup", "wire cluster admin security store.shard runtime.alarms"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
           Map.entry("edge.metering", "flow net loop"),
           Map.entry("edge.yjs", "yjs edge edge.http edge.metering wire"),
@@ -132,6 +137,20 @@ class ArchitectureTest {
                 access ->
                     access.getTargetOwner().isEquivalentTo(System.class)
                         && !access.getName().equals("arraycopy")))
+        .check(SERVER);
+  }
+
+  /** These two pack rows into arrays, and the rule above leaves them only arraycopy. */
+  @Test
+  void protocolLogic_doesNotUseSystemAtAll_butInTwoClasses() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL_LOGIC)
+        .and()
+        .doNotBelongToAnyOf(CachedRange.class, RecentKeys.class)
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(System.class)
         .check(SERVER);
   }
 
