@@ -28,6 +28,8 @@ public final class LogsCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TYPE/NAME", description = "The object.")
   String object;
 
+  // Shows each line soon after it is written. Off so that the command ends. Give it while you
+  // reproduce a fault. See journal/repairing-one-object.md.
   @Option(
       names = {"-f", "--follow"},
       description = "Goes on with new lines until it is stopped.")

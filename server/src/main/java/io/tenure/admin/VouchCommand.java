@@ -27,6 +27,8 @@ public final class VouchCommand implements Callable<Integer> {
       description = "The waiting store's HTTP address, like http://127.0.0.1:7401.")
   private URI node;
 
+  // Lets a group go on without a silent store. Off because writes that only that store has are then
+  // lost. Give it when its disk is gone for good. See journal/old-and-empty-disks.md.
   @Option(
       names = "--give-up",
       split = ",",

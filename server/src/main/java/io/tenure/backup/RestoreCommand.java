@@ -52,9 +52,14 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The new cluster rings no alarm, delivers no message and starts no effect.")
   private boolean holds;
 
+  // Lets the alarms, messages and effects of a held cluster run. Off because they may reach outside
+  // services. Give it when the copy is to replace the original. See
+  // journal/repairing-one-object.md.
   @Option(names = "--release", description = "Ends the hold of a cluster that has this backup.")
   private boolean releases;
 
+  // Repairs one object without a second cluster. Off because it discards that object's later
+  // writes. Give it after a bug has damaged the object. See journal/repairing-one-object.md.
   @Option(
       names = "--object",
       paramLabel = "TYPE/NAME",
@@ -62,6 +67,8 @@ public final class RestoreCommand implements Callable<Integer> {
           "Replaces only this object's state, in a live cluster. --url must be an edge's.")
   private String object;
 
+  // It has no default, because ringing an alarm again may charge twice, and dropping it may stop a
+  // tick for good. Give it when the command asks. See journal/repairing-one-object.md.
   @Option(
       names = "--due-alarms",
       paramLabel = "ring|drop",
@@ -70,7 +77,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command;
 
-  /** Sockets are told to reload for ever, which is as long as anybody can ask for. */
+  /**
+   * It has no effect, and is accepted because 0af4bc01 documents it. Sockets are told to reload for
+   * ever, which is as long as anybody can ask for.
+   */
   @Option(names = "--reload-sockets-for", hidden = true)
   Duration reloadSocketsFor;
 

@@ -65,7 +65,10 @@ record NodeCommands(
       long share = Math.ceilDiv(coresSeenBy(node), Layout.REGIONS.size());
       Collections.addAll(flags, "--cores", Long.toString(share));
     }
-    // A developer wants the cluster at once, and gives it little load. A later flag overrides this.
+    // TENURE_WARM_UP=true has edges and hosts rehearse, so that a first heavy load meets compiled
+    // code: a call takes 0.5 ms of CPU instead of 2.7. Off here because it costs each of them 10 to
+    // 25 s of CPU, and a developer wants the cluster at once. Set it before you measure a dev
+    // cluster. A later flag overrides this. See journal/warming-up.md.
     flags.add("--warm-up=" + System.getenv().getOrDefault("TENURE_WARM_UP", "false"));
     if (node.isSecure()) {
       flags.addAll(folder.credentials().flagsFor(node));

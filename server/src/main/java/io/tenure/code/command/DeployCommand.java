@@ -41,17 +41,24 @@ public final class DeployCommand implements Callable<Integer> {
       description = "The jar or the project's folder, and any further ones.")
   List<Path> jars = List.of();
 
+  // Limits the harm of a bad version to some objects. Off because two versions then run until a
+  // further deploy. Give it to try a risky change on live traffic. Not measured; journal/deploys.md
+  // treats deploys.
   @Option(
       names = "--percent",
       paramLabel = "N",
       description = "Give the code to only this share of the names (default: 100).")
   int percent = Deployments.ALL_NAMES;
 
+  // Returns to earlier code without its jars. Off because it replaces the deploy. Give it when a
+  // version misbehaves. See journal/deploys.md.
   @Option(
       names = "--rollback",
       description = "Instead, end a rollout, or return to the version before.")
   boolean rollsBack;
 
+  // Shows when the older code has stopped everywhere. Off because a deploy waits by itself. Give it
+  // after one that timed out or was interrupted. See journal/deploys.md.
   @Option(
       names = "--wait",
       description = "Instead, only wait until the present deployment is in force.")
@@ -64,6 +71,9 @@ public final class DeployCommand implements Callable<Integer> {
           "Instead, make a key to deploy with, and FILE.pub for the hosts' --accept-deploys.")
   Path newKeyFile;
 
+  // Lets a type be retired. Off because a missing type is usually a forgotten jar, and its objects
+  // would stop answering. Give it once nobody calls them. Not measured; journal/deploys.md treats
+  // deploys.
   @Option(
       names = "--without",
       paramLabel = "TYPE",
