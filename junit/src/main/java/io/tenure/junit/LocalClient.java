@@ -120,7 +120,7 @@ final class LocalClient {
       subscribe();
       long socket = SocketIds.create(LocalCluster.EDGE, ++socketCount << Short.SIZE);
       String id = SocketIds.format(socket);
-      if (type.hasConnectHook()) {
+      if (type.hasHook(ObjectType.CONNECT_HOOK)) {
         Reply reply =
             send(
                 Methods.CONNECT,

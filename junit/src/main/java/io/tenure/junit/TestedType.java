@@ -56,30 +56,10 @@ final class TestedType implements ObjectType {
     return type.exposure();
   }
 
-  @Override
-  public boolean hasPresenceHook() {
-    return type.hasPresenceHook();
-  }
-
-  @Override
-  public boolean hasConnectHook() {
-    return type.hasConnectHook();
-  }
-
-  @Override
-  public boolean hasAlarmHook() {
-    return type.hasAlarmHook();
-  }
-
   /** If the object has no hook for a failure, the test hears of it instead. */
   @Override
-  public boolean hasUndeliveredHook() {
-    return true;
-  }
-
-  @Override
-  public boolean hasEffectHook() {
-    return true;
+  public boolean hasHook(String hook) {
+    return hook.equals(UNDELIVERED_HOOK) || hook.equals(EFFECT_HOOK) || type.hasHook(hook);
   }
 
   @Override
@@ -145,7 +125,9 @@ final class TestedType implements ObjectType {
     @Override
     public Outcome run(String method, Arguments arguments, TurnState state) {
       if (arguments.report() != null
-          && !(method.equals(EFFECT_HOOK) ? type.hasEffectHook() : type.hasUndeliveredHook())) {
+          && !(method.equals(EFFECT_HOOK)
+              ? type.hasHook(EFFECT_HOOK)
+              : type.hasHook(UNDELIVERED_HOOK))) {
         return standInForHook(method, arguments.report().answer().failure());
       }
       var turn = (Turn) state;

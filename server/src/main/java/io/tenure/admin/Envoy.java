@@ -22,6 +22,7 @@ import io.tenure.wire.ReportWanted;
 import io.tenure.wire.Reports;
 import io.tenure.wire.Role;
 import io.tenure.wire.ShareTables;
+import io.tenure.wire.Sightings;
 import io.tenure.wire.TransferOrder;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
@@ -141,11 +142,7 @@ public final class Envoy implements ClusterControls, Receiver {
       if (report == null) {
         sighting.setSilentMillis(Problems.SILENT_MILLIS);
       } else {
-        sighting.setAlive(true).setVitals(report.getVitals());
-        report.getLedList().forEach(led -> sighting.addLeads(led.getGroup()));
-        report.getLedList().stream()
-            .filter(led -> led.getVotersCount() == 2)
-            .forEach(sighting::addShrunk);
+        Sightings.addReport(sighting, report);
       }
     }
     return overview.build();

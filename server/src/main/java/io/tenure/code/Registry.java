@@ -68,11 +68,6 @@ public final class Registry implements ObjectType {
   }
 
   @Override
-  public boolean hasPresenceHook() {
-    return false;
-  }
-
-  @Override
   public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
     return Optional.empty();
   }

@@ -48,10 +48,6 @@ public final class DelayWindow {
     return unansweredBytes < limitBytes;
   }
 
-  public boolean isAtItsLeast() {
-    return limitBytes == leastBytes;
-  }
-
   public long unansweredBytes() {
     return unansweredBytes;
   }

@@ -32,11 +32,6 @@ public final class ApplicationDescription implements ObjectType {
   }
 
   @Override
-  public boolean hasPresenceHook() {
-    return false;
-  }
-
-  @Override
   public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
     return Optional.empty();
   }

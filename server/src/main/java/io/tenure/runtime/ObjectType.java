@@ -36,21 +36,8 @@ public interface ObjectType {
     return true;
   }
 
-  boolean hasPresenceHook();
-
-  default boolean hasConnectHook() {
-    return false;
-  }
-
-  default boolean hasAlarmHook() {
-    return false;
-  }
-
-  default boolean hasUndeliveredHook() {
-    return false;
-  }
-
-  default boolean hasEffectHook() {
+  /** Takes one of the constants above, such as {@link #ALARM_HOOK}. */
+  default boolean hasHook(String hook) {
     return false;
   }
 

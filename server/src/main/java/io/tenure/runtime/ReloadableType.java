@@ -49,28 +49,8 @@ final class ReloadableType implements ObjectType {
   }
 
   @Override
-  public boolean hasPresenceHook() {
-    return present.hasPresenceHook();
-  }
-
-  @Override
-  public boolean hasConnectHook() {
-    return present.hasConnectHook();
-  }
-
-  @Override
-  public boolean hasAlarmHook() {
-    return present.hasAlarmHook();
-  }
-
-  @Override
-  public boolean hasUndeliveredHook() {
-    return present.hasUndeliveredHook();
-  }
-
-  @Override
-  public boolean hasEffectHook() {
-    return present.hasEffectHook();
+  public boolean hasHook(String hook) {
+    return present.hasHook(hook);
   }
 
   @Override

@@ -199,7 +199,10 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public void send(ObjectRef<?> receiver, Invocation message) {
-    state().post(type.invocations().message(receiver, message, type.hasUndeliveredHook()));
+    state()
+        .post(
+            type.invocations()
+                .message(receiver, message, type.hasHook(ObjectType.UNDELIVERED_HOOK)));
   }
 
   @Override
@@ -226,7 +229,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public void setAlarm(String name, Instant time) {
-    if (!type.hasAlarmHook()) {
+    if (!type.hasHook(ObjectType.ALARM_HOOK)) {
       throw new Violation("an object that sets an alarm must override onAlarm");
     }
     AlarmTable.readFrom(state()).with(name, time).writeTo(state());

@@ -40,11 +40,6 @@ public final class YjsType implements ObjectType {
   }
 
   @Override
-  public boolean hasPresenceHook() {
-    return document.hasPresenceHook();
-  }
-
-  @Override
   public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
     return document.check(method, arguments);
   }

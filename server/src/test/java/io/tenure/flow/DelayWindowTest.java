@@ -66,6 +66,7 @@ class DelayWindowTest {
       window.answered(100, 0);
     }
 
-    assertThat(window.isAtItsLeast()).isTrue();
+    window.sent(MESSAGE_BYTES);
+    assertThat(window.hasRoom()).isFalse();
   }
 }

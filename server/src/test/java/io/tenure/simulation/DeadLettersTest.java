@@ -223,11 +223,6 @@ class DeadLettersTest {
     }
 
     @Override
-    public boolean hasPresenceHook() {
-      return false;
-    }
-
-    @Override
     public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
       return Optional.empty();
     }

@@ -103,11 +103,6 @@ final class SimCodeLoader implements CodeLoader {
     }
 
     @Override
-    public boolean hasPresenceHook() {
-      return false;
-    }
-
-    @Override
     public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
       return Optional.empty();
     }

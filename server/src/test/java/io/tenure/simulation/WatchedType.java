@@ -33,28 +33,8 @@ record WatchedType(ObjectType type, Consumer<String> onTurn, Consumer<String> on
   }
 
   @Override
-  public boolean hasPresenceHook() {
-    return type.hasPresenceHook();
-  }
-
-  @Override
-  public boolean hasConnectHook() {
-    return type.hasConnectHook();
-  }
-
-  @Override
-  public boolean hasAlarmHook() {
-    return type.hasAlarmHook();
-  }
-
-  @Override
-  public boolean hasUndeliveredHook() {
-    return type.hasUndeliveredHook();
-  }
-
-  @Override
-  public boolean hasEffectHook() {
-    return type.hasEffectHook();
+  public boolean hasHook(String hook) {
+    return type.hasHook(hook);
   }
 
   @Override

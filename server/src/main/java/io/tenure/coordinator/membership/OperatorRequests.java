@@ -16,6 +16,7 @@ import io.tenure.wire.NodeInfo.State;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Question;
 import io.tenure.wire.Restore;
+import io.tenure.wire.Sightings;
 import io.tenure.wire.Wish;
 import io.tenure.wire.WishAnswer;
 import java.util.HashMap;
@@ -209,16 +210,7 @@ public final class OperatorRequests {
               .addSightingsBuilder()
               .setNode(node.getId())
               .setSilentMillis(NANOSECONDS.toMillis(silentNanos));
-      census
-          .freshReportOf(node.getId())
-          .ifPresent(
-              report -> {
-                sighting.setAlive(true).setVitals(report.getVitals());
-                report.getLedList().forEach(led -> sighting.addLeads(led.getGroup()));
-                report.getLedList().stream()
-                    .filter(led -> led.getVotersCount() == 2)
-                    .forEach(sighting::addShrunk);
-              });
+      census.freshReportOf(node.getId()).ifPresent(report -> Sightings.addReport(sighting, report));
     }
     return overview.build();
   }

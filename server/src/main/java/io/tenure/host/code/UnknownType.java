@@ -23,18 +23,8 @@ public record UnknownType() implements ObjectType {
   }
 
   @Override
-  public boolean hasPresenceHook() {
-    return false;
-  }
-
-  @Override
-  public boolean hasUndeliveredHook() {
-    return true;
-  }
-
-  @Override
-  public boolean hasEffectHook() {
-    return true;
+  public boolean hasHook(String hook) {
+    return hook.equals(UNDELIVERED_HOOK) || hook.equals(EFFECT_HOOK);
   }
 
   @Override

@@ -385,7 +385,7 @@ public final class Activation extends Resident
       attach().usedSinceCallNanos = 0;
     }
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
-    if (type().hasPresenceHook()) {
+    if (type().hasHook(ObjectType.PRESENCE_HOOK)) {
       attach().presence =
           attached.presence != null
               ? attached.presence

@@ -60,7 +60,8 @@ public final class CallCheck {
       return Replies.error(
           Status.FORBIDDEN, "this object holds the cluster's code, and only a deploy changes it");
     }
-    if (Methods.isOperators(method) || (method.equals(Methods.CONNECT) && type.hasConnectHook())) {
+    if (Methods.isOperators(method)
+        || (method.equals(Methods.CONNECT) && type.hasHook(ObjectType.CONNECT_HOOK))) {
       // The edge has decided who may do these. A token that only reads may still open a socket.
       return null;
     }

@@ -10,6 +10,7 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.sql.OperatorQuery;
@@ -173,7 +174,7 @@ public sealed interface Work {
       }
       Reply.Builder reply = Replies.ok().setLastEvent(turn.lastEvent());
       reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
-      reply.setAdmitsSockets(request.type().hasConnectHook());
+      reply.setAdmitsSockets(request.type().hasHook(ObjectType.CONNECT_HOOK));
       if (request.call.hasSubscribe()) {
         if (!activation
             .tenancy
@@ -183,7 +184,7 @@ public sealed interface Work {
           return Start.answer(Replies.NO_MEMORY.toBuilder());
         }
         reply.setSubscribed(true).addAllReadOnlyMethods(request.type().readOnlyMethods());
-        reply.setWantsIds(request.type().hasPresenceHook());
+        reply.setWantsIds(request.type().hasHook(ObjectType.PRESENCE_HOOK));
       }
       return Start.answer(reply);
     }
@@ -262,7 +263,7 @@ public sealed interface Work {
         request.beginAnotherTurn();
       }
       alarm.removeIn(turn);
-      return request.type().hasAlarmHook()
+      return request.type().hasHook(ObjectType.ALARM_HOOK)
           ? runUnlessQuarantined(activation)
           : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
     }

@@ -3,6 +3,7 @@ package io.tenure.host.outbox;
 import io.tenure.host.outbox.RoundSettlement.Answered;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.OutboxRows;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
@@ -126,7 +127,7 @@ final class Channel {
   /** Whether it does if it fails. No code need then run before the next message is applied. */
   private boolean becomesDeadLetter(OutboxItem message) {
     return !message.getExpectsHook()
-        && !outbox.type().hasUndeliveredHook()
+        && !outbox.type().hasHook(ObjectType.UNDELIVERED_HOOK)
         && outbox.deadLetters.mayWriteLetters();
   }
 

@@ -105,7 +105,9 @@ final class Completion implements TurnPlan {
     // This loads the head, which the removal will need.
     var _ = new OutboxRows(turn).head();
     ObjectType type = outbox.type();
-    if (isEffect() ? type.hasEffectHook() : type.hasUndeliveredHook()) {
+    if (isEffect()
+        ? type.hasHook(ObjectType.EFFECT_HOOK)
+        : type.hasHook(ObjectType.UNDELIVERED_HOOK)) {
       return null;
     }
     if (item.getExpectsHook()) {

@@ -38,10 +38,6 @@ public final class Memory {
     Gauge.builder("tenure.host.memory.budget.bytes", budget::bytes).register(context.meters());
   }
 
-  long budgetBytes() {
-    return budget.bytes();
-  }
-
   public boolean allowsTurns() {
     return !budget.turnsMustWait().getAsBoolean();
   }

@@ -70,7 +70,9 @@ public final class Trials {
   public void run(Request request) {
     String method = request.call.getMethod();
     if (method.isEmpty()) {
-      boolean hasHooks = request.type().hasConnectHook() || request.type().hasPresenceHook();
+      boolean hasHooks =
+          request.type().hasHook(ObjectType.CONNECT_HOOK)
+              || request.type().hasHook(ObjectType.PRESENCE_HOOK);
       request.reply(Reply.newBuilder().setStatus(Status.NEEDS_HOME).setHasNoSocketHooks(!hasHooks));
     } else if (!request.isForMethod()) {
       request.reply(Status.NEEDS_HOME);

@@ -56,7 +56,7 @@ public record OutboxRows(TurnState state) {
     switch (item) {
       case Outgoing.Message it -> {
         row.setReceiver(it.receiver()).setMethod(it.method()).setIsUnchecked(!it.fitsOwnJar());
-        if (it.fitsOwnJar() && !type.hasUndeliveredHook()) {
+        if (it.fitsOwnJar() && !type.hasHook(ObjectType.UNDELIVERED_HOOK)) {
           row.setWaitsForJarUntilMillis(nowMillis + WAIT_FOR_JAR.toMillis());
         }
       }
@@ -66,7 +66,9 @@ public record OutboxRows(TurnState state) {
               .setIsCancelled(it.isCancelled());
     }
     return row.setExpectsHook(
-        item instanceof Outgoing.Effect ? type.hasEffectHook() : type.hasUndeliveredHook());
+        item instanceof Outgoing.Effect
+            ? type.hasHook(ObjectType.EFFECT_HOOK)
+            : type.hasHook(ObjectType.UNDELIVERED_HOOK));
   }
 
   /**

@@ -140,28 +140,8 @@ final class ScriptType implements TypeServices {
   }
 
   @Override
-  public boolean hasPresenceHook() {
-    return methods.containsKey(PRESENCE_HOOK);
-  }
-
-  @Override
-  public boolean hasConnectHook() {
-    return methods.containsKey(CONNECT_HOOK);
-  }
-
-  @Override
-  public boolean hasAlarmHook() {
-    return methods.containsKey(ALARM_HOOK);
-  }
-
-  @Override
-  public boolean hasUndeliveredHook() {
-    return methods.containsKey(UNDELIVERED_HOOK);
-  }
-
-  @Override
-  public boolean hasEffectHook() {
-    return methods.containsKey(EFFECT_HOOK);
+  public boolean hasHook(String hook) {
+    return methods.containsKey(hook);
   }
 
   @Override
