@@ -7,6 +7,7 @@
 //
 // Some turns have paid on the old build, and finish only while builds are mixed, after the format is raised, or in a cluster that this build has restored.
 // From 0.2.0 on, a call is saved only together with its turn, so those releases leave no such turns.
+// d105f5d5 takes only `stop` and `restore`, since this build refuses its nodes.
 // 0476bc1 has no alarms, messages, calls or backups, so it takes only `stop`, which checks its state, events and keys.
 // With --tls after these, the nodes have certificates. OLD_TREE is a built checkout. The exit status is that of the checks in defects/.
 const assert = require('assert'), fs = require('fs'), path = require('path'), { isDeepStrictEqual } = require('util');
@@ -116,6 +117,7 @@ async function judge(cluster) {
 check(async () => {
   assert(Object.hasOwn(ways, way), 'usage: node checks/upgrade.js OLD_TREE rolling|refill|stop|restore [--tls]');
   assert(hasSavedWork || way === 'stop', 'that release can be upgraded only by `stop`');
+  assert(hasCallLogs || hasAtomicCalls || way === 'stop' || way === 'restore', 'this build shares no cluster with a release before 0af4bc01');
   const apps = hasSavedWork ? [await jar('Orders.java', oldTree), await jar('Debtor.java', oldTree)] : [];
   const cluster = await Cluster.start({}, { tree: oldTree, flags: flags('old'), heap: '512m', apps });
   for (const [id, roles] of Object.entries(THREE_NODES)) {
