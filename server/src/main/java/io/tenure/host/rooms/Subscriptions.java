@@ -127,7 +127,7 @@ public final class Subscriptions {
 
   public List<Address> edgesOf(TenancyView tenancy) {
     return all.entrySet().stream()
-        .filter(entry -> entry.getValue().activation.tenancy() == tenancy)
+        .filter(entry -> entry.getValue().activation.tenancy().equals(tenancy))
         .map(entry -> entry.getKey().edge())
         .distinct()
         .toList();
