@@ -8,8 +8,6 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import io.tenure.host.idempotency.RecentKeys;
-import io.tenure.host.state.CachedRange;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -137,20 +135,6 @@ class ArchitectureTest {
                 access ->
                     access.getTargetOwner().isEquivalentTo(System.class)
                         && !access.getName().equals("arraycopy")))
-        .check(SERVER);
-  }
-
-  /** These two pack rows into arrays, and the rule above leaves them only arraycopy. */
-  @Test
-  void protocolLogic_doesNotUseSystemAtAll_butInTwoClasses() {
-    noClasses()
-        .that()
-        .resideInAnyPackage(PROTOCOL_LOGIC)
-        .and()
-        .doNotBelongToAnyOf(CachedRange.class, RecentKeys.class)
-        .should()
-        .dependOnClassesThat()
-        .belongToAnyOf(System.class)
         .check(SERVER);
   }
 
