@@ -33,6 +33,7 @@ import tools.jackson.databind.JsonNode;
  * One story, with security on. Messages fail while their sender's owner dies. The sender is moved
  * and deleted, and the cluster is restored from a backup. An operator then has them delivered.
  */
+@Order(3)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DeadLettersTest {
   /** More than one request takes. */

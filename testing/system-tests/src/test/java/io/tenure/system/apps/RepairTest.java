@@ -33,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * One story, with security on: an operator finds a customer's trouble, and sets its object back.
  */
+@Order(3)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RepairTest {
   private static final String OBJECT = "customer/team/ann + 1";

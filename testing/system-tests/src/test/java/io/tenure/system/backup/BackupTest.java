@@ -51,6 +51,7 @@ import org.junit.jupiter.api.TestMethodOrder;
  * loses a node. It goes on for a while, and is then lost. A cluster of nine shards takes over its
  * addresses, its node ids and its certificate authority, and is restored from that backup.
  */
+@Order(3)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BackupTest {
   private static final String PLACE = S3Server.BUCKET + "/monday";

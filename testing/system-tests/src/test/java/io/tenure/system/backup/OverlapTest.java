@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
 /** Backups and restores that overlap with others, or come twice. */
+@Order(3)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OverlapTest {
   private static final String S3_PLACE = S3Server.BUCKET + "/tuesday";

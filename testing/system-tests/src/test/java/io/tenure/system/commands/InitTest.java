@@ -26,6 +26,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 
 /** One story, with TLS and tokens on. The nodes are restarted with the commands in cluster.json. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Order(3)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class InitTest {
   @AutoClose private final Cluster cluster = Clusters.start("init", "--secure");

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** An operator replaces two of a cluster's three machines while it serves: one alive, one dead. */
-@Order(1)
+@Order(0)
 class ShrinkingTest {
   private static final String REMOVED = " was removed from this cluster";
 

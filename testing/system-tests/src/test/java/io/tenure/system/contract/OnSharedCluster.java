@@ -3,13 +3,11 @@ package io.tenure.system.contract;
 import io.tenure.system.Clusters;
 import io.tenure.testkit.Client;
 import io.tenure.testkit.Cluster;
-import org.junit.jupiter.api.Order;
 
 /**
- * For tests that harm no process and use fresh names, and so can share the default cluster. They go
- * last, because that cluster runs until the JVM exits.
+ * For tests that harm no process and use fresh names, and so can share the default cluster. It runs
+ * until the JVM exits.
  */
-@Order(Integer.MAX_VALUE)
 abstract class OnSharedCluster {
   static final Cluster CLUSTER = start();
 

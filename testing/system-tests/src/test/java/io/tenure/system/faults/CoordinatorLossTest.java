@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** The coordinators are also the only seeds, so without them a node has only its saved map. */
-@Order(1)
+@Order(0)
 class CoordinatorLossTest extends FaultTest {
   CoordinatorLossTest() {
     super(Clusters.start("coordinator-loss", "--coordinators-apart"));

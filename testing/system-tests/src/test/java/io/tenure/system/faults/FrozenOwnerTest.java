@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
-@Order(1)
+@Order(0)
 class FrozenOwnerTest extends FaultTest {
   private static final Duration FREEZE = Duration.ofSeconds(20);
   private static final Duration ALONE = Duration.ofSeconds(1);

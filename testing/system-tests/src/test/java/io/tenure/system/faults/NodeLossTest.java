@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** One process dies, in a cluster where each role has processes of its own. */
-@Order(1)
+@Order(0)
 class NodeLossTest extends FaultTest {
   NodeLossTest() {
     super(Clusters.start("node-loss", Clusters.FAR_APART, Clusters.SEPARATE_ROLES));

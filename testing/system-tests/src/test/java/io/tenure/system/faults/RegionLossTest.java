@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Whole regions die: owner, shard leader, directory partition and coordinator in one instant. */
-@Order(1)
+@Order(0)
 class RegionLossTest extends FaultTest {
   RegionLossTest() {
     super(Clusters.start("region-loss", Clusters.FAR_APART));

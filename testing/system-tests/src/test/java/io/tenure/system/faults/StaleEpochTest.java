@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** P3: storage is the last line of defence, so this takes the first one away. */
-@Order(1)
+@Order(0)
 class StaleEpochTest {
   @Test
   void hostWithNoLeaseCheckWakesAndRunsATurn_storageRejectsItsCommit() throws IOException {

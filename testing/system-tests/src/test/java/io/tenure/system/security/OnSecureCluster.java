@@ -12,6 +12,9 @@ import io.tenure.testkit.Patience;
 import io.tenure.testkit.Program;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.annotation.Inherited;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +23,18 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Tests that take turns on one cluster with security on, which lasts until the JVM exits. */
-@Order(Integer.MAX_VALUE - 1)
+@OnSecureCluster.StartsEarly
 @ResourceLock("the secure cluster")
 abstract class OnSecureCluster {
+  /**
+   * Their turns add up to minutes, so they begin right after the tests of failovers. Subclasses do
+   * not inherit a plain {@link Order}.
+   */
+  @Inherited
+  @Retention(RetentionPolicy.RUNTIME)
+  @Order(1)
+  @interface StartsEarly {}
+
   static final TraceCollector COLLECTOR = new TraceCollector();
   static final Cluster CLUSTER = start();
   static final Path CREDENTIALS = CLUSTER.folder().resolve("security");
