@@ -9,7 +9,7 @@ So `./tenure test` ran only the eight that were expected to fail, which took two
 |---|---|
 | Run them all in `./tenure test` | At a minute or two each and eight at a time, they would take about as long again as all other tests. Those that make cores scarce fail by chance |
 | Keep them, to be run by hand | Nobody notices when such a script stops working, and it passes for cover |
-| **Name the test that guards each defect, write one where there is none, and delete the script** | Chosen. Only the scripts of open issues stay |
+| **Name the test that guards each defect, write one where there is none, and delete the script** | Chosen. The scripts of open issues stay |
 
 The cost is that most of these tests hold one rule, where the script held the whole outcome. For example, `SocketMemoryTest` demands that bytes are counted, and its script demanded that a real edge survived a flood.
 Torture, `SmallHeapTest` and the [check from outside](../checks/outside/README.md) still try such outcomes, but not every one. No passing check now puts real nodes behind a real packet filter, or suspends a real node's clock.
@@ -19,6 +19,7 @@ Other journal files still name the deleted scripts. To get one back, with its li
 ## Method
 
 For each script we read its opening lines, which say what happens and what should, and then the body of each test below. Apart from `SlowCheckTest`, we did not take the fixes out again to see the tests fail. Most files in [bugs](bugs) record that this was done at the time.
+A second reader compared each script's description with the names of its tests, and checked that every method exists.
 
 The names in those files were not enough. Several name tests that have since been renamed or replaced, such as `WriteBarrierTest` and `EarlyAnswerTest`. The reading also found these:
 
@@ -30,11 +31,12 @@ The names in those files were not enough. Several name tests that have since bee
 
 | Verdict | Scripts | Means |
 |---|--:|---|
-| open | 9 | It shows a [known issue](../docs/known-issues.md), and stays |
+| open | 8 | It shows a [known issue](../docs/known-issues.md), and stays |
+| kept | 1 | Tests hold its rules, but not its limit of 10 s on a starved host. It stays, to be run by hand, since it would fail by chance on a busy machine |
 | ported | 6 | It guarded something that no test did. The first test in its row is new |
-| gone | 2 | The mechanism that had the defect was removed: a stopping voter's farewell, and the writing of call logs. The test holds what is done instead |
+| gone | 7 | The mechanism that had the defect was removed: a stopping voter's farewell, the writing of call logs, and running beside nodes of d105f5d5. A test in its row holds what is done instead |
 | probe | 14 | It searched a mix of features and faults, and has no defect of its own on record. The tests try its parts, but not that very mix |
-| covered | 193 | The test asserts what the script's fix brought about |
+| covered | 188 | The test asserts what the script's fix brought about |
 
 | Script | Verdict | Tests |
 |---|---|---|
@@ -42,11 +44,11 @@ The names in those files were not enough. Several name tests that have since bee
 | `every-route-loses-packets` | open |  |
 | `full-heir-takes-every-object` | open |  |
 | `moving-partition-stops-a-shard` | open |  |
-| `old-newcomer-with-a-tail-stops-a-partition` | open |  |
 | `turn-with-many-small-writes-ends-a-tenancy` | open |  |
 | `unread-http2-costs-a-node-its-leases` | open |  |
 | `writer-fills-a-host-round-the-limit-on-yjs-structs` | open |  |
 | `writer-slows-a-host-with-dense-yjs-edits` | open |  |
+| `busy-object-goes-to-a-cold-host` | kept | `RebalancerTest.whileItsNodeIsCold_aHostAsksToBeHandedNothing_butDeclinesNoCall`<br>`StarvationTest.onlyAHostThatOthersKeepFromItsWork_isStarved` |
 | `draining-third-votes-again-after-other-faults` | ported | `TwoVotersTest.theThirdReturnsWithAnEmptyDisk_itVotesAgain_andTheGroupCanLoseASurvivor`<br>`ShrunkGroupsTest.theThirdDrains_andItsOnlySuccessorIsGone_itGetsItsSeatBack` |
 | `ports-pages-callers-and-secrets` | ported | `ConfiguredSecretTest.anObjectUsesTheSecret_itIsInNoAnswerLogOrStoredFile`<br>`ConfiguredSecretTest.aClientNamesAnObjectInItsHeaders_itIsStillAClient`<br>`SecureLinksTest.aNodeWouldListenBeyondLoopbackUnprotected_refusesToStart`<br>`ForeignPageTest.aForeignNameIsReboundToLoopback_itsPagesCanNeitherWriteNorRead` |
 | `random-steps-with-map-sizes` | ported | `StateTest.underRandomStepsAndDeletions_everySizeMatchesAModel_andCountingCreatesNoObject` |
@@ -55,6 +57,11 @@ The names in those files were not enough. Several name tests that have since bee
 | `two-empty-disks-after-a-farewell-lose-writes` | ported | `OrderlyStopTest.theOtherTwoGoOnAndThenStartEmpty_theGroupWaitsForOneOfTheirDisks` |
 | `call-log-outlives-a-deletion` | gone | `RepeatedInputsTest.objectIsDeletedWhileItsAlarmKeepsThrowing_nothingOfTheAlarmIsLeft` |
 | `last-vote-of-a-stopping-voter-strands-its-restart` | gone | `OrderlyStopTest.theThirdIsSilent_theGroupShrinksFirst_andTheReplicaComesBackAlone` |
+| `old-newcomer-with-a-tail-stops-a-partition` | gone |  |
+| `upgrade-doubles-an-operators-delete` | gone |  |
+| `upgrade-loses-a-yjs-edit-from-the-handshake` | gone |  |
+| `upgraded-store-creates-no-names` | gone |  |
+| `yjs-upgrade-reports-an-old-deletion` | gone |  |
 | `calls-under-erratic-wall-clocks` | probe | `SimulationTest.underAnyFaults_everyPromiseHolds`<br>`LateCallTest.theHostsClocksAreAlmostTenSecondsAhead_waitingCallsRunOnceAndInOrder` |
 | `chores-take-effect-once` | probe | `TallyStormTest.everyTurnTakesEffectOnce_andNoAmountIsLostOrDoubled`<br>`BankStormTest.underAnyFaults_transfersAreAtomicAndStrictlySerializable` |
 | `dead-letters-through-an-upgrade` | probe | `DeadLettersTest.messageFailsDuringAnUpgrade_itHoldsNothingUp_andIsADeadLetterAfterwards` |
@@ -68,7 +75,7 @@ The names in those files were not enough. Several name tests that have since bee
 | `upgrade-keeps-keys-through-chained-restores` | probe | `HashedKeysTest.theObjectMovesThereAndBackAndIsRestored_keysOfBothFormatsKeepTheirOutcomes`<br>`KeyClockLagTest.keysOfEveryKind_keepTheirResultsForTheRestOfTheirWindow`<br>`ArrivalTest.sourceHasForgottenAKey_itIsRefusedAfterARestoreToo` |
 | `upgrade-with-a-caught-rejection` | probe | `HalfDoneWorkTest.fallbackWasPaidAndTheFirstChoiceRecovers_thatIsNotPaidToo`<br>`SavedWorkTest.turnCaughtARejectionAndChargedAnotherInstead_aFurtherAttemptDoesNotChargeBoth`<br>`KeyClockLagTest.backupHasLainForAWeek_onlyTheCallsOfSavedWorkKeepTheirResults` |
 | `writers-and-tokens-in-vacant-rooms` | probe | `ReadersSocketTest.aWriterJoinsAtTheSameMoment_theWriterChoosesTheRegion`<br>`WaitingCallsTokenTest.eachCallIsJudgedByTheTokenThatItWasSentUnder` |
-| `yjs-rooms-through-an-upgrade-and-failovers` | probe | `YjsTest.ownerDiesAndLaterEveryNode_noEditIsLostAndANewClientGetsAllFromStorage`<br>`YjsSocketTest.newerHostNamesADeletionThatMayBeFromBeforeTheSocketJoined_itMayConnectAgain` |
+| `yjs-rooms-through-an-upgrade-and-failovers` | probe | `YjsTest.ownerDiesAndLaterEveryNode_noEditIsLostAndANewClientGetsAllFromStorage`<br>`YjsTest.roomsAreDeletedAndANodeDies_noVersionOfTheClientBringsTheirContentBack` |
 | `added-member-drops-messages` | covered | `ChangedJarMessagesTest.sendersJarLacksMembers_theyAreReadAsInAStoredValue`<br>`ChangedJarMessagesTest.receiversJarIsTooOld_theMessageWaitsAndIsThenAppliedOnceAndInOrder` |
 | `alarm-counts-attempts-that-never-ran` | covered | `StuckAlarmTest.otherAlarmsAreDue_theyRingInOrderAsFirstAttempts` |
 | `annotated-variant-arrives-as-another` | covered | `SentVariantsTest.message_isAppliedAsTheVariantThatWasSent`<br>`CallsTest.argumentHasJsonTypeInfo_itIsSentWithItsName` |
@@ -80,7 +87,6 @@ The names in those files were not enough. Several name tests that have since bee
 | `backup-keeps-asking-one-replica` | covered | `StartingClusterTest.aReplicaDeclinesAndTheMapCannotBeFetched_theNextReplicaIsAsked` |
 | `big-room-starves-its-edge` | covered | `BigRoomTest.aBurstTakesSecondsToHandOut_anotherObjectIsServedMeanwhile` |
 | `busy-effects-stop-all-others` | covered | `EffectCarriersTest.moreEffectsComputeThanThereAreCarriers_allOfThemStart` |
-| `busy-object-goes-to-a-cold-host` | covered | `RebalancerTest.whileItsNodeIsCold_aHostAsksToBeHandedNothing_butDeclinesNoCall`<br>`StarvationTest.onlyAHostThatOthersKeepFromItsWork_isStarved` |
 | `busy-object-that-loads-ignores-a-cut-edge` | covered | `LaterLoadsTest.theLoadIsBrief_theObjectGoes` |
 | `cancelled-drain-starts-again` | covered | `CoordinatorTest.leaderIsDeposedWithAWishInHand_itDoesNotCarryItOutWhenItNextLeads` |
 | `checkpoint-misses-new-key-records` | covered | `StalledFlushTest.firstExpiringRowComesWhileTheFlushWaits_theCheckpointHasAllOfItsWriteOrNone` |
@@ -229,9 +235,6 @@ The names in those files were not enough. Several name tests that have since bee
 | `typescript-subscriber-never-gets-past-a-large-event` | covered | `subscriptions.test.js`: "an event that takes longer than a socket may be silent arrives in the end" |
 | `typescript-subscription-hides-a-lasting-refusal` | covered | `FailedAdmissionTest.onConnectFails_theSocketIsToldInAFrame`<br>`subscriptions.test.js`: "a URL that is too long for an edge ends the subscription" |
 | `upgrade-by-restore-strands-an-alarm` | covered | `KeyClockLagTest.backupHasLainForAWeek_onlyTheCallsOfSavedWorkKeepTheirResults` |
-| `upgrade-doubles-an-operators-delete` | covered | `RetriedKeysTest.operatorRetriesWhileBothVersionsRun_itGetsTheFirstResult` |
-| `upgrade-loses-a-yjs-edit-from-the-handshake` | covered | `YjsSocketTest.newAuthorEditsDuringTheHandshakeAndTheHostIsOlder_itsEditIsSaved` |
-| `upgraded-store-creates-no-names` | covered | `WrongShardTest.theDirectoryHasTheRulesOfTheOlderVersion_newNamesAreMovedAndWritten` |
 | `value-cannot-be-read-back` | covered | `ValueCodecTest.storableValue_comesBackAsWritten` |
 | `value-changes-its-meaning` | covered | `WrappedValuesTest.pattern_hasTheFlagsThatItWasGiven`<br>`WrappedValuesTest.membersThatShareACollection_stillDo`<br>`WrappedValuesTest.jsonTree_keepsTheKindOfEachNumber` |
 | `value-is-changed-by-its-own-put` | covered | `ValuesWithCodeTest.subclassChangesWhatItIsGiven_itComesBackAsItWasStored` |
@@ -261,4 +264,3 @@ The names in those files were not enough. Several name tests that have since bee
 | `yjs-large-edit-loses-its-formatting` | covered | `YjsSocketTest.updateIsLarge_aWatcherGetsItWholeAndBeforeTheNext` |
 | `yjs-opening-a-large-document-erases-formatting` | covered | `YjsSocketTest.documentHasSeveralPages_itComesAsOneUpdateInTheOrderOfItsClocks`<br>`YjsTest.authorsWriteALargeDocumentAndItsOwnerDies_everyClientHasWhatTheyMeant` |
 | `yjs-socket-that-is-reset-stays-in-its-room` | covered | `YjsSocketTest.connectionIsResetBeforeItsCloseIsDecoded_theSocketStillLeavesItsRoom` |
-| `yjs-upgrade-reports-an-old-deletion` | covered | `YjsSocketTest.newerHostNamesADeletionFromBeforeTheSocketJoined_itStaysOpen` |
