@@ -33,13 +33,14 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Dead letters](dead-letters.md)
 - [Declining later, and the seconds of a region's loss](declining-later.md)
 - [Decoding commits](decoding-commits.md)
+- [What became of the defect scripts](defect-scripts.md)
 - [Deleting and listing objects, and counting a map](deleting-and-listing.md)
 - [Rehearsing the runbook](deployment.md)
 - [Deploys](deploys.md)
 - [Routing round partial partitions](detours.md)
 - [The directory](directory.md)
 - [Finding where a follower's log diverges](divergent-logs.md)
-- [Earlier runs of the checks](earlier-runs.md)
+- [Earlier runs](earlier-runs.md)
 - [The edge's speed](edge-speed.md)
 - [Effects on the outside world](effects.md)
 - [The engine: JRaft on our transport](engine.md)
@@ -67,6 +68,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The smallest mark for an opaque key](key-marks.md)
 - [Readiness and rollouts on Kubernetes](kubernetes.md)
 - [More state than memory](large-state.md)
+- [The host's packages are layers](layers-of-the-host.md)
 - [Leases by share](leases-by-share.md)
 - [Leases](leases.md)
 - [Nodes that leave](leaving.md)
@@ -122,6 +124,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Standing heirs](standing-heirs.md)
 - [Values that come back as they were written](stored-values.md)
 - [Metrics by method, traces and logs](telemetry.md)
+- [The time that the tests take, and the quick tier](test-suite.md)
 - [The path from a socket to its turn](the-edges-path.md)
 - [The map, and whatever else grew with the square of the cluster](the-map.md)
 - [The seconds after a loss](the-seconds-after-a-loss.md)
