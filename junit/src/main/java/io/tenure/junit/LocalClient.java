@@ -3,8 +3,8 @@ package io.tenure.junit;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Connection;
 import io.tenure.api.spi.JsonMapping;
-import io.tenure.host.Replies;
-import io.tenure.host.object.Turn;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.Turn;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
@@ -120,7 +120,7 @@ final class LocalClient {
       subscribe();
       long socket = SocketIds.create(LocalCluster.EDGE, ++socketCount << Short.SIZE);
       String id = SocketIds.format(socket);
-      if (type.hasConnectHook()) {
+      if (type.hasHook(ObjectType.CONNECT_HOOK)) {
         Reply reply =
             send(
                 Methods.CONNECT,
