@@ -53,6 +53,33 @@ Those runs wrote under 32 MiB each, so only `HardMovesTest` shows the limit gone
 A backup now leaves out gzip's search for repeats in a file whose samples gain under a tenth by it. The files are still gzip. The smaller object above was backed up in 11.9 and 11.8 s instead of 16.1 s, the command's start included.
 That is 48 MiB/s of its values instead of 36. The command used 24 s of CPU instead of 38, and the files were 2.7% larger. Restores were not measured again.
 
+## What limits the rate
+
+We measured again at 0.3.0, with no change to the transfer. Three nodes, the client and the command shared five cores of a busy machine, with 80 ms between all regions. Each row is one run of `bench large-move`, there and back.
+None had an election or a wrong answer.
+
+| The object | MiB/s | Longest wait of a write | Most disk, on three nodes together |
+|---|--:|--:|--:|
+| 1 GB of random bytes | 52 and 69 | 0.7 s | 8.7 GiB |
+| 4 GB of random bytes | 65 and 61 | 0.9 s | 31.6 GiB |
+| 10 GB, with three quarters of each row set to zero | 71 and 69 | 0.7 s | 21.5 GiB |
+
+Ten GB of random bytes would take about 80 GiB, which we did not have. For the last row we changed `Archive.rowOf`, so that the tables could compress the rows. The object took 134 MB of writes during the first of those moves, four times the former limit.
+
+**The cores were the limit, and the window is the next.** During the first move of 1 GB the five cores were over 95% busy. A fifth of the two leaders' samples were the kernel clearing new pages for table files, an eighth the compiler, and under 2% syncs.
+When the same object moved again with no writes and on compiled code, one or two cores stayed idle, and the source sent 70 to 98 MiB in each second. The window allows 100. We left it as it is, since the other half of what the target's log takes is kept for calls.
+So a move meets the target of 50 MiB/s, and cannot reach the aim of 200 over this distance.
+
+| With `--rate 1000`, the command's start included | Time, s | MiB/s |
+|---|--:|--:|
+| A backup of the 1 GB, three runs | 12.1, 12.1, 13.2 | 79, 79, 72 |
+| A backup of the 4 GB, through a proxy that adds 80 ms | 43.0 | 89 |
+| A restore of the 1 GB, through a node 80 ms from the shard's leader | 30.7 | **31** |
+
+A backup reads the replica nearest to the node that it asks, so the first row crosses no distance, and neither did our earlier backups. Only the proxy shows that the window works. The command used over two cores.
+
+**The restore misses the target.** Checking the backup took 5 s, and sending it 23.5 s, which is 41 MiB/s. Its nodes had only just started. We did not profile it.
+
 ## Wrong guesses
 
 - We took the backup to be limited by round trips. With the window it ran at only 13 MiB/s, and over half of its samples in Java were in SHA-256: the script ran every command but `node` without the optimizing compiler.
