@@ -65,7 +65,12 @@ final class TurnBudget {
     this(turn, limit, watched, Runtime.getRuntime().maxMemory(), HeapMonitor::usedBytes);
   }
 
-  TurnBudget(TurnExecution turn, Duration limit, Watchdog.Watched watched, long heapBytes, LongSupplier usedHeapBytes) {
+  TurnBudget(
+      TurnExecution turn,
+      Duration limit,
+      Watchdog.Watched watched,
+      long heapBytes,
+      LongSupplier usedHeapBytes) {
     this.usedHeapBytes = usedHeapBytes;
     this.appetite = new AllocationMonitor(heapBytes, usedHeapBytes.getAsLong());
     this.turn = turn;

@@ -12,8 +12,9 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 /**
- * A turn writes 13 MB with SQL while a heap of 128 MiB fills up. The heap is only a number here, and
- * the turn's own thread looks at the budget in the watchdog's place, so nothing depends on timing.
+ * A turn writes 13 MB with SQL while a heap of 128 MiB fills up. The heap is only a number here,
+ * and the turn's own thread looks at the budget in the watchdog's place, so nothing depends on
+ * timing.
  */
 class LargeSqlTurnTest {
   private static final long HEAP_BYTES = 128 << 20;
@@ -24,25 +25,31 @@ class LargeSqlTurnTest {
 
     public void load(int rows, int hoardedBytes) {
       sql().execute("CREATE TABLE IF NOT EXISTS t (v)");
-      sql().execute("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?)"
-         + " INSERT INTO t SELECT randomblob(9000) FROM n", rows);
+      sql()
+          .execute(
+              "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?)"
+                  + " INSERT INTO t SELECT randomblob(9000) FROM n",
+              rows);
       hoard = new byte[hoardedBytes];
       AFTER_WRITING.orElse(() -> {}).run();
     }
   }
 
-  private final TestObject importer = new TestObject(Application.of(Importer.class).type("importer").orElseThrow());
+  private final TestObject importer =
+      new TestObject(Application.of(Importer.class).type("importer").orElseThrow());
   private long usedBytes;
   private Outcome ownOutcome;
 
   /** A first call loads the classes, which takes memory too. */
   LargeSqlTurnTest() {
-    assertThat(importer.run("load", "{'rows':300,'hoardedBytes':0}")).isEqualTo(TestObject.returned("null"));
+    assertThat(importer.run("load", "{'rows':300,'hoardedBytes':0}"))
+        .isEqualTo(TestObject.returned("null"));
   }
 
   @Test
   void onlyItsPagesTakeMemory_itIsStoppedWithoutAStrike() throws Exception {
-    assertThat(runInFullHeap(0)).isEqualTo(new Outcome.Failed("importer.load was stopped: its host is short of memory"));
+    assertThat(runInFullHeap(0))
+        .isEqualTo(new Outcome.Failed("importer.load was stopped: its host is short of memory"));
   }
 
   @Test
@@ -60,17 +67,32 @@ class LargeSqlTurnTest {
 
   private Outcome runInFullHeap(int hoardedBytes) throws Exception {
     String arguments = "{'rows':1500,'hoardedBytes':" + hoardedBytes + "}";
-    var turn = new TurnExecution("importer.load", Ticket.PLAIN, () -> importer.run("load", arguments), _ -> {}, () -> {});
-    var task = new FutureTask<Outcome>(() -> {
-      turn.assignToThisThread();
-      var budget = new TurnBudget(turn, Duration.ofSeconds(5), /* watched= */ null, HEAP_BYTES, () -> usedBytes);
-      Runnable look = () -> {
-        usedBytes = HEAP_BYTES;
-        var _ = budget.charge(0, 0, /* closing= */ false);
-      };
-      ownOutcome = ScopedValue.where(AFTER_WRITING, look).call(turn::runCode);
-      return turn.end(ownOutcome);
-    });
+    var turn =
+        new TurnExecution(
+            "importer.load",
+            Ticket.PLAIN,
+            () -> importer.run("load", arguments),
+            _ -> {},
+            () -> {});
+    var task =
+        new FutureTask<Outcome>(
+            () -> {
+              turn.assignToThisThread();
+              var budget =
+                  new TurnBudget(
+                      turn,
+                      Duration.ofSeconds(5),
+                      /* watched= */ null,
+                      HEAP_BYTES,
+                      () -> usedBytes);
+              Runnable look =
+                  () -> {
+                    usedBytes = HEAP_BYTES;
+                    var _ = budget.charge(0, 0, /* closing= */ false);
+                  };
+              ownOutcome = ScopedValue.where(AFTER_WRITING, look).call(turn::runCode);
+              return turn.end(ownOutcome);
+            });
     new TurnThread("turn", task).start();
     return task.get();
   }
