@@ -55,14 +55,7 @@ final class BatchCheck {
   /** As in a UUIDv7. */
   private static final long LATEST_MILLIS = 1L << 48;
 
-  /** Only a batch with a large commit has so many, since a host seals the others sooner. */
-  private static final int SLOW_BYTES = 1 << 20;
-
   private BatchCheck() {}
-
-  static boolean isSlowToCheck(Batch batch) {
-    return batch.getSerializedSize() > SLOW_BYTES;
-  }
 
   /** The strict check. */
   static boolean mayBeLogged(Batch batch) {

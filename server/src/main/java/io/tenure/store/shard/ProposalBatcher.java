@@ -81,17 +81,6 @@ final class ProposalBatcher {
     return batch.getNumber() < expected ? Offer.LOGGED_BEFORE : Offer.FOLLOWS_GAP;
   }
 
-  /** Whether a batch with this number, or a later one of its tenancy, is on its way through the log. */
-  boolean isLogging(Batch batch) {
-    Logged latest = latestByTenancy.get(batch.getTenancy());
-    return latest != null && batch.getNumber() <= latest.batch();
-  }
-
-  /** For a copy that is not offered. A further entry shows whether the first copy was dropped. */
-  void noteResend() {
-    pacer.request();
-  }
-
   void add(Command.Builder builder) {
     Command command = builder.build();
     next.addCommands(command);

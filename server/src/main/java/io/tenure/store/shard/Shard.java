@@ -181,10 +181,7 @@ public final class Shard implements Machine {
       expiry.unsettle(batch.getTenancy(), loop.nanoTime());
     }
     Optional<Verdict> verdict = ledger.settled(batch);
-    if (BatchCheck.isSlowToCheck(batch) && (verdict.isPresent() || batcher.isLogging(batch))) {
-      // A host resends each second, and checking every copy would hold up the first one further.
-      verdict.ifPresentOrElse(it -> report(host.node(), batch, it), batcher::noteResend);
-    } else if (!BatchCheck.mayBeLogged(batch)) {
+    if (!BatchCheck.mayBeLogged(batch)) {
       // The host gives up its tenancy, and tells its callers that their outcomes are unknown.
       report(host.node(), batch, Verdict.FENCED);
     } else if (verdict.isPresent()) {

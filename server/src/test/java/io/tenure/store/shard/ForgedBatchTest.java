@@ -39,7 +39,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ForgedBatchTest {
   private static final String OBJECT = "counter/x";
   private static final ByteString GARBAGE = ByteString.copyFrom(new byte[] {-1});
-  private static final ByteString LARGE_VALUE = ByteString.copyFrom(new byte[1_500_000]);
   private static final Operation CLAIM =
       Operation.newBuilder().setObject(OBJECT).setClaim(Claim.getDefaultInstance()).build();
   private static final Operation OF_A_LATER_VERSION =
@@ -133,38 +132,6 @@ class ForgedBatchTest {
 
     assertThat(send(batch(1, 2, commits))).isEqualTo(Verdict.FENCED);
     assertThat(send(batch(1, 2, commits[0]))).isEqualTo(Verdict.APPLIED);
-  }
-
-  /** The copies are malformed, which shows whether they are checked. */
-  @Test
-  void aLargeBatchIsResent_itsCopiesAreNeitherCheckedNorLogged() {
-    Batch copy = batch(1, 2, write(StateKeys.END, LARGE_VALUE));
-    sent.clear();
-
-    shard.receive(Address.host("host"), batch(1, 2, write(ByteString.EMPTY, LARGE_VALUE)));
-    shard.receive(Address.host("host"), copy);
-    loop.runFor(5);
-
-    assertThat(sent).noneMatch(BatchResult.class::isInstance);
-    assertThat(proposed).filteredOn(entry -> entry.size() > LARGE_VALUE.size()).hasSize(1);
-    applyProposed();
-    sent.clear();
-    assertThat(send(copy)).isEqualTo(Verdict.APPLIED);
-    assertThat(send(copy.toBuilder().setNumber(3).build())).isEqualTo(Verdict.FENCED);
-  }
-
-  @Test
-  void theLogDropsALargeBatch_aLaterCopyIsCheckedAndLogged() {
-    Batch large = batch(1, 2, write(ByteString.EMPTY, LARGE_VALUE));
-    shard.receive(Address.host("host"), large);
-    loop.runFor(5);
-    proposed.clear();
-
-    shard.receive(Address.host("host"), large);
-    applyProposed();
-
-    assertThat(send(batch(1, 2, write(StateKeys.END, LARGE_VALUE)))).isEqualTo(Verdict.FENCED);
-    assertThat(send(large)).isEqualTo(Verdict.APPLIED);
   }
 
   @Test
