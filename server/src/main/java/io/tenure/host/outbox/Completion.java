@@ -1,9 +1,12 @@
 package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.TurnPlan;
 import io.tenure.host.calls.EarlierAttempts;
-import io.tenure.host.object.Turn;
+import io.tenure.host.turn.Cancellations;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
@@ -102,7 +105,9 @@ final class Completion implements TurnPlan {
     // This loads the head, which the removal will need.
     var _ = new OutboxRows(turn).head();
     ObjectType type = outbox.type();
-    if (isEffect() ? type.hasEffectHook() : type.hasUndeliveredHook()) {
+    if (isEffect()
+        ? type.hasHook(ObjectType.EFFECT_HOOK)
+        : type.hasHook(ObjectType.UNDELIVERED_HOOK)) {
       return null;
     }
     if (item.getExpectsHook()) {
