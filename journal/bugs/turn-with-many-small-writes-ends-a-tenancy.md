@@ -19,10 +19,28 @@ With four such turns on one loop and a stub of a shard, a task waited for the lo
 Three real nodes on those three cores then lost no tenancy in two runs. In one, four turns put 200,000 entries each. In the other, two put 370,000, and two more passed their time limit.
 In four earlier runs the nodes were still warming up, and every turn passed its limit. We made no such run of the old code.
 
+## The check at its full size
+
+We ran it three times, on three and on seven cores of a machine whose load average was 60 to 80. One run had no warm-up. Each time all four turns passed their 5 s, so nothing was committed, and the case was not tried.
+In a profile, about two thirds of the samples were in the insertion into the turn's sorted map of writes, probably from cache misses. Every write takes that path, so it was left.
+
+To reach the commits, we then built nodes with a time limit of 30 s, and ran them without warm-up on four cores. The first run's `stalls.log` showed where the others wait.
+The shard's leader stood still for 5.0 s, of which it had a core for 1.3 s, and its stack was in `BatchCheck`. The host's loop stood still for at most 0.4 s.
+A host resends all of its unanswered batches each second, and the leader parses and checks each copy before it sees that it has that batch.
+
+So we let the leader skip the check for copies of a batch of over 1 MiB (`f3b4ff04`). The machine's load average was 75 to 150 in these runs, and other work used the same cores at times.
+
+| | Longest write to another object, in three runs | Tenancies that ended |
+|---|---|---|
+| Every copy is checked | 12.3, 7.8 and 3.6 s | none, but in the first run the host gave one up |
+| Copies are not checked | 11.0, 5.6 and 5.6 s | two, in the first run |
+
+That shows no gain, so it was taken out again. Resending large batches less often would also spare the encoding and the parsing. It was not tried, since it changes how soon a host recovers from a lost batch.
+
 ## What is open
 
-- The check has not been run at its full size on free cores since.
-- Other objects' writes waited for up to 4.2 and 7.7 s in those two runs. We did not trace that, but a shard still applies a commit in one step.
+- The unchanged check has not yet got as far as its commits, on cores that are free.
+- A shard parses, checks and applies a commit in one step each, and the writes behind it wait. With too few cores that passes 10 s, or ends a tenancy.
 - A turn that calls other objects, or is called in a transaction, is still committed in one task.
 
 ## Tests
