@@ -18,8 +18,8 @@ We did not let such turns run on instead, since eight of them would take 224 of 
 
 | One run of 45 turns each, on three busy cores | Saved | Would not stop | Stopped with a strike | Stopped without one |
 |---|---|---|---|---|
-| Before | 20 | 21 | 4 | 0 |
-| After | 12 | 0 | 0 | 33 |
+| Before | 19 | 22 | 4 | 0 |
+| After | 13 | 0 | 0 | 32 |
 
 ## What is open
 
