@@ -1,4 +1,4 @@
-# Large SQL turns got their objects quarantined on a small heap
+# Large SQL turns get their objects quarantined on a small heap
 
 ## How it showed
 
@@ -7,24 +7,23 @@ A host with a heap of 256 MiB ran 1, 2, 4 and 8 turns at once, three times each.
 ## Cause
 
 Such a turn allocates 28 MiB: its pages, and then their rows. The watchdog suspects a turn that has taken a sixteenth of a heap that is three quarters full, which here is 16 MiB.
-It told the turn to stop, but the loop that turns pages into rows had no stop check. After 4 MiB more, the turn passed for a hoarder that cannot be stopped.
+It tells the turn to stop, but the loop that turns pages into rows has no stop check. After 4 MiB more, the turn passes for a hoarder that cannot be stopped.
 
-## Fix
+## What was tried
 
-That loop has a stop check, and so has each MiB of pages that SQLite writes. The database also tells the turn's thread how much it has taken (`TurnThread.excuse`).
-If the rest of what the turn has allocated is under a sixteenth of the heap, it is stopped without a strike. A turn with fewer than 256 pages reports nothing.
+In `a01e8f4e` that loop had a stop check, and so had each MiB of pages that SQLite writes. The database also told the watchdog how much it had taken.
+If the rest of what the turn had allocated was under a sixteenth of the heap, it was stopped without a strike. That commit has a deterministic test, `LargeSqlTurnTest`.
 
 We did not let such turns run on instead, since eight of them would take 224 of the 256 MiB.
 
 | One run of 45 turns each, on three busy cores | Saved | Would not stop | Stopped with a strike | Stopped without one |
 |---|---|---|---|---|
-| Before | 19 | 22 | 4 | 0 |
-| After | 13 | 0 | 0 | 32 |
+| As it is | 19 | 22 | 4 | 0 |
+| With that change | 13 | 0 | 0 | 32 |
+
+It was taken out again. No object was quarantined, but the turns still failed, and it added an exception to the rule of blame that nobody had tried to break.
 
 ## What is open
 
-The turns still fail, and more of them did in that one run. Letting them wait for memory would need a budget that is taken before a turn's size is known.
-
-## Tests
-
-Two cases of `LargeSqlTurnTest` fail without the fix. The third demands that a turn which also hoards still earns its strike.
+All of it. The stop checks alone should turn an immediate quarantine into one strike, but they were not measured alone.
+Letting the turns wait for memory would need a budget that is taken before a turn's size is known.

@@ -29,11 +29,6 @@ public final class AllocationMonitor {
         || (isCrowded() && Math.min(allocatedBytes, usedBytes - leastUsedBytes) > heapBytes / 16);
   }
 
-  /** Whether the turn would be too modest to threaten any heap, were it not for these bytes. */
-  public boolean isExplainedBy(long excusedBytes) {
-    return excusedBytes > 0 && allocatedBytes - excusedBytes <= heapBytes / 16;
-  }
-
   public void toldToStop() {
     allocatedAtStopBytes = allocatedBytes;
   }

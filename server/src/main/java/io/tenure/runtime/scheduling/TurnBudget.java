@@ -4,7 +4,6 @@ import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.AllocationMonitor;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +26,6 @@ final class TurnBudget {
   private static final Duration UPKEEP_LIMIT = Duration.ofHours(1);
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FEW_FRAMES = 10;
-  private static final String HOST_LACKS_MEMORY = "its host is short of memory";
 
   /**
    * Priority goes by the CPU that a kind's slow turns have used together, not by the clock. A turn
@@ -47,10 +45,9 @@ final class TurnBudget {
   private final Duration limit;
   private final Watchdog.Watched watched;
   private final long allocatedBeforeBytes;
-  private final long excusedBeforeBytes;
   private final long cpuBeforeNanos;
-  private final AllocationMonitor appetite;
-  private final LongSupplier usedHeapBytes;
+  private final AllocationMonitor appetite =
+      new AllocationMonitor(Runtime.getRuntime().maxMemory(), HeapMonitor.usedBytes());
 
   private long ranNanos;
   private long frozenNanos;
@@ -62,22 +59,10 @@ final class TurnBudget {
   private long stoppingNanos;
 
   TurnBudget(TurnExecution turn, Duration limit, Watchdog.Watched watched) {
-    this(turn, limit, watched, Runtime.getRuntime().maxMemory(), HeapMonitor::usedBytes);
-  }
-
-  TurnBudget(
-      TurnExecution turn,
-      Duration limit,
-      Watchdog.Watched watched,
-      long heapBytes,
-      LongSupplier usedHeapBytes) {
-    this.usedHeapBytes = usedHeapBytes;
-    this.appetite = new AllocationMonitor(heapBytes, usedHeapBytes.getAsLong());
     this.turn = turn;
     this.limit = turn.isUpkeep() ? UPKEEP_LIMIT : limit;
     this.watched = watched;
     this.allocatedBeforeBytes = turn.thread().allocatedBytes();
-    this.excusedBeforeBytes = turn.thread().excusedBytes();
     this.cpuBeforeNanos = turn.thread().cpuNanos();
   }
 
@@ -101,7 +86,7 @@ final class TurnBudget {
     }
     if (!turn.isUpkeep()) {
       appetite.observe(
-          turn.thread().allocatedBytes() - allocatedBeforeBytes, usedHeapBytes.getAsLong());
+          turn.thread().allocatedBytes() - allocatedBeforeBytes, HeapMonitor.usedBytes());
     }
     yieldToOthers(kindCpuNanos);
     if (stopReason == null) {
@@ -113,8 +98,7 @@ final class TurnBudget {
     cpuAtLastTickNanos = cpuNanos();
     progressAtLastTick = turn.thread().unwindingProgress();
     if (stopReason != null) {
-      boolean isExcused = closing || stopReason.equals(HOST_LACKS_MEMORY);
-      turn.stop(stopReason, !isExcused && isToBlame(), appetite.threatensHeap());
+      turn.stop(stopReason, !closing && isToBlame(), appetite.threatensHeap());
     }
     if (stoppingNanos < GRACE_NANOS && !goesOnHoarding()) {
       return true;
@@ -178,11 +162,7 @@ final class TurnBudget {
     if (ranNanos >= limit.toNanos() && !deservesOvertime()) {
       return "it ran for more than " + limit.toMillis() + " ms";
     }
-    if (!appetite.threatensHeap()) {
-      return null;
-    }
-    long excusedBytes = turn.thread().excusedBytes() - excusedBeforeBytes;
-    return appetite.isExplainedBy(excusedBytes) ? HOST_LACKS_MEMORY : "it used too much memory";
+    return appetite.threatensHeap() ? "it used too much memory" : null;
   }
 
   /** The node may not outlive the grace, and the object's strike has to leave it first. */

@@ -40,7 +40,6 @@ public final class TurnThread extends Thread {
   private boolean lostLoop;
   private Stopped stop;
   private final AtomicLong stopsThrown = new AtomicLong();
-  private final AtomicLong excusedBytes = new AtomicLong();
 
   /** Null unless the turn's code runs in another process. */
   private volatile Deputy deputy;
@@ -89,20 +88,6 @@ public final class TurnThread extends Thread {
     if (process != null && unwinding != null) {
       process.stop();
     }
-  }
-
-  /**
-   * Notes memory that the runtime takes for this thread's turn, within a documented limit. The turn
-   * may still be stopped if the heap is full, but this memory does not count against its object.
-   */
-  public static void excuse(long bytes) {
-    if (currentThread() instanceof TurnThread thread) {
-      thread.excusedBytes.addAndGet(bytes);
-    }
-  }
-
-  long excusedBytes() {
-    return excusedBytes.get();
   }
 
   public void throwIfToldToStop(boolean isAtLoop) {

@@ -5,8 +5,6 @@ import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
-import io.tenure.runtime.sandbox.StopCheck;
-import io.tenure.runtime.scheduling.TurnThread;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.TreeMap;
@@ -22,7 +20,6 @@ final class Database {
 
   private static final int MOST_UNSAVED_PAGES = 8192;
   private static final int PAGES_PER_STAGE = 512;
-  private static final int PAGES_PER_EXCUSE = 256;
 
   /** Without these two, a migration that inserts without end would fill its stores' disks. */
   private static final long MOST_GROWTH = 10;
@@ -40,9 +37,6 @@ final class Database {
   private Schema schema;
   private int pages;
   private long stamp;
-
-  /** How many unsaved pages the turn has been {@linkplain TurnThread#excuse excused} for. */
-  private int excusedPages;
 
   /** Both are set for a migration that may stage its pages. See {@link PageRows}. */
   private ByteString attempt;
@@ -105,11 +99,6 @@ final class Database {
     } else if (unsaved.size() > MOST_UNSAVED_PAGES) {
       throw new Violation(
           "a turn may change at most " + MOST_UNSAVED_PAGES + " pages of its database");
-    } else if (unsaved.size() >= excusedPages + PAGES_PER_EXCUSE) {
-      excusedPages += PAGES_PER_EXCUSE;
-      TurnThread.excuse((long) PAGES_PER_EXCUSE * PAGE_BYTES);
-      // With large values, SQLite writes many megabytes between two of its own stop checks.
-      StopCheck.checkLoop();
     }
   }
 
@@ -176,12 +165,7 @@ final class Database {
       state.clear(SqlKeys.row(run.first(), 0), SqlKeys.row(run.end(), 0));
     }
     boolean hasChanged = pages != storedPages;
-    if (excusedPages > 0) {
-      // The pages' rows take up to as much again.
-      TurnThread.excuse((long) excusedPages * PAGE_BYTES);
-    }
     for (var page : unsaved.entrySet()) {
-      StopCheck.checkLoop();
       if (page.getKey() > storedPages) {
         rows.add(page.getKey(), page.getValue());
       } else {
