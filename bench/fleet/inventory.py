@@ -15,6 +15,8 @@ class Machine:
     region: str
     roles: tuple
     cores: float
+    is_newcomer: bool
+    scheme: str
 
     @property
     def whole_cores(self):
@@ -22,7 +24,7 @@ class Machine:
 
     @property
     def url(self):
-        return f"http://{self.host}:{self.http_port}"
+        return f"{self.scheme}://{self.host}:{self.http_port}"
 
     @property
     def node_port(self):
@@ -47,7 +49,7 @@ class Inventory:
     round_trips: str
 
     @staticmethod
-    def read(path):
+    def read(path, scheme):
         machines, round_trips = [], ""
         for line in path.read_text().splitlines():
             match line.split("#")[0].split():
@@ -55,12 +57,14 @@ class Inventory:
                     pass
                 case ["rtt", pairs]:
                     round_trips = pairs
-                case [name, address, region, roles, cores] if _are_known(roles):
+                case [name, address, region, roles, cores, *mark] if _are_known(roles, mark):
                     host, _, port = address.partition(":")
                     roles = tuple(roles.split(","))
-                    machines.append(Machine(name, host, int(port or 7400), region, roles, float(cores)))
+                    machines.append(
+                        Machine(name, host, int(port or 7400), region, roles, float(cores), bool(mark), scheme)
+                    )
                 case _:
-                    raise SystemExit(f"{path}: not ID ADDRESS REGION ROLES CORES: {line}")
+                    raise SystemExit(f"{path}: not ID ADDRESS REGION ROLES CORES [newcomer]: {line}")
         return Inventory(machines, round_trips)
 
     def named(self, name):
@@ -81,6 +85,10 @@ class Inventory:
         return [machine for machine in self.machines if machine.server_roles]
 
     @property
+    def founders(self):
+        return [machine for machine in self.servers if not machine.is_newcomer]
+
+    @property
     def regions(self):
         return sorted({machine.region for machine in self.servers})
 
@@ -89,5 +97,5 @@ class Inventory:
         return float(millis.get(f"{one}-{other}", millis.get(f"{other}-{one}", 0)))
 
 
-def _are_known(roles):
-    return all(role in SERVER_ROLES + CLIENT_ROLES for role in roles.split(","))
+def _are_known(roles, mark):
+    return mark in ([], ["newcomer"]) and set(roles.split(",")) <= {*SERVER_ROLES, *CLIENT_ROLES}

@@ -7,6 +7,8 @@ import signal
 import subprocess
 import time
 
+import levelling
+import node
 from place import TENURE, sleep_until
 from steps import begin_step
 
@@ -42,6 +44,8 @@ def run(place, options):
         _listen(place, folder, options)
     if "witness" in place.me.roles:
         place.job(folder / "witness").fork(lambda: _witness(place, folder, options, faults))
+    if options.grow is not None:
+        _grow(place, folder, measured + options.grow, measured + options.seconds)
     for victim, at, until in faults:
         if options.freeze and place.me.server_roles and victim in (place.me.id, place.me.region):
             times = [measured + int(seconds) for seconds in (at, until) if seconds]
@@ -76,7 +80,8 @@ def _java_options(machine):
 
 
 def _edges_in_use(inventory, edges):
-    return {region: inventory.having("edge", region)[:edges] for region in inventory.regions}
+    running = [machine for machine in inventory.founders if "edge" in machine.roles]
+    return {region: [m for m in running if m.region == region][:edges] for region in inventory.regions}
 
 
 def _describe(place, folder, edges):
@@ -146,6 +151,20 @@ def _witness(place, folder, options, faults):
     verdict = {"exit": check.returncode, "promised": promised, "said": check.stdout + check.stderr}
     (folder / "witness.json").write_text(json.dumps(verdict))
     print("the check ended with", check.returncode)
+
+
+def _grow(place, folder, start, end):
+    """The newcomers start their nodes, and the first witness watches the stores become level."""
+
+    def join():
+        sleep_until(start)
+        node.start(place)
+
+    if place.me.is_newcomer and not place.job("node").pid():
+        place.job(folder / "join").fork(join)
+    if place.me in place.inventory.having("witness")[:1]:
+        file = folder / "levelling.json"
+        place.job(folder / "levelling").fork(lambda: levelling.watch(place.inventory, file, start, end))
 
 
 def _freeze(place, times):

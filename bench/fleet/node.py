@@ -3,13 +3,14 @@
 import json
 import os
 import shutil
-import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import credentials
 import recorder
-from place import ROOT, TENURE
+from place import run_tenure
 
 SAME_DISTANCE_MILLIS = 5
 
@@ -19,11 +20,21 @@ def up(place, options):
     if not place.job("recorder").pid():
         place.job("recorder").fork(lambda: recorder.record(place))
     if place.me.server_roles and not place.job("node").pid():
-        place.job("node").tenure(arguments(place, options.further), java_options(place.me))
+        checkout = options.checkout.resolve()
+        command = {"checkout": str(checkout), "arguments": arguments(place, checkout, options.further)}
+        (place.work / "command.json").write_text(json.dumps(command))
+        if not place.me.is_newcomer or (place.work / "data").exists():
+            start(place)
     return "up"
 
 
-def arguments(place, further):
+def start(place):
+    """Starts the node as the last `up` prepared it."""
+    command = json.loads((place.work / "command.json").read_text())
+    place.job("node").tenure(command["arguments"], java_options(place.me), Path(command["checkout"]))
+
+
+def arguments(place, checkout, further):
     me, inventory = place.me, place.inventory
     firsts = [each[0] for r in inventory.regions if (each := inventory.having("coordinator", r))]
     flags = {
@@ -37,13 +48,12 @@ def arguments(place, further):
         "--http": f"0.0.0.0:{me.http_port}",
         "--idle-timeout": "1h",  # The generators' spare connections must last until a fault.
         "--seeds": ",".join(f"{seed.host}:{seed.node_port}" for seed in firsts[:3]),
-        "--initial-stores": len(inventory.having("store")),
-        "--app": ROOT / "examples/quillroom/target/quillroom.jar",
+        "--initial-stores": sum("store" in machine.roles for machine in inventory.founders),
+        "--app": checkout / "examples/quillroom/target/quillroom.jar",
     }
     replaced = {word.split("=")[0] for word in further}
     given = [f"{f}={value}" for f, value in flags.items() if f not in replaced]
-    # The fleet is on a private network. Security options among the further flags still apply.
-    return ["node", *given, "--insecure", *further]
+    return ["node", *given, *credentials.protect(place), *further]
 
 
 def java_options(machine):
@@ -79,16 +89,14 @@ def down(place, options):
 def init(place, options):
     """from one machine, and only for a new cluster: founds it"""
     seed = place.inventory.having("coordinator")[0]
-    command = [TENURE, "init", f"--url={seed.url}", f"--patience={options.seconds}s"]
-    if subprocess.run(command, env=dict(os.environ, TENURE_NO_BUILD="1"), check=False).returncode:
-        raise SystemExit("no cluster was founded")
+    run_tenure("init", f"--url={seed.url}", f"--patience={options.seconds}s")
     return "founded"
 
 
 def ready(place, options):
     """from one machine: waits until every node is ready, and every group has a leader"""
     began = time.time()
-    waiting = servers = place.inventory.servers
+    waiting = servers = place.inventory.founders
     while True:
         answers = _ask_all(waiting, lambda machine: recorder.get(machine.url + "/readyz"))
         waiting = [machine for machine, (ok, _) in answers.items() if not ok]

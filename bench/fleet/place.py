@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import time
 import traceback
@@ -12,8 +13,9 @@ TENURE = str(ROOT / "tenure")
 
 
 class Place:
-    def __init__(self, inventory, name, work):
+    def __init__(self, inventory, name, work, credentials):
         self.inventory = inventory
+        self.credentials = credentials
         self._name = name
         self._work = work
 
@@ -63,10 +65,11 @@ class Job:
             sys.stdout.flush()
             os._exit(0)
 
-    def tenure(self, arguments, java_options=()):
+    def tenure(self, arguments, java_options=(), checkout=ROOT):
         options = " ".join([*java_options, os.environ.get("JDK_JAVA_OPTIONS", "")])
         environment = dict(os.environ, TENURE_NO_BUILD="1", JDK_JAVA_OPTIONS=options)
-        self.fork(lambda: os.execve(TENURE, [TENURE, *map(str, arguments)], environment))
+        script = str(checkout / "tenure")
+        self.fork(lambda: os.execve(script, [script, *map(str, arguments)], environment))
 
     def pid(self):
         """None unless it is running. The time of its start tells it from a later holder of its id."""
@@ -85,6 +88,15 @@ class Job:
 
     def last_line(self):
         return "".join(lines_of(self.log)[-1:])
+
+
+def run_tenure(*arguments: str) -> str:
+    """Runs a short command and returns what it printed. If it fails, so does this script."""
+    environment = dict(os.environ, TENURE_NO_BUILD="1")
+    done = subprocess.run([TENURE, *arguments], env=environment, stdout=subprocess.PIPE, text=True)
+    if done.returncode:
+        raise SystemExit(f"tenure {arguments[0]} failed. {done.stdout}")
+    return done.stdout
 
 
 _STARTED = 19

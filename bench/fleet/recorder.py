@@ -6,6 +6,7 @@ import json
 import os
 import re
 import socket
+import ssl
 import struct
 import threading
 import time
@@ -78,11 +79,10 @@ def _sample(pid, work, device, disk_before_mib):
 
 
 def _record_metrics(place):
-    url = f"http://127.0.0.1:{place.me.http_port}"
     with open(place.work / "metrics.jsonl", "a", buffering=1) as file:
         while True:
             time.sleep(METRICS_EVERY_SECONDS)
-            if metrics := metrics_of(url):
+            if metrics := metrics_of(place.me.url):
                 file.write(json.dumps({"time": round(time.time(), 3), **metrics}) + "\n")
 
 
@@ -99,9 +99,14 @@ def metrics_of(url):
 
 def get(url):
     parts = urllib.parse.urlsplit(url)
-    connection = http.client.HTTPConnection(parts.netloc, timeout=5)
+    if parts.scheme == "https":
+        trust = ssl.create_default_context(cafile=os.environ["TENURE_CA"])
+        connection = http.client.HTTPSConnection(parts.netloc, timeout=5, context=trust)
+        headers = {"Authorization": f"Bearer {os.environ['TENURE_ADMIN_TOKEN']}"}
+    else:
+        connection, headers = http.client.HTTPConnection(parts.netloc, timeout=5), {}
     try:
-        connection.request("GET", parts.path)
+        connection.request("GET", parts.path, headers=headers)
         response = connection.getresponse()
         return response.status == 200, response.read().decode()
     except (OSError, http.client.HTTPException) as failure:

@@ -10,6 +10,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import levelling
 import usage
 from place import TENURE
 
@@ -30,6 +31,7 @@ def write(place, options):
         sections = [
             _load(packs, Path(scratch), options.to, summary),
             _room(packs, Path(scratch), summary),
+            _growth(packs, summary),
             _witnesses(packs, summary),
             _echoes(packs, inventory, summary),
             _machines(packs, inventory, summary),
@@ -106,7 +108,7 @@ def _figures_of(report):
 
 def _columns_of(timeline):
     columns = {name: [second[name] for second in timeline] for name in ("goodput", "failed", "lateMillis")}
-    for name in ("p50Millis", "p99Millis"):
+    for name in ("p50Millis", "p99Millis", "maxMillis"):
         columns[f"warmWriteExcess.{name}"] = [second["warmWriteExcess"][name] for second in timeline]
     return columns
 
@@ -116,6 +118,12 @@ def _room(packs, scratch, summary):
         table, whole = _merge(files, scratch, "room")
         summary["room"] = _figures_of(whole)
         return f"The room, from {len(files)} machines\n{table}"
+
+
+def _growth(packs, summary):
+    for _, _, text in _files(packs, "levelling"):
+        summary["levelling"] = json.loads(text)
+        return levelling.verdict(summary["levelling"])
 
 
 def _witnesses(packs, summary):
@@ -180,7 +188,7 @@ def _machines(packs, inventory, summary):
 def _troubles(packs, summary):
     """Whatever began and left no result must show, or the rest would pass for the whole."""
     lines = [f"{name}: no pack" for name in summary["missing"]]
-    for machine, name, log in _files(packs, ("load-", "room", "witness", "echo-"), ".log"):
+    for machine, name, log in _files(packs, ("load-", "room", "witness", "levelling", "echo-"), ".log"):
         last = (log.strip().splitlines() or [""])[-1]
         if name.replace(".log", ".json") not in packs[machine] and " stored " not in last:
             lines.append(f"{machine.id}: {name} has no result: {last}")

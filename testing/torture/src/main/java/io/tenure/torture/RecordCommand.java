@@ -1,5 +1,6 @@
 package io.tenure.torture;
 
+import io.tenure.testkit.Credentials;
 import io.tenure.testkit.Patience;
 import io.tenure.torture.history.Entry;
 import io.tenure.torture.history.Recorder;
@@ -73,6 +74,7 @@ final class RecordCommand implements Callable<Integer> {
     if (!edges.keySet().containsAll(lost) || lost.containsAll(edges.keySet())) {
       throw new IllegalArgumentException("--lost must name some of the edges, and leave one");
     }
+    useCredentials();
     PrintWriter console = spec.commandLine().getOut();
     var evidence = new Evidence(Files.createDirectories(out));
     List<Edge> all =
@@ -92,5 +94,27 @@ final class RecordCommand implements Callable<Integer> {
     }
     console.println("Now run: ./tenure torture check " + out);
     return Main.HELD;
+  }
+
+  /** Edges with security on are reached with the same variables that the generator reads. */
+  private void useCredentials() {
+    List<URI> secure =
+        edges.values().stream().filter(url -> "https".equals(url.getScheme())).toList();
+    if (!secure.isEmpty()) {
+      var credentials =
+          new Credentials(
+              Path.of(variable("TENURE_CA")),
+              variable("TENURE_TOKEN"),
+              variable("TENURE_ADMIN_TOKEN"));
+      secure.forEach(credentials::useAt);
+    }
+  }
+
+  private static String variable(String name) {
+    String value = System.getenv(name);
+    if (value == null) {
+      throw new IllegalArgumentException("an https edge needs the variable " + name);
+    }
+    return value;
   }
 }
