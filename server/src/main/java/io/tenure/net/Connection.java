@@ -461,7 +461,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     // Only the end that dialled can know that it wants the connection for later.
     if (met != null && !saidFarewell && silence.isLongUnused() && transport.canDoWithout(peer)) {
       sayFarewell();
-    } else if (link != null && silence.callsForQuestion()) {
+    } else if (link != null && silence.callsForQuestion(saidFarewell)) {
       askForSignOfLife(KeepAlive.getDefaultInstance());
     } else if (link != null && silence.isOverdue()) {
       link.connections.noteSilence(route());

@@ -75,9 +75,13 @@ final class Silence {
     return silentTicks >= (isJoining ? TICKS_FOR_HELLO_WHILE_JOINING : TICKS_FOR_HELLO);
   }
 
-  boolean callsForQuestion() {
+  /**
+   * A connection that has said farewell sends nothing, but it is not idle: the link's messages wait
+   * for its end.
+   */
+  boolean callsForQuestion(boolean isParting) {
     return unansweredTicks < 0
-        && silentTicks >= (sentSinceHeard ? TICKS_AFTER_SENDING : TICKS_WHEN_IDLE);
+        && silentTicks >= (sentSinceHeard || isParting ? TICKS_AFTER_SENDING : TICKS_WHEN_IDLE);
   }
 
   /**

@@ -239,6 +239,21 @@ class IdleLinkTest {
   }
 
   @Test
+  void aMessageCrossesTheFarewellAndThenTheRouteDies_theLinkIsLostAsSoonAsABusyOne() {
+    awaitFarewell();
+    callee.send(caller);
+    callee.carryTo(caller);
+    assertThat(caller.inbox.messages).containsExactly(MESSAGE);
+
+    caller.send(callee);
+    for (int i = 0; i < 6; i++) {
+      caller.passSecond();
+    }
+
+    assertThat(caller.inbox.lostLinks).containsOnly("callee");
+  }
+
+  @Test
   void onlyOneEndHasItsAnswerAndTheOtherDropsAMessage_bothHearOfItByTheNextConnection() {
     awaitFarewell();
     caller.carryTo(callee);
