@@ -74,6 +74,22 @@ We guessed that an outbox had a second limit, since it reads 64 items in a turn 
 That made a fan-out to 100,000 new receivers take 70 to 74 s instead of 35 to 36 (three runs each). Probably it is because `getAll` learns of each absent key by itself, whereas a plain miss learns of a whole empty range. It is reverted.
 Without it (63601ed3), the fan-out takes 11.8, 10.4 and 10.3 s, beside 35.8, 36.8 and 35.8 for 0af4bc01. That just misses the 10 s that were wanted. Other objects' p99 stays within 5 ms of its level at rest.
 
+## Loads set the pace of a fan-out
+
+On five cores, four fan-outs in a row to the same 100,000 receivers took 17.2, 16.4, 5.9 and 7.1 s. The sender made about 100 to 350 loads a second in the first two, and none in the third. They follow one another,
+and each cost the store about 4 ms, because a scan copies the object's rows that are still in the write buffer.
+
+| Option | First fan-out, s | Second |
+|---|--:|--:|
+| A load has one turn's 64 items, or 32 positions | 12.2 and 17.2 | 16.4 |
+| Read items by their keys if those are in memory | 13.4 | not run |
+| **During a backlog, a load has up to 512 rows** | 11.7 | 9.8 |
+
+The second option was a wrong guess, and was not committed. We thought that the cache had the items and lacked only the gaps between them. But it drops what 16 turns have not used, and the loads stayed.
+
+The third keeps turns at 64 items, so calls wait no longer. In `OutboxBacklogTest`, 3,200 messages from a cold sender need 11 loads instead of 104. A sender whose receivers are scattered among millions of others now reads more rows for each miss, which we did not measure.
+The times are single runs on a busy machine, so they do not prove a gain, and the first fan-out still missed 10 s.
+
 ## Tests
 
 `AlarmTest` sets, resets, clears and fails alarms under the simulation's faults, and demands that each rings once. It also loses a
