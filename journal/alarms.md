@@ -81,14 +81,14 @@ and each cost the store about 4 ms, because a scan copies the object's rows that
 
 | Option | First fan-out, s | Second |
 |---|--:|--:|
-| A load has one turn's 64 items, or 32 positions | 12.2 and 17.2 | 16.4 |
+| **A load has one turn's 64 items, or 32 positions** | 12.2 and 17.2 | 16.4 |
 | Read items by their keys if those are in memory | 13.4 | not run |
-| **During a backlog, a load has up to 512 rows** | 11.7 | 9.8 |
+| During a backlog, a load has up to 512 rows (3a7f5735) | 11.7 | 9.8 |
 
 The second option was a wrong guess, and was not committed. We thought that the cache had the items and lacked only the gaps between them. But it drops what 16 turns have not used, and the loads stayed.
 
-The third keeps turns at 64 items, so calls wait no longer. In `OutboxBacklogTest`, 3,200 messages from a cold sender need 11 loads instead of 104. A sender whose receivers are scattered among millions of others now reads more rows for each miss, which we did not measure.
-The times are single runs on a busy machine, so they do not prove a gain, and the first fan-out still missed 10 s.
+The third keeps turns at 64 items. In its test (90344f84), 3,200 messages from a cold sender need 11 loads instead of 104. A sender whose receivers are scattered among millions of others would read more rows for each miss, which we did not measure.
+The times are single runs on a busy machine, so they do not prove a gain, and the first fan-out still missed 10 s. So it is reverted until three runs on a quiet machine show a gain. The tests of messages and effects passed with it, and the planted bugs were not run to their end.
 
 ## Tests
 

@@ -68,7 +68,7 @@ Ten GB of random bytes would take about 80 GiB, which we did not have. For the l
 
 **The cores were the limit, and the window is the next.** During the first move of 1 GB the five cores were over 95% busy. A fifth of the two leaders' samples were the kernel clearing new pages for table files, an eighth the compiler, and under 2% syncs.
 When the same object moved again with no writes and on compiled code, one or two cores stayed idle, and the source sent 70 to 98 MiB in each second. The window allows 100. We left it as it is, since the other half of what the target's log takes is kept for calls.
-So a move meets the target of 50 MiB/s, and cannot reach the aim of 200 over this distance.
+So a move of rows of 2,000 bytes meets the target of 50 MiB/s, and cannot reach the aim of 200 over this distance.
 
 | With `--rate 1000`, the command's start included | Time, s | MiB/s |
 |---|--:|--:|
@@ -79,6 +79,8 @@ So a move meets the target of 50 MiB/s, and cannot reach the aim of 200 over thi
 A backup reads the replica nearest to the node that it asks, so the first row crosses no distance, and neither did our earlier backups. Only the proxy shows that the window works. The command used over two cores.
 
 **The restore misses the target.** Checking the backup took 5 s, and sending it 23.5 s, which is 41 MiB/s. Its nodes had only just started. We did not profile it.
+
+**Small rows miss it too.** Ten million rows of 100 bytes, or 1,177 MiB of tables, moved over 30 ms in 50.7 s and were backed up in 73.6 s. That is 23 and 16 MiB/s, in one run on four cores, with the backup's default limit of 32. With 0af4bc01 on five cores they took 205 and 153 s.
 
 ## Wrong guesses
 

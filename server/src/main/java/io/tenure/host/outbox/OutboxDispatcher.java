@@ -53,12 +53,6 @@ public final class OutboxDispatcher {
   /** Each new receiver may need a load, and the object's calls wait meanwhile. */
   private static final int ITEMS_PER_TURN = 64;
 
-  /**
-   * During a backlog, one load fetches the items or the receivers' positions for several turns.
-   * Loads follow one another, so they would otherwise set the pace. See journal/alarms.md.
-   */
-  private static final int ROWS_PER_LOAD = 8 * ITEMS_PER_TURN;
-
   /** What a turn has loaded cannot be evicted until it has run. */
   private static final int BYTES_PER_TURN = 1 << 20;
 
@@ -247,12 +241,10 @@ public final class OutboxDispatcher {
     if (!mayReadItems()) {
       return 0;
     }
-    return wasBookkeepingRefused ? 1 : itemsThatFit(head, ITEMS_PER_TURN);
-  }
-
-  private static int itemsThatFit(OutboxHead head, int most) {
     long averageBytes = Math.max(0, head.getBytes()) / Math.max(1, head.getItems());
-    return Math.clamp(BYTES_PER_TURN / (averageBytes + 1), 1, most);
+    return wasBookkeepingRefused
+        ? 1
+        : Math.clamp(BYTES_PER_TURN / (averageBytes + 1), 1, ITEMS_PER_TURN);
   }
 
   void requestRound(Channel channel) {
@@ -388,9 +380,6 @@ public final class OutboxDispatcher {
       OutboxHead head = rows.head();
       long after = Math.max(readThrough, head.getEmptyAtNumber());
       int limit = itemsToRead(head);
-      if (limit == ITEMS_PER_TURN && head.getLastNumber() - after > limit) {
-        turn.loadAtLeast(itemsThatFit(head, ROWS_PER_LOAD));
-      }
       List<OutboxItem> items = rows.items(after, head.getLastNumber(), limit);
       Map<String, ChannelPosition> positions = new HashMap<>();
       for (OutboxItem item : items) {

@@ -115,7 +115,6 @@ public final class Turn implements TurnState {
   private StagedWrites staged;
 
   private Load missing;
-  private int leastToLoad = LEAST_TO_LOAD;
   private Outcome failure;
   private boolean calledOff;
 
@@ -129,11 +128,6 @@ public final class Turn implements TurnState {
     return new Turn(StateCache.knownToBeEmpty(), 0);
   }
 
-  /** From now on, a miss in {@link #get} or {@link #range} fetches so many rows, if they fit. */
-  public void loadAtLeast(int rows) {
-    leastToLoad = Math.max(LEAST_TO_LOAD, rows);
-  }
-
   @Override
   public ByteString get(ByteString key) {
     byte[] bytes = key.toByteArray();
@@ -144,7 +138,7 @@ public final class Turn implements TurnState {
     noteRead(key);
     CachedRange stretch;
     while ((stretch = cache.stretchAt(bytes)) == null) {
-      loadAhead(loadOf(key, StateKeys.END, leastToLoad).build());
+      loadAhead(loadOf(key, StateKeys.END, LEAST_TO_LOAD).build());
     }
     return stretch.get(bytes);
   }
@@ -226,7 +220,7 @@ public final class Turn implements TurnState {
       lower = downwards ? lower : gap;
       upper = downwards ? gap : upper;
       ByteString border = ByteString.copyFrom(gap);
-      int more = Math.max(limit - found.size(), leastToLoad);
+      int more = Math.max(limit - found.size(), LEAST_TO_LOAD);
       Load.Builder rest = downwards ? loadOf(from, border, more) : loadOf(border, to, more);
       var _ = load(rest.setDownwards(downwards).build());
     }
