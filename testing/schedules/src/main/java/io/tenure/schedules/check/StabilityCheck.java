@@ -8,8 +8,10 @@ import io.tenure.schedules.trace.Trace;
 import io.tenure.schedules.trace.Violation;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Load alone deposes no leader, even if it fills the links. While all of a group's voters are up
@@ -39,6 +41,9 @@ public final class StabilityCheck {
     long nowNanos = Clock.nowNanos();
     Seen before = seen.getOrDefault(group, new Seen(0, nowNanos));
     long calmSinceNanos = Math.max(before.calmSinceNanos, lastDisturbedNanos(group));
+    if (nowNanos - calmSinceNanos <= SETTLING_TIME.toNanos() && lacksOpenQuorum(group)) {
+      calmSinceNanos = nowNanos;
+    }
     if (group.leaderTerm() != before.term) {
       if (nowNanos - calmSinceNanos > SETTLING_TIME.toNanos()) {
         group.violated(
@@ -63,6 +68,16 @@ public final class StabilityCheck {
   /** Such a quorum may wait for the coordinators, and its leader has then stepped down. */
   private static boolean hasQuorumAtTheGate(GroupHistory group) {
     return !group.voters.areInEveryQuorum(group.letInNanos.keySet());
+  }
+
+  /**
+   * A store with an empty disk opens no replica until it has a map from the coordinators. If every
+   * quorum needs it, its fault lasts until then. This excuses no group that has already settled.
+   */
+  private static boolean lacksOpenQuorum(GroupHistory group) {
+    Set<PeerId> unopened = new HashSet<>(group.voters.all());
+    group.running.forEach(replica -> unopened.remove(replica.peer));
+    return !unopened.isEmpty() && group.voters.areInEveryQuorum(unopened);
   }
 
   private long lastDisturbedNanos(GroupHistory group) {
