@@ -61,7 +61,10 @@ class HalfDoneTurns {
 
   async #payments({ node, name }) { return await countOf(node, `${name}-bank0`) + await countOf(node, `${name}-bank1`); }
 
-  /** Opens a gate. Each turn behind it must take effect once, and must not pay again. One that has failed for long is tried only once a minute. */
+  /**
+   * Opens a gate. Each turn behind it must take effect once, and must not pay again. One that has failed for long is tried only once a minute.
+   * An alarm's pauses double beyond that. So on a busy machine, where a gate stays shut for over two minutes, it may not be due within this wait.
+   */
   async finish(gate) {
     await must(write(this.cluster.a, `debtor/${gate}/pay`, { millis: 0 }));
     const turns = this.turns.filter(({ debt }) => debt.gate === gate);
