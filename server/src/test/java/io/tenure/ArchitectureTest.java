@@ -32,7 +32,8 @@ class ArchitectureTest {
           Map.entry("telemetry", "wire"),
           Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
-          Map.entry("runtime", "api api.spi loop flow payload runtime.sandbox"),
+          Map.entry("runtime", "api api.spi loop flow payload runtime.sandbox runtime.alarms"),
+          Map.entry("runtime.alarms", "runtime"),
           Map.entry("runtime.sandbox", "api runtime"),
           Map.entry("raft", "wire loop flow kv group"),
           Map.entry("store.export", "wire loop kv group"),
@@ -40,13 +41,15 @@ class ArchitectureTest {
           Map.entry("store.directory", "wire loop kv group store.export store.trial"),
           Map.entry("store.shard", "wire loop kv group store.export store.trial"),
           Map.entry("coordinator", "wire loop kv group cluster"),
-          Map.entry("host", "wire loop cluster flow payload runtime api api.spi telemetry"),
+          Map.entry(
+              "host",
+              "wire loop cluster flow payload runtime runtime.alarms api api.spi telemetry"),
           Map.entry("edge", "wire loop cluster flow telemetry"),
           Map.entry("admin", "wire loop cluster security runtime telemetry api.spi"),
           Map.entry("code", "wire loop cluster host runtime security"),
           Map.entry("code.local", "wire code host runtime"),
           Map.entry("code.command", "wire admin code code.local runtime security yjs"),
-          Map.entry("backup", "wire cluster admin security store.shard runtime"),
+          Map.entry("backup", "wire cluster admin security store.shard runtime.alarms"),
           Map.entry("yjs", "api api.spi runtime runtime.sandbox wire"),
           Map.entry("edge.metering", "flow net loop"),
           Map.entry("edge.yjs", "yjs edge edge.http edge.metering wire"),
@@ -90,6 +93,12 @@ class ArchitectureTest {
   @Test
   void topLevelPackages_formNoCycle() {
     slices().matching("io.tenure.(*)..").should().beFreeOfCycles().check(SERVER);
+  }
+
+  @Test
+  void hostsPackages_formNoCycle() {
+    JavaClasses host = SERVER.that(JavaClass.Predicates.resideInAPackage("io.tenure.host.."));
+    slices().matching("io.tenure.(**)").should().beFreeOfCycles().check(host);
   }
 
   @Test

@@ -61,7 +61,9 @@ class IdleLinkTest {
     void gainPeers(int count) {
       for (int i = 0; i < count; i++) {
         new EmbeddedChannel(new Connection(transport, null))
-            .writeInbound(Frame.of(Hello.newBuilder().setNode(node("other-" + i)).build()));
+            .writeInbound(
+                Frame.of(
+                    Hello.newBuilder().setStartedMillis(1).setNode(node("other-" + i)).build()));
       }
     }
   }
@@ -230,6 +232,21 @@ class IdleLinkTest {
     caller.channel.pipeline().fireChannelRead(Frame.of(Farewell.getDefaultInstance()));
 
     for (int i = 0; i < 20; i++) {
+      caller.passSecond();
+    }
+
+    assertThat(caller.inbox.lostLinks).containsOnly("callee");
+  }
+
+  @Test
+  void aMessageCrossesTheFarewellAndThenTheRouteDies_theLinkIsLostAsSoonAsABusyOne() {
+    awaitFarewell();
+    callee.send(caller);
+    callee.carryTo(caller);
+    assertThat(caller.inbox.messages).containsExactly(MESSAGE);
+
+    caller.send(callee);
+    for (int i = 0; i < 6; i++) {
       caller.passSecond();
     }
 

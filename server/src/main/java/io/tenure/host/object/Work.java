@@ -1,18 +1,16 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
-import io.tenure.host.HostContext;
-import io.tenure.host.Replies;
-import io.tenure.host.Request;
-import io.tenure.host.TurnPlan;
-import io.tenure.host.WebAccess;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
-import io.tenure.host.lease.Tenancy;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
-import io.tenure.host.outbox.OutboxAllowance;
+import io.tenure.host.reply.Replies;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.sql.OperatorQuery;
@@ -176,13 +174,17 @@ public sealed interface Work {
       }
       Reply.Builder reply = Replies.ok().setLastEvent(turn.lastEvent());
       reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
-      reply.setAdmitsSockets(request.type().hasConnectHook());
+      reply.setAdmitsSockets(request.type().hasHook(ObjectType.CONNECT_HOOK));
       if (request.call.hasSubscribe()) {
-        if (!activation.tenancy.shared.subscriptions().start(request, activation)) {
+        if (!activation
+            .tenancy
+            .shared
+            .subscriptions()
+            .start(request.edge, request.call, activation)) {
           return Start.answer(Replies.NO_MEMORY.toBuilder());
         }
         reply.setSubscribed(true).addAllReadOnlyMethods(request.type().readOnlyMethods());
-        reply.setWantsIds(request.type().hasPresenceHook());
+        reply.setWantsIds(request.type().hasHook(ObjectType.PRESENCE_HOOK));
       }
       return Start.answer(reply);
     }
@@ -261,7 +263,7 @@ public sealed interface Work {
         request.beginAnotherTurn();
       }
       alarm.removeIn(turn);
-      return request.type().hasAlarmHook()
+      return request.type().hasHook(ObjectType.ALARM_HOOK)
           ? runUnlessQuarantined(activation)
           : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
     }

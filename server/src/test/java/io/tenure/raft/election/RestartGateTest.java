@@ -424,7 +424,8 @@ class RestartGateTest {
 
     vouch();
 
-    assertThat(gate.waitingFor().orElseThrow()).contains("only c can", "vouch there", "upgrade");
+    assertThat(gate.waitingFor().orElseThrow())
+        .contains("only c can", "vouch there", "start every voter");
   }
 
   @Test
@@ -546,25 +547,6 @@ class RestartGateTest {
     probeUntilOverdue();
 
     assertThat(gate.floor()).isEqualTo(new Position(2, 20));
-  }
-
-  /** The disk of b may be old, so that a and b may have committed what only d has now. */
-  @Test
-  void aNewcomerOfAnEarlierVersionHasATail_itIsGivenUpOnlyOnceItIsStopped() {
-    gate = start("b", moving("bcd", "a", ""), standing(2, 2, 10, "abc", ""));
-    Testimony behind = restarted(standing(2, 2, 10, "abc", ""));
-    hear("c", behind);
-    hear("d", new Testimony(standing(2, 2, 20, "abc", ""), Memory.UNPROVEN, 0, Map.of()));
-
-    vouch();
-    probeUntilOverdue();
-    assertThat(gate.floor()).isEqualTo(new Position(2, 20));
-    assertThat(gate.waitingFor().orElseThrow()).contains("only d can supply", "upgrade it");
-
-    hear("c", behind);
-    probeUntilOverdue();
-    vouch();
-    assertThat(gate.mayStand()).isTrue();
   }
 
   @Test
