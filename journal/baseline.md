@@ -1,6 +1,6 @@
 # The baseline, as first measured
 
-**The baseline is commit `817b123`**, the first version that serves calls end to end. [Later versions](../BENCHMARKS.md)
+**The baseline is commit `817b123`**, the first version that serves calls end to end. [Later versions](benchmarks-until-0.2.0.md)
 are measured against it, side by side. On one machine, with the servers on 24 cores:
 
 - It **holds `peak` at 25,000 requests/s** within the waits that we require, in two runs of three.

@@ -76,7 +76,7 @@ and the CPU of its threads once a second, and profiled the next region's edge, h
 | **And no scan in a claim, reads off the lock, a larger cache of leases** | 50,000 | 6.6 s | 9.1 s |
 
 With all of that a host's 33,000 objects were back after 4.7 s at the full rate, and after 4.4 s once `dev` stopped giving each of five hosts three loops. Other work
-shared the machine in these runs. [BENCHMARKS.md](../BENCHMARKS.md#a-host-or-a-region-dies-at-peak) has the final ones.
+shared the machine in these runs. [benchmarks-until-0.2.0.md](benchmarks-until-0.2.0.md#a-host-or-a-region-dies-at-peak) has the final ones.
 
 **Catching up.** When a lane hears that a tenancy has ended which its calls were waiting for, then for 10 s only objects refuse calls, and not the lane or
 the hosts. No client can bring that about. The price is that a real flood which meets a failover is queued for that long, up to the fixed bounds on

@@ -30,5 +30,5 @@ At `156084f` separate processes had a median of 25 to 60 ms above the floor at 1
 a store sized its cache of leases by that, so it went to RocksDB for a fifth of the time that it spent applying. And each of several hosts started loops enough for the whole
 machine. With those mended the median is 13 to 15 ms in 24 processes, over a run in which a host dies. We changed them together, and cannot say how much each gave.
 
-That did not carry over to another machine. There, [taking turns](../BENCHMARKS.md#a-host-or-a-region-dies-at-peak), the median before the kill was 50 ms at `156084f`,
+That did not carry over to another machine. There, [taking turns](benchmarks-until-0.2.0.md#a-host-or-a-region-dies-at-peak), the median before the kill was 50 ms at `156084f`,
 and 41, 51 and 114 at `f6d5168`. So at the full rate, 24 processes on 24 cores are still too many.

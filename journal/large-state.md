@@ -101,7 +101,7 @@ and nothing failed over. The two runs were on different machines.
 | For comparison: 90 s of plain `peak` at 15,000, all in memory | 7.8 / 19.5 / 37 | 73 / 134 / 142 | 8.2 / 20 / 30 | 3.9 | | |
 
 **At 10,000 the targets hold, barely, and at 15,000 the 25 ms and the 60 ms are missed.** Nothing builds up in either: the last minutes are no worse than the first.
-The worst seconds at 15,000, with 200 to 360 ms, came with large compactions. [BENCHMARKS.md](../BENCHMARKS.md#more-state-than-memory-a-slow-disk-and-a-flat-tail) has the full rate on 24 cores.
+The worst seconds at 15,000, with 200 to 360 ms, came with large compactions. [benchmarks-until-0.2.0.md](benchmarks-until-0.2.0.md#more-state-than-memory-a-slow-disk-and-a-flat-tail) has the full rate on 24 cores.
 
 ## The cache of leases was too large for some stores
 

@@ -60,7 +60,7 @@ of eight cores, with 30, 80 and 150 ms between the regions. The new code include
 
 With a machine for each region, 15,000 requests a second and 25,000 active objects in the lost region, one run of each took 7.23 s and 5.16 s.
 
-[Under heavy load](../BENCHMARKS.md#failover-beside-0476bc1) a region came back about 1.7 s sooner at half of `peak`, and at first no sooner at the full rate, where the survivors have no cores to spare. With the later changes, two undisturbed pairs of runs show a gain of about 1.3 s there, but other objects wait longer.
+[Under heavy load](benchmarks-until-0.2.0.md#failover-beside-0476bc1) a region came back about 1.7 s sooner at half of `peak`, and at first no sooner at the full rate, where the survivors have no cores to spare. With the later changes, two undisturbed pairs of runs show a gain of about 1.3 s there, but other objects wait longer.
 
 ## Wrong guesses
 

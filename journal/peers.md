@@ -2,7 +2,7 @@
 
 [`bench/peers`](../bench/peers) runs one counter job on Tenure and on three other systems. A comparison is only worth something if
 the others run as well as we can make them, so we tried their settings first. Each figure here is one run of 3 s on four cores of
-a busy machine. They chose the settings, and are not the results: those are in [BENCHMARKS.md](../BENCHMARKS.md).
+a busy machine. They chose the settings, and are not the results: those are in [benchmarks-until-0.2.0.md](benchmarks-until-0.2.0.md).
 
 | Writes/s (µs of CPU each) | Clients | Zipf | One name |
 |---|---|---|---|

@@ -113,7 +113,7 @@ that time instead, and the last object was back after 3.4 s against 3.3. We chan
 
 ## Measurements
 
-[BENCHMARKS.md](../BENCHMARKS.md#the-seconds-after-a-loss) has the runs side by side. On separate machines, step by step and one run each, with the trace running in the last three:
+[benchmarks-until-0.2.0.md](benchmarks-until-0.2.0.md#the-seconds-after-a-loss) has the runs side by side. On separate machines, step by step and one run each, with the trace running in the last three:
 
 | Last object back, s | A node that is host and leader, 8,000 objects | A region, 16,000 objects |
 |---|--:|--:|

@@ -1,6 +1,6 @@
 # Waiting for admission
 
-[docs/flow.md](../docs/flow.md) has the rules, of which 5 and 6 are the subject here, and [BENCHMARKS.md](../BENCHMARKS.md#overload-beside-0476bc1) has the final figures.
+[docs/flow.md](../docs/flow.md) has the rules, of which 5 and 6 are the subject here, and [benchmarks-until-0.2.0.md](benchmarks-until-0.2.0.md#overload-beside-0476bc1) has the final figures.
 
 ## The problem
 

@@ -44,4 +44,4 @@ Settings were switched within one run, for 12 or 15 s each. The figures are thos
 | &emsp;our processes give way to the network's threads | 17.3, 16.2 | 41, 49 | 21.4, 19.2 |
 
 Each nap costs about a millisecond, as designed. But no setting moved the p99 by more than the machines did from one minute to the next, so we changed nothing.
-A later cluster, with about the same load for each core and 0.5% of its time stolen instead of 4%, had [a p99 of 18](../BENCHMARKS.md#three-sizes). The full one had 34 with only 1% stolen, so noise is not all of it: its calls share fewer packets.
+A later cluster, with about the same load for each core and 0.5% of its time stolen instead of 4%, had [a p99 of 18](benchmarks-until-0.2.0.md#three-sizes). The full one had 34 with only 1% stolen, so noise is not all of it: its calls share fewer packets.
