@@ -380,9 +380,46 @@ Only the following breaches were traced, and only in the records and logs.
 
 ## Runs of 21dba6d6
 
-Each was made once, in a network namespace of its own, while the project's whole test suite ran on the same cores. Neither lost or doubled a write, or gave a wrong answer. The breaches were not traced, and the run with `--secure` was not made.
+Each was made once, in a network namespace of its own, while the project's whole test suite ran on the same cores. Neither lost or doubled a write, or gave a wrong answer. The run with `--secure` was not made.
 
 | | Options | Requests | Broken | The longest waits |
 |--:|---|--:|---|---|
 | 80 | `--pin --seed 1`, on twelve cores | 1,910,000 | **8** | 5 waits, up to 10.6 s in `restart-then-kill:102` |
 | 81 | `--pin --cores 2 --rate 1200 --faults known`, on eight | 704,000 | **8, 9, 31** | 8: 14 waits, up to 12.4 s in `old-disk:502`. 9: 3, up to 11.3 s in `socket-flood:700`. 31: 2 alarms, up to 10.1 s |
+
+The breaches were traced later, in the records only. Each of these four was at a host that had started within the last 45 s, and on which the median write then took 1 to 4 s. The two waits in the first 50 s of run 81 were not traced.
+
+- **`restart-then-kill:102`.** The heir had started 17 s before the kill. For five seconds it answered under 100 writes a second.
+- **`no-coordinators:129`** does nothing in this layout. The wait began just after `all-killed:128`, when all three hosts were cold.
+- **`old-disk:502`** had not yet killed anything. The busiest object went home to the node that the fault before had restarted, where it ran about ten turns a second for nine seconds.
+- **`socket-flood:700`** began just as objects went home to a restarted node. The two writes that were followed waited behind turns of their own object, which waited for calls.
+
+## The first crossed runs, and replays
+
+Each was made once, by a tester who wrote none of the code, in a network namespace of its own. Other work kept the machine's load between 60 and 180, though from run 85 on mostly on other cores. *Crossed* stands for `--layout crossed --rate 200 --objects 600`.
+**None lost or doubled a write, gave a wrong answer, damaged a database or ran the wrong release, and no node ended. Every crossed run broke the limit of 10 s.**
+
+| | Commit | Options, besides `--pin` | Requests | Broken | The longest waits |
+|--:|---|---|--:|---|---|
+| 82 | 6775bf8a | crossed, `--cores 2 --faults backup`, at low priority beside the test suite | 72,000 | **8, 17, 31**, and 1 falsely | 21.7 s, from the cold start. One alarm was 30.2 s late |
+| 83 | 6775bf8a | crossed, `--seed 4`, likewise. It lacked `freeze`, `rolling` and `last-copy`, and had fewer deploys | 271,000 | **8, 31** | 59 waits, up to 12.5 s at the end of `mix:406`, and 11.6 s in `grow:404` |
+| 84 | f95fb147 | crossed, `--cores 2 --seed 3`, which is the fourth command | 505,000 | **8, 31** | 3,358 waits: 35.9 s from `grow:303` into `shrink:304`, 28.1 s in `last-copy:310`, 22.9 s in `rolling:309`, 15.3 s in the warm-up |
+| 85 | f95fb147 | `--faults move-from-frozen:100,moved-to-restarted:101,restart-then-kill:102,all-killed:128,no-coordinators:129` | 237,000 | kept | 6.1 s in `restart-then-kill:102`, 4.1 s in `no-coordinators:129` |
+| 86 | f95fb147 | `--cores 2 --rate 1200 --faults known` | 648,000 | kept | 9.2 s in `old-disk:502`, 2.1 s in `socket-flood:700` |
+| 87 | f95fb147 | crossed, `--faults kill:1`, not pinned and on four cores in all, to see where a starved node's CPU goes | 45,000 | **8, 31** | 36.0 s |
+| 88 | ca4372be | crossed, `--cores 2 --seed 5 --faults follow,mix,grow,shrink` | 402,000 | **8, 31, 79** | 1,882 waits: 33.4 s in `shrink:503`, 27.8 s in `grow:502` |
+| 89 | ca4372be | as 91 | | Not set up | Its altered copy of the check did not build |
+| 90 | ca4372be | the first four faults of run 84, with `--node-option=--warm-up=false` | 238,000 | **8, 31** | 1,109 waits, up to 28.4 s in `grow:303` |
+| 91 | ca4372be | the same four faults, with the check altered to use only its two Java types | 197,000 | **8** | 28 waits, up to 12.4 s in `grow:303` |
+| 92 | ca4372be | the same four faults, with three cores for each region | 199,000 | **8, 31** | 10 waits, up to 13.4 s in `grow:303`. One alarm was 17.1 s late |
+
+Runs 85 and 86 replayed the breaches of runs 80 and 81 to find their cause, and do not cancel them. `mutate.js` spoilt the record of run 83 in 25 ways, and all were caught.
+
+- **8 and 31. The long waits come where a node has just started and its region's cores are full.** In run 84 a region's two cores carried a node that had restarted and one that had just joined. For over a minute they mostly answered under 100 writes a second, after 3 to 9 s each.
+  In `grow:303` that run had 1,545 waits, of up to 26.5 s. Runs 90 to 92 each change one thing, once, and on a later commit. A third core or the absence of TypeScript removes nearly all the waits, though not the breach.
+- **The warm-up is not the cause,** since run 90 is no better. Nor is a storm of new Node processes, which was the first guess. In run 87 a host had at most six, which took about a tenth of its CPU, while the JVM's compilers took a quarter to two fifths.
+  A likely reason for TypeScript's part, which was not shown, is that a host's loop waits for the scheduler twice in each trip to Node. Java objects on that loop wait too. Nothing was changed in the product, or in the command's limits and load.
+- **79 in run 88.** One of four objects had not followed its callers after 120 s. It answered throughout, and was activated seven times by deploys and moving shares. By the code, its host proposes the move after 15, 30, 60 and 120 s, and the edge tries each proposal once.
+  So probably three attempts met a transfer of shares. The record does not show the attempts.
+- **1 in run 82. The judge was wrong, and has been corrected for crossed runs only.** Eleven traces showed an old version. All were of the TypeScript class without plain fields, in the process that owned the object. The code has a way for that to happen:
+  such a call [runs before its turn](typescript.md#batches) on a guessed state, and the run is thrown away if the guess was wrong. The judge now excuses such a trace only for that class, and only if the same host wrote all the newer versions. A second person has read the change.
