@@ -12,6 +12,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Backups](backups.md)
 - [The baseline, as first measured](baseline.md)
 - [When a batch leaves](batching.md)
+- [The benchmarks until 0.2.0](benchmarks-until-0.2.0.md)
 - [Messages and calls between objects](between-objects.md)
 - [Big rooms](big-rooms.md)
 - [No read may stop a shard](bounded-scans.md)
@@ -76,6 +77,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [What a light load costs](light-loads.md)
 - [What a log entry costs](log.md)
 - [Loading a cluster from many machines](many-generators.md)
+- [0.3.0 on many machines](many-machines-0.3.0.md)
 - [Many machines](many-machines.md)
 - [Measuring](measuring.md)
 - [Memory and quarantine](memory-and-quarantine.md)
