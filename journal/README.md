@@ -69,6 +69,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The smallest mark for an opaque key](key-marks.md)
 - [Readiness and rollouts on Kubernetes](kubernetes.md)
 - [More state than memory](large-state.md)
+- [The last storms before 0.3.0](last-check-of-0.3.0.md)
 - [The host's packages are layers](layers-of-the-host.md)
 - [Leases by share](leases-by-share.md)
 - [Leases](leases.md)
@@ -86,6 +87,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The first write to a new name](new-names.md)
 - [Noticing a failure sooner](noticing-sooner.md)
 - [Old and empty disks](old-and-empty-disks.md)
+- [Large and old data, measured again at 0.3.0](old-data-at-0.3.0.md)
 - [A node on one core](one-core.md)
 - [One loop for each core, and fewer wake-ups](one-loop-per-core.md)
 - [One model of flow](one-model-of-flow.md)
