@@ -1,0 +1,65 @@
+# The runs behind the figures of 0.3.0
+
+[BENCHMARKS.md](../BENCHMARKS.md) has the commands and the verdicts. This file has every run that was made for it, including those that went wrong.
+Each of the four sets had a new virtual machine with 32 AMD EPYC cores and 128 GiB. Within a set the versions took turns, under the newer one's generator.
+Cells list the runs in order. *Stolen* is the core-seconds for which the machine waited for its host during a whole run. Waits are in ms above the floor unless a row says otherwise.
+
+## First set: etcd, and an unfair comparison
+
+This set measured 6775bf8a. The plan was to run `bench/peers` on cores 0 to 11 and `counters` on the rest, at once, for both versions.
+But we passed `--jobs`, which 0af4bc01's script does not know. So 0af4bc01 has no figures beside etcd, and its `counters` had the disk and the caches to itself, while the new version's did not.
+
+| Writes/s | Tenure | etcd over gRPC |
+|---|---|---|
+| 1,024 clients | 40,099; 44,242; 35,721 | 36,620; 31,933; 31,608 |
+| &emsp;CPU for a write, µs | 89; 82; 94 | 99; 116; 113 |
+| &emsp;absolute p99, ms | 78; 74; 84 | 52; 55; 57 |
+| 16 clients | 4,805; 4,671; 2,520 | 6,899; 6,400; 6,179 |
+| &emsp;CPU for a write, µs | 548; 580; 1,009 | 449; 482; 502 |
+| One client | 784; 699; 654 | 1,099; 961; 1,015 |
+| &emsp;CPU for a write, µs | 1,487; 1,711; 1,790 | 1,968; 2,253; 2,146 |
+
+`counters --rates 20000,20000,3000 --warm-up 10s --duration 20s` had its servers on 16 cores. The fourth set repeats it fairly. No write failed.
+
+| | 0af4bc01, alone | 6775bf8a, beside the peers |
+|---|---|---|
+| First step at 20,000/s: CPU for a write, µs | 166; 157; 139 | 152; 127; 140 |
+| &emsp;p99 | 19.9; 14.8; 13.5 | 74.7; 13.1; 14.4 |
+| Second step: CPU for a write, µs | 157; 127; 128 | 136; 131; 130 |
+| &emsp;p99 | 15.1; 13.4; 13.2 | 13.9; 13.3; 85.4 |
+| 3,000/s: CPU for a write, µs | 560; 498; 554 | 830; 875; 877 |
+| &emsp;p50 | 5.0; 4.8; 5.0 | 1.9; 2.1; 2.1 |
+| &emsp;p99 | 8.8; 8.5; 8.9 | 50.1; 6.5; 6.4 |
+| Stolen | 2; 0; 1 | 12; 1; 142 |
+
+## Second set: growing, SQL and memory
+
+This set measured b5a704d4. It was the first time that `growth` ran at its full size. A run takes ten minutes, so our own time limit ended the third while it was still creating its objects.
+
+| `growth`: p50 / p99 / p99.9 / longest | First run | Second run |
+|---|---|---|
+| Creating 4 million objects, 3,000 at a time, s | 280 | 297 |
+| Three nodes | 3.3 / 8.4 / 12 / 88 | 3.4 / 8.5 / 12 / 89 |
+| Growing | 7.6 / 70 / 192 / 473 | 7.6 / 75 / 204 / 492 |
+| &emsp;dormant objects | 28 / 143 / 248 / 377 | 27 / 180 / 274 / 741 |
+| Twelve nodes | 2.7 / 16 / 46 / 129 | 2.9 / 16 / 52 / 124 |
+| Shrinking | 3.2 / 1,139 / 1,876 / 2,638 | 3.9 / 1,196 / 2,023 / 2,753 |
+| &emsp;dormant objects | 38 / 1,589 / 2,589 / 3,457 | 43 / 1,655 / 2,490 / 2,654 |
+| Level after; three shards left after, s | 64; 109 | 62; 110 |
+| The farthest store from the mean: in bytes, in calls, in a sample, % | 3, 5, 9 | 3, 7, 5 |
+| Raft terms begun; tenancies lost | 33; 0 | 27; 0 |
+| Stolen | 9 | 21 |
+
+The simulation [had given a p99 of 34 ms](waits-while-growing.md) for growing. We had not expected shrinking to be fifteen times worse than growing, and have not traced it.
+
+Between those runs, the SQL inserts, the point queries and `counter-memory` of both versions ran at once, on separate cores and one disk.
+
+| | First run | Second | Third |
+|---|---|---|---|
+| Tenure's inserts a second; µs each | 9,139; 402 | 14,466; 267 | 12,266; 318 |
+| &emsp;failed attempts, with the 40 s of warming up | 14,450 | 3,965 | 10,599 |
+| workerd's inserts a second; µs each | 3,726; 523 | 4,203; 453 | 4,009; 482 |
+| A `SELECT`'s CPU in three rounds, µs | 82.0, 68.4, 76.5 | 57.6, 52.1, 54.6 | 54.1, 54.9, 58.1 |
+| A `get`'s | 73.3, 69.4, 54.0 | 45.9, 47.5, 45.5 | 47.4, 48.9, 44.9 |
+| Heap for an active counter, bytes: 0af4bc01; b5a704d4 | 725; 691 | 729; 680 | 727; 681 |
+| Stolen | 103 | 1 | 2 |
