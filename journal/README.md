@@ -12,6 +12,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Backups](backups.md)
 - [The baseline, as first measured](baseline.md)
 - [When a batch leaves](batching.md)
+- [The benchmarks until 0.2.0](benchmarks-until-0.2.0.md)
 - [Messages and calls between objects](between-objects.md)
 - [Big rooms](big-rooms.md)
 - [No read may stop a shard](bounded-scans.md)
@@ -68,6 +69,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The smallest mark for an opaque key](key-marks.md)
 - [Readiness and rollouts on Kubernetes](kubernetes.md)
 - [More state than memory](large-state.md)
+- [The last storms before 0.3.0](last-check-of-0.3.0.md)
 - [The host's packages are layers](layers-of-the-host.md)
 - [Leases by share](leases-by-share.md)
 - [Leases](leases.md)
@@ -76,6 +78,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [What a light load costs](light-loads.md)
 - [What a log entry costs](log.md)
 - [Loading a cluster from many machines](many-generators.md)
+- [0.3.0 on many machines](many-machines-0.3.0.md)
 - [Many machines](many-machines.md)
 - [Measuring](measuring.md)
 - [Memory and quarantine](memory-and-quarantine.md)
@@ -84,6 +87,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The first write to a new name](new-names.md)
 - [Noticing a failure sooner](noticing-sooner.md)
 - [Old and empty disks](old-and-empty-disks.md)
+- [Large and old data, measured again at 0.3.0](old-data-at-0.3.0.md)
 - [A node on one core](one-core.md)
 - [One loop for each core, and fewer wake-ups](one-loop-per-core.md)
 - [One model of flow](one-model-of-flow.md)
