@@ -63,3 +63,47 @@ Between those runs, the SQL inserts, the point queries and `counter-memory` of b
 | A `get`'s | 73.3, 69.4, 54.0 | 45.9, 47.5, 45.5 | 47.4, 48.9, 44.9 |
 | Heap for an active counter, bytes: 0af4bc01; b5a704d4 | 725; 691 | 729; 680 | 727; 681 |
 | Stolen | 103 | 1 | 2 |
+
+## Third set: `peak`, and its failovers
+
+This set measured 53356757. Each run went through `peak`, a host's loss and a region's, on a new cluster each time, and took about 390 s. The stolen time is known only for all three together.
+`peak` had 750,000 names and lasted 40 s. Its cold writes are four fifths to dormant objects and one fifth to new names of the client's choosing. The generator does not use generated names.
+
+| `peak` | 0af4bc01 | 53356757 |
+|---|---|---|
+| Warm write, p50 | 44.8; 17.4; 13.6 | 15.2; 8.2; 19.3 |
+| &emsp;p99 | 512.0; 49.8; 25.4 | 117.7; 21.7; 114.5 |
+| &emsp;p99.9 | 850; 78; 35 | 184; 394; 178 |
+| &emsp;p99 of the worst ten seconds | 713; 64; 28 | 141; 313; 144 |
+| &emsp;absolute p50 / p99 / p99.9 | 103 / 584 / 904; 54 / 246 / 263; 47 / 243 / 252 | 60 / 246 / 292; 41 / 240 / 447; 67 / 250 / 300 |
+| Cold write, p50 | 122.4; 66.6; 58.9 | 19.7; 9.9; 25.6 |
+| &emsp;p99 | 927; 151; 137 | 172; 132; 184 |
+| Warm read, p50 | 30.7; 4.5; 2.5 | 6.2; 2.6; 8.3 |
+| &emsp;p99 | 487; 92; 86 | 113; 85; 116 |
+| Cold read, p50 | 102; 53; 47 | 58; 41; 65 |
+| Delivery, p99 | 431; 52; 26 | 118; 24; 122 |
+| CPU for a request, µs | 168.3; 181.6; 168.8 | 161.6; 160.8; 153.4 |
+| The generator's lateness, p99 | 16.6; 11.3; 3.2 | 45.2; 5.3; 18.4 |
+| &emsp;longest | 96; 55; 16 | 150; 418; 75 |
+| Stolen | 303; 15; 10 | 104; 13; 257 |
+
+No request of `peak` failed, no term began and no tenancy was lost. Two of the newer version's three runs were disturbed, and only one of the older's, so the p99s say little about which is better.
+[An earlier comparison](cost-of-0.3.0.md#after-the-shorter-paths), of `peak` in full, had 19 to 35 ms against 50 to 283.
+
+| Failovers | 0af4bc01 | 53356757 |
+|---|---|---|
+| A host: its active objects | 33,085; 33,358; 33,652 | 35,593; 35,480; 35,630 |
+| &emsp;half back, s | 5.1; 3.9; 4.1 | 4.2; 3.3; 4.1 |
+| &emsp;the last back, s | 11.2; 8.5; 6.2 | 7.3; 4.7; 5.3 |
+| &emsp;the others' p50 | 5,452; 718; 248 | 213; 108; 93 |
+| &emsp;their p99 | 14,795; 5,575; 3,027 | 3,676; 1,496; 2,088 |
+| &emsp;success, % | 80.7; 100; 100 | 100; 100; 100 |
+| &emsp;the servers' cores | 20.8; 22.0; 21.4 | 20.6; 20.6; 20.1 |
+| &emsp;the generator's lateness, p99 | 544; 49; 19 | 95; 25; 73 |
+| A region: half back, s | 8.8; 7.5; 8.0 | 10.4; 7.7; 7.9 |
+| &emsp;the last back, s | 14.9; 12.5; 12.2 | 15.7; 13.2; 12.5 |
+| &emsp;the others' p50 | 3,031; 511; 330 | 360; 157; 182 |
+| &emsp;their p99 | 15,016; 6,042; 4,387 | 6,804; 3,369; 1,582 |
+| &emsp;success, % | 100; 100; 100 | 100; 100; 100 |
+| &emsp;the servers' cores | 21.0; 21.2; 21.0 | 20.2; 19.8; 19.8 |
+| &emsp;the generator's lateness, p99 | 306; 476; 307 | 372; 292; 276 |
