@@ -48,6 +48,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Cheaper entries where the replicas are near](entries-without-distance.md)
 - [Keeping key results out of compaction](expiring-rows.md)
 - [Failover time](failover-time.md)
+- [The runs behind the figures of 0.3.0](figures-of-0.3.0.md)
 - [Finding an object from 300 edges](finding-objects.md)
 - [The first five minutes](first-five-minutes.md)
 - [Homes that follow their callers](following-callers.md)
