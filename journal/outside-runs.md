@@ -423,3 +423,25 @@ Runs 85 and 86 replayed the breaches of runs 80 and 81 to find their cause, and 
   So probably three attempts met a transfer of shares. The record does not show the attempts.
 - **1 in run 82. The judge was wrong, and has been corrected for crossed runs only.** Eleven traces showed an old version. All were of the TypeScript class without plain fields, in the process that owned the object. The code has a way for that to happen:
   such a call [runs before its turn](typescript.md#batches) on a guessed state, and the run is thrown away if the guess was wrong. The judge now excuses such a trace only for that class, and only if the same host wrote all the newer versions. A second person has read the change.
+
+## Runs of 1af6f0ee
+
+These are the four commands on the final code of 0.3.0, once each, by a tester who wrote none of the code. They ran side by side on an otherwise quiet machine, with cores and network namespaces of their own and one disk for all.
+Runs 93 and 94 had twelve cores each. Runs 95 and 96 had the other eight, one after the other.
+**None lost or doubled a write or gave a wrong answer, and no node ended. Three of the four broke limits on waiting.** Runs 93 to 95 also restored a backup and judged it. None of the further runs was made.
+
+| | Options, besides `--pin` | Requests | Broken | The longest waits |
+|--:|---|--:|---|---|
+| 93 | `--seed 1` | 1,811,000 | kept | 9.4 s just after `all-killed:128`, 8.7 s in `last-copy:117`. The floods cost at most 2.3 s |
+| 94 | `--seed 2 --layout apart --secure --key-window 40` | 1,999,000 | **8, 17** | 8: 42 waits: 12.9 s in the warm-up, 12.8 s in `rolling:210`, 10.3 s in `half-isolate:202`. 17: nine late answers, up to 17.2 s |
+| 95 | `--cores 2 --seed 3 --layout crossed --rate 200 --objects 600` | 458,000 | **8, 31** | 8: 1,985 waits: 25.9 s in `grow:303`, 24.5 s in `last-copy:310`, 21.1 s in `rolling:309`, 14.0 s from the cold start, 12.8 s in `shrink:304`. 31: 14 alarms, up to 24.4 s |
+| 96 | `--cores 2 --rate 1200 --faults known` | 645,000 | **9** | Two writes to one object, up to 11.9 s in `socket-flood:700`. Otherwise 7.4 s in `all-killed:503` |
+
+Run 95 had 26 deploys, of which seven were rollbacks, 113 completed requests to move shares, and 831 legs of transfers between all 16 pairs of types. The breaches were traced only in the records, and none was fixed.
+
+- **8 in run 94.** Of the waits, 28 were among the cold cluster's first writes. Thirteen fell in the rolling restart, where each region stops about five seconds after the one before has turned ready.
+  The last was in `half-isolate:202`, when every node was under 130 s old. Dozens of writes that were sent in the cut's first second took about 10 s. Why was not found. Run 71 had the same 10.3 s there.
+- **17 in run 94.** All nine calls went to an HTTPS edge within two seconds of its passing `/readyz/edge`, while it still had calls from six seconds earlier to answer. The next region stopped meanwhile. All nine got 200. This is the known issue of run 65.
+- **8 and 31 in run 95 repeat run 84,** in the same faults, so a busy machine is not needed for them. In `grow`, `rolling` and `last-copy` the median write took several seconds on hosts that had just started, and each sample of that time found a region's two cores full. The five waits in `shrink` were not traced.
+- **9 in run 96 repeats run 81,** although the replay in run 86 kept it. The object went home, during the flood, to a host that had started 46 s before, on which the median write then took 2 s.
+  Its first turn there made a call that timed out after 5 s, and it ran no further turn for another 5 s. The two writes waited behind that.
