@@ -42,6 +42,7 @@ Each is `node checks/upgrade.js OLD_TREE WAY`.
 | 0af4bc01 | `stop` | 6775bf8a | passed |
 | d105f5d5, 0af4bc01 | `restore` | 6775bf8a | both passed |
 | 0af4bc01 | `rolling` | 6775bf8a | two ran out of the script's 270 s. One with that limit raised passed in 173 s |
+| 0af4bc01 | `rolling` | 2df4bbc1 | passed as it is, in about 170 s, on six cores of a lightly loaded machine |
 | 0af4bc01 | `rolling` | 7fa27f0c | two ran out of time. The upgrade had passed its checks, and the closing restore had not been judged in full |
 | 0af4bc01 | `refill --tls` | 6775bf8a | one ran out of time. One with that limit raised **reported an alarm that had not rung within 100 s** |
 | 0af4bc01 | `refill --tls`, with longer waits and the alarms' times printed | ca4372be | passed |
