@@ -107,3 +107,40 @@ No request of `peak` failed, no term began and no tenancy was lost. Two of the n
 | &emsp;success, % | 100; 100; 100 | 100; 100; 100 |
 | &emsp;the servers' cores | 21.0; 21.2; 21.0 | 20.2; 19.8; 19.8 |
 | &emsp;the generator's lateness, p99 | 306; 476; 307 | 372; 292; 276 |
+
+## Fourth set: counters, a flood, changing traffic and security
+
+This set measured 08326aa5. `counters` at 20,000/s ran beside the flood and the cold host's script, on separate cores. Everything else had the machine to itself.
+
+| | 0af4bc01 | 08326aa5 |
+|---|---|---|
+| `counters` at 20,000/s: µs a write | 135.6; 122.5; 123.6 | 128.0; 114.0; 115.2 |
+| &emsp;p50 / p99 | 7.3 / 14.1; 7.2 / 13.2; 7.1 / 13.3 | 7.4 / 13.2; 7.1 / 12.7; 7.1 / 12.8 |
+| At 3,000/s: µs a write | 506; 514; 500 | 786; 763; 800 |
+| &emsp;p50 / p99 / p99.9 | 4.7 / 8.5 / 10; 4.8 / 8.6 / 10; 4.8 / 8.5 / 10 | 1.7 / 3.8 / 37; 1.6 / 3.2 / 5.3; 1.7 / 3.9 / 6.2 |
+| `hot-counter`: success within 4 s, % | 94.1; 97.4; 100 | 100; 100; 100 |
+| &emsp;p50 / p99 | 845 / failed; 673 / failed; 128 / 358 | 15 / 33; 14 / 54; 20 / 86 |
+| &emsp;µs a write | 70; 66; 56 | 46; 46; 52 |
+| `hot-flood`: goodput, % of 1,000/s | 89.5; 91.2; 91.0 | 91.6; 93.2; 93.6 |
+| &emsp;in the worst second | 74; 77; 68 | 84; 90; 89 |
+| &emsp;p99 of the host's other objects | 201; 59; 134 | 26; 22; 32 |
+| A cold host: the busy object's longest wait, s | 0.6; 13.3; 0.5 | 2.6; 2.9; 0.8 |
+| &emsp;the others' | 17.5; 7.4; 17.6 | 3.2; 3.3; 1.9 |
+| `peak-changing`: warm write, p50 / p99 / p99.9 | 9.0 / 96 / 239; 8.2 / 24 / 36; 8.0 / 20 / 41 | 7.2 / 14 / 32; 7.5 / 17 / 33; 7.1 / 14 / 27 |
+| &emsp;p99 of the worst ten seconds | 180.2; 28.7; 24.4 | 15.2; 20.4; 15.9 |
+| &emsp;µs a request | 211; 205; 199 | 168; 173; 163 |
+| Stolen | 212; 35; 21 | 10; 4; 7 |
+
+Security was measured on 08326aa5 alone, straight after each of the older version's runs. So the older version's stolen time above includes these runs.
+
+| `peak` at 70,000/s | Plain | `--secure` |
+|---|---|---|
+| µs a request | 175.2; 157.4; 169.1 | 216.1; 189.8; 193.9 |
+| Warm write, p50 / p99 | 9.4 / 22; 7.8 / 14; 7.5 / 14 | 14.7 / 42; 8.8 / 18; 7.8 / 18 |
+
+Only the older version's hot counter had failures.
+
+## What was not measured
+
+We did not run `peak` in full or for ten minutes, `peak-changing` for its three minutes, opaque keys, generated names, a flood of the whole cluster, a restart on one core, or the baseline 817b123.
+Nor did we measure by itself what the planner costs `peak` when nothing needs to move.

@@ -57,7 +57,7 @@ The first version asked whether its object was still wanted only when it loaded 
 
 ## Figures
 
-[docs/sql.md](../docs/sql.md#figures) has them. The machine's load was about 45 on 32 cores, and the nodes and their client had three of those.
+[docs/sql.md](../docs/sql.md#figures) has most of them. Inserts and point queries were [measured again](figures-of-0.3.0.md#second-set-growing-sql-and-memory) on a quiet machine. In the first runs, which are described here, Tenure made 5,100 inserts a second and workerd 1,350. The machine's load was about 45 on 32 cores, and the nodes and their client had three of those.
 
 - **Inserts.** One round of `bench/peers`. Tenure took 484 µs of CPU for each insert over its three replicas, and workerd 1,095. Tenure's 1,024 clients are a setting for four free cores, and 32,759 of their attempts failed. The tool counts those over the whole job, but writes over ten seconds. In a second, unfinished run, about 230 failed in a second, and 99% of those were 429s.
   Workerd used only 1.5 cores. So the ratio is 3.8 by rate and 2.3 by CPU, and a run on four quiet cores is still owed. Tenure's round took about 200 s instead of 80, for a reason that was not found.
