@@ -144,3 +144,19 @@ Only the older version's hot counter had failures.
 
 We did not run `peak` in full or for ten minutes, `peak-changing` for its three minutes, opaque keys, generated names, a flood of the whole cluster, a restart on one core, or the baseline 817b123.
 Nor did we measure by itself what the planner costs `peak` when nothing needs to move.
+
+## What moving costs when nothing moves
+
+`51618d49` took turns with a build that lacked three of its lines: `shares.plan` in `Planner`, and `invitations.count` and `invitations.tick` in `Host`. So that build neither surveys shards nor counts callers by region. Both check each call's share.
+The command was `bench peak $SHORT --warm-up 20s --duration 30s --dev "$RTT"`. Every request succeeded, and no tenancy was lost.
+
+| | Without them | With them |
+|---|---|---|
+| CPU for a request, µs | 155.6; 149.1; 157.2 | 155.1; 149.9; 151.4 |
+| Warm write above the floor, p50 in ms | 17.4; 7.1; 7.7 | 11.5; 7.4; 7.0 |
+| The same, p99 | 153; 18; 28 | 42; 22; 17 |
+| Delivery, p99 | 160; 19; 28 | 43; 25; 17 |
+| Warm read, p99 | 153; 80; 82 | 86; 81; 80 |
+| Core-seconds that other tenants took | 287; 42; 4 | 141; 47; 1 |
+
+No cost shows. One build's runs differ by 5%, so a cost of 2% could hide in them.
