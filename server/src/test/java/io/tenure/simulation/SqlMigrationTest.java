@@ -110,6 +110,17 @@ class SqlMigrationTest {
   }
 
   @Test
+  void laterCodeNoLongerCallsAMigrationBreaking_olderCodeIsStillRefused() {
+    deploy(FIRST, "!" + DOUBLE);
+    fill(1);
+    deploy(FIRST, DOUBLE, "ALTER TABLE goods ADD COLUMN colour");
+    fill(1);
+
+    deploy(FIRST);
+    assertThat(read(TOTAL)).contains("breaking migration 2");
+  }
+
+  @Test
   void rebuildingATable_keepsTheRowsThatReferToIt_andBreakingAReferenceFails() {
     String orders =
         "CREATE TABLE orders (good REFERENCES goods ON DELETE CASCADE); INSERT INTO orders SELECT id FROM goods";

@@ -159,6 +159,11 @@ public final class Singletons {
     return areComparedByIdentity;
   }
 
+  /** Whether a copy would equal none of the class's instances, as with an enum. */
+  public boolean hasOnlyConstants() {
+    return hasOnlyConstants;
+  }
+
   private static boolean hasEquals(Class<?> type) {
     return Arrays.stream(type.getMethods())
         .noneMatch(
@@ -195,30 +200,41 @@ public final class Singletons {
   }
 
   /**
-   * The instance that a stored copy stands for. A constant that has since been given other contents
-   * is not that instance.
+   * The instance that a stored copy stands for. If its class has {@code equals}, a constant that
+   * has since been given other contents is another value, and so is not that instance.
    *
    * @param name what {@link #nameOf} said when the value was stored, or null
+   * @param addedMembers the names of the members that the stored copy lacked
    */
-  public Object restore(Object copy, String name) {
+  public Object restore(Object copy, String name, Set<String> addedMembers) {
     Object sole = soleInstance();
     if (sole != null && name != null && name.equals(nameOf(sole))) {
       return sole;
     }
-    Stream<Object> named =
+    List<Object> candidates =
         holders.stream()
             .filter(each -> labelOf(each).equals(name))
-            .map(each -> valueOf(each, null));
-    return Stream.concat(named, Stream.of(sole, resolved(copy)))
-        .filter(each -> canStandFor(each, copy))
+            .map(each -> valueOf(each, null))
+            .filter(each -> type.isInstance(each) && canBeShared(each))
+            .toList();
+    return candidates.stream()
+        .filter(each -> isAlike(each, copy, addedMembers, 0))
         .findFirst()
+        .or(
+            () ->
+                candidates.stream()
+                    .filter(_ -> candidates.size() == 1 && !hasEquals(type))
+                    .findAny())
+        .or(
+            () ->
+                Stream.of(sole, resolved(copy)).filter(each -> canStandFor(each, copy)).findFirst())
         .or(() -> hasOnlyConstants ? onlyConstantLike(copy) : Optional.empty())
         .orElse(copy);
   }
 
   /** The instance that a copy read from JSON stands for, as far as its contents tell. */
   Object recognise(Object copy) {
-    return onlyConstantLike(copy).orElseGet(() -> restore(copy, null));
+    return onlyConstantLike(copy).orElseGet(() -> restore(copy, null, Set.of()));
   }
 
   private Optional<Object> onlyConstantLike(Object copy) {
@@ -269,21 +285,23 @@ public final class Singletons {
   }
 
   private boolean canStandFor(Object instance, Object copy) {
-    return instance != null && isAlike(instance, copy, 0) && canBeShared(instance);
+    return instance != null && isAlike(instance, copy, Set.of(), 0) && canBeShared(instance);
   }
 
-  private static boolean isAlike(Object one, Object other, int depth) {
+  private static boolean isAlike(Object one, Object other, Set<String> ignored, int depth) {
     if (one instanceof List<?> list && other instanceof List<?> copy && depth < MAX_DEPTH) {
       return list.size() == copy.size()
           && IntStream.range(0, list.size())
-              .allMatch(i -> isAlike(list.get(i), copy.get(i), depth + 1));
+              .allMatch(i -> isAlike(list.get(i), copy.get(i), ignored, depth + 1));
     } else if (one == null || other == null || !hasMembers(one)) {
       return Objects.equals(one, other);
     }
     return depth < MAX_DEPTH
         && one.getClass() == other.getClass()
         && MEMBERS.get(one.getClass()).stream()
-            .allMatch(field -> isAlike(valueOf(field, one), valueOf(field, other), depth + 1));
+            .filter(field -> !ignored.contains(field.getName()))
+            .allMatch(
+                field -> isAlike(valueOf(field, one), valueOf(field, other), ignored, depth + 1));
   }
 
   private static boolean isImmutable(Object value, int depth, boolean mayHoldCollections) {

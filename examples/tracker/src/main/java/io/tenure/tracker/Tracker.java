@@ -15,6 +15,14 @@ import java.util.Optional;
 /** The issues of one project. Every change emits the issue as it now is. */
 public final class Tracker extends DurableObject {
   private static final int PAGE_SIZE = 50;
+  private static final int MOST_ISSUE_CHARS = 50_000;
+  private static final int MOST_SEARCH_CHARS = 100;
+
+  /**
+   * The time of snippet() grows with the square of a row's matches, and it cannot be interrupted.
+   * So it is used only if the issue's length, times the number of words, is at most this.
+   */
+  private static final int MOST_SNIPPET_BYTES = 2000;
 
   public enum Status {
     OPEN,
@@ -89,13 +97,16 @@ public final class Tracker extends DurableObject {
   public Issue open(String title, String body, List<String> labels) {
     String insert =
         "INSERT INTO issues (title, body, status, created_at) VALUES (?, ?, ?, ?) RETURNING id";
-    long id = sql().query(Long.class, insert, checked(title), body, Status.OPEN, now()).getFirst();
+    long id =
+        sql().query(Long.class, insert, checked(title, body), body, Status.OPEN, now()).getFirst();
     labels.forEach(label -> sql().execute("INSERT OR IGNORE INTO labels VALUES (?, ?)", label, id));
     return announce(id);
   }
 
   public Issue edit(long id, String title, String body) {
-    sql().execute("UPDATE issues SET title = ?, body = ? WHERE id = ?", checked(title), body, id);
+    sql()
+        .execute(
+            "UPDATE issues SET title = ?, body = ? WHERE id = ?", checked(title, body), body, id);
     return announce(id);
   }
 
@@ -142,18 +153,29 @@ public final class Tracker extends DurableObject {
   /** The best matches for all of the words. One in a title counts five times. */
   @ReadOnly
   public List<Hit> search(String words) {
-    // Unquoted, a user's "c++" or "NOT" would be read as FTS5's own syntax.
-    String quoted =
+    if (words.length() > MOST_SEARCH_CHARS) {
+      throw new Rejected("too_long", "a search may have " + MOST_SEARCH_CHARS + " characters");
+    }
+    List<String> terms =
         Arrays.stream(words.split("[\\s\\p{Cntrl}\"]+"))
             .filter(word -> word.codePoints().anyMatch(Character::isLetterOrDigit))
-            .collect(joining("\" \"", "\"", "\""));
+            .toList();
+    if (terms.isEmpty()) {
+      return List.of();
+    }
+    // Unquoted, a user's "c++" or "NOT" would be read as FTS5's own syntax.
+    String quoted = terms.stream().collect(joining("\" \"", "\"", "\""));
     return sql()
         .query(
             Hit.class,
             """
-            SELECT rowid AS id, title, snippet(search, 1, '[', ']', '…', 12) AS excerpt
+            SELECT rowid AS id, title,
+              CASE WHEN length(CAST(title || body AS BLOB)) <= ? THEN snippet(search, 1, '[', ']', '…', 12)
+              ELSE substr(body, max(1, instr(lower(body), lower(?)) - 30), 80) END AS excerpt
             FROM search(?) WHERE rank MATCH 'bm25(5, 1)' ORDER BY rank LIMIT ?
             """,
+            MOST_SNIPPET_BYTES / terms.size(),
+            terms.getFirst(),
             quoted,
             PAGE_SIZE);
   }
@@ -170,9 +192,11 @@ public final class Tracker extends DurableObject {
     return issue;
   }
 
-  private static String checked(String title) {
+  private static String checked(String title, String body) {
     if (title.isBlank()) {
       throw new Rejected("no_title", "an issue needs a title");
+    } else if (title.length() + body.length() > MOST_ISSUE_CHARS) {
+      throw new Rejected("too_long", "an issue may have " + MOST_ISSUE_CHARS + " characters");
     }
     return title;
   }

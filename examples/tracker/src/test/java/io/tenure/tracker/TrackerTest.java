@@ -46,6 +46,19 @@ class TrackerTest {
   }
 
   @Test
+  void anIssueRepeatsAWordVeryOften_searchesAreAnsweredOrRefused() {
+    web.call(Tracker::open, "Log", "a ".repeat(24_000), List.of());
+
+    assertThatThrownBy(() -> web.call(Tracker::open, "Log", "a ".repeat(60_000), List.of()))
+        .isInstanceOf(Rejected.class);
+    assertThatThrownBy(() -> web.call(Tracker::search, "a ".repeat(900)))
+        .isInstanceOf(Rejected.class);
+    assertThat(web.call(Tracker::search, "a a a"))
+        .extracting(Hit::excerpt)
+        .containsExactly("a ".repeat(40));
+  }
+
+  @Test
   void searchFollowsEdits_andTakesAnyText() {
     web.call(Tracker::open, "Slow start", "It crashed in the C++ part", List.of());
     web.call(Tracker::open, "Typo", "", List.of());

@@ -17,6 +17,10 @@ final class Allocator {
   static final int MOST_BLOCKS = 1 << 16;
 
   private static final int BLOCKS_PER_STACK_CHECK = 16;
+
+  /** A recursion that only doubles an array allocates too seldom to be checked by count. */
+  private static final int LARGE_BLOCK_BYTES = 8 << 10;
+
   private static final Function REALLOC = Native.ofCLibrary("realloc").orElseThrow();
   private static final Function FREE = Native.ofCLibrary("free").orElseThrow();
   private static final Function SIZE =
@@ -73,7 +77,7 @@ final class Allocator {
           "the turn's SQL needs more memory than it may have (%d MiB, in %d blocks)"
               .formatted(MOST_BYTES >> 20, MOST_BLOCKS));
     }
-    if (++requests % BLOCKS_PER_STACK_CHECK == 0) {
+    if (++requests % BLOCKS_PER_STACK_CHECK == 0 || size >= LARGE_BLOCK_BYTES) {
       visit.requireShallowStack();
     }
     long resized = REALLOC.call(block, size);

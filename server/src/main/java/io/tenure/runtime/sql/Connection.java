@@ -20,7 +20,7 @@ final class Connection {
   private static final long FILE_NAME = Arena.global().allocateFrom("file:db?nolock=1").address();
 
   /** READWRITE, CREATE, URI, NOMUTEX and PRIVATECACHE. */
-  private static final int OPEN_FLAGS = 0x2 | 0x4 | 0x40 | 0x8000 | 0x40000;
+  static final int OPEN_FLAGS = 0x2 | 0x4 | 0x40 | 0x8000 | 0x40000;
 
   /** About two million of SQLite's instructions. */
   private static final int PROGRESS_PER_CHECK = 1000;
@@ -30,6 +30,7 @@ final class Connection {
 
   final Allocator memory = new Allocator();
   final TempFiles tempFiles = new TempFiles();
+  final GuardedFunctions functions = new GuardedFunctions();
 
   private final DatabaseFile file = new DatabaseFile();
   private final Statements statements = new Statements(this);
@@ -46,6 +47,7 @@ final class Connection {
   /** Null until the first commit. */
   private Fingerprint fingerprint;
 
+  private boolean hasVirtualTables;
   private boolean isInTransaction;
   private boolean isTrusted;
   private boolean isRunningStatement;
@@ -75,6 +77,7 @@ final class Connection {
     if (handle == 0
         || isInTransaction
         || hash.isEmpty()
+        || (hasVirtualTables && database.stamp() == Database.NO_STAMP)
         || (int) Sqlite.TXN_STATE.call(handle, 0) != 0
         || memory.bytes() > Allocator.MOST_BYTES / 8
         || memory.blocks() > Allocator.MOST_BLOCKS / 4) {
@@ -90,6 +93,15 @@ final class Connection {
     return file.hasPagesOf(other);
   }
 
+  /**
+   * Whether it can serve any database with its fingerprint. A virtual table remembers things that
+   * SQLite does not drop with the pages, so its connection serves only the contents that it last
+   * had.
+   */
+  boolean canChangeDatabase() {
+    return !hasVirtualTables;
+  }
+
   SqlResult run(String text, Object[] values, int mostRows, boolean mayWrite) {
     try (Visit visit = Visit.begin(this)) {
       try {
@@ -103,16 +115,54 @@ final class Connection {
               if (!statement.isReadOnly) {
                 beginWriting(mayWrite);
               }
-              isRunningStatement = true;
-              try {
-                return statement.run(values, mostRows);
-              } finally {
-                isRunningStatement = false;
-              }
+              // Nobody catches a migration's failure, and all of its pages are dropped.
+              return statement.isReadOnly || isForMigration
+                  ? runBare(statement, values, mostRows)
+                  : runOrUndo(statement, values, mostRows);
             });
       } finally {
         visit.throwIfFailed();
       }
+    }
+  }
+
+  private SqlResult runBare(Statement statement, Object[] values, int mostRows) {
+    isRunningStatement = true;
+    try {
+      return statement.run(values, mostRows);
+    } finally {
+      isRunningStatement = false;
+    }
+  }
+
+  /**
+   * SQLite undoes a failed statement only if it saw, while compiling it, that it might fail. It
+   * does not foresee a value that is too large or of the wrong type, nor a virtual table's errors.
+   */
+  private SqlResult runOrUndo(Statement statement, Object[] values, int mostRows) {
+    runOwnOrFailTurn("SAVEPOINT statement");
+    long changesBefore = totalChanges();
+    SqlResult result;
+    try {
+      result = runBare(statement, values, mostRows);
+    } catch (SqlException e) {
+      // Only under OR FAIL does SQLite count the rows of a statement that has failed.
+      boolean keepsEarlierRows = e.isConstraintViolation() && changesSince(changesBefore) > 0;
+      if (!keepsEarlierRows) {
+        runOwnOrFailTurn("ROLLBACK TO statement");
+      }
+      runOwnOrFailTurn("RELEASE statement");
+      throw e;
+    }
+    runOwnOrFailTurn("RELEASE statement");
+    return result;
+  }
+
+  private void runOwnOrFailTurn(String text) {
+    try {
+      runOwn(text);
+    } catch (SqlException e) {
+      throw new Violation(e.reason(), e);
     }
   }
 
@@ -122,15 +172,21 @@ final class Connection {
       long code = Sqlite.OPEN_V2.call(FILE_NAME, handleOut, OPEN_FLAGS, Vfs.NAME);
       handle = Native.getLong(handleOut);
       check(code, "");
+      functions.installIn(handle);
       runOwn(
           ConnectionSetup.PRAGMAS
               + (isForMigration
                   ? ConnectionSetup.PRAGMAS_FOR_MIGRATIONS
                   : ConnectionSetup.PRAGMAS_FOR_TURNS));
-      ConnectionSetup.restrict(handle);
+      ConnectionSetup.restrict(handle, isForMigration);
+      hasVirtualTables = findsVirtualTables();
     } catch (SqlException e) {
       throw new Violation("the database cannot be opened: " + e.reason(), e);
     }
+  }
+
+  private boolean findsVirtualTables() {
+    return !runOwn("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND rootpage = 0").isEmpty();
   }
 
   private void beginWriting(boolean mayWrite) {
@@ -163,6 +219,7 @@ final class Connection {
       }
       if (file.hasSchemaChanged()) {
         statements.closeAll();
+        hasVirtualTables = findsVirtualTables();
       }
       visit.throwIfFailed();
     }
@@ -174,7 +231,7 @@ final class Connection {
    * connection will be closed. A virtual table keeps things outside its pages.
    */
   void rollBackIfSimple() {
-    if (isInTransaction && fingerprint != null && !fingerprint.hasVirtualTables()) {
+    if (isInTransaction && fingerprint != null && !hasVirtualTables) {
       try (Visit visit = Visit.begin(this)) {
         endTransaction("ROLLBACK");
         visit.throwIfFailed();
@@ -207,6 +264,7 @@ final class Connection {
       ownStatements.closeAll();
       Sqlite.CLOSE_V2.call(handle);
       handle = 0;
+      functions.close();
     }
   }
 

@@ -3,7 +3,6 @@ package io.tenure.runtime.sql;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tenure.runtime.Limits;
-import io.tenure.runtime.Violation;
 import io.tenure.runtime.sandbox.StopCheck;
 import java.lang.foreign.Arena;
 import java.util.List;
@@ -14,7 +13,8 @@ final class ConnectionSetup {
   static final String PRAGMAS =
       """
       PRAGMA page_size = 4096; PRAGMA synchronous = OFF; PRAGMA secure_delete = OFF;
-      PRAGMA temp_store = FILE; PRAGMA locking_mode = NORMAL;
+      PRAGMA temp_store = FILE; PRAGMA locking_mode = NORMAL; PRAGMA auto_vacuum = NONE;
+      PRAGMA recursive_triggers = OFF; PRAGMA trusted_schema = ON; PRAGMA automatic_index = ON;
       """;
 
   static final String PRAGMAS_FOR_TURNS =
@@ -30,10 +30,18 @@ final class ConnectionSetup {
 
   private static final int LIMIT_LENGTH = 0;
   private static final int LIMIT_SQL_LENGTH = 1;
+  private static final int LIMIT_COLUMN = 2;
+  private static final int LIMIT_EXPR_DEPTH = 3;
+  private static final int LIMIT_COMPOUND_SELECT = 4;
+  private static final int LIMIT_FUNCTION_ARG = 6;
   private static final int LIMIT_ATTACHED = 7;
   private static final int LIMIT_LIKE_PATTERN_LENGTH = 8;
+  private static final int LIMIT_VARIABLE_NUMBER = 9;
+  private static final int LIMIT_TRIGGER_DEPTH = 10;
   private static final int LIMIT_WORKER_THREADS = 11;
   private static final int DBCONFIG_DEFENSIVE = 1010;
+  private static final int DBCONFIG_DQS_DML = 1013;
+  private static final int DBCONFIG_DQS_DDL = 1014;
   private static final int MOST_STATEMENT_BYTES = 100 << 10;
   private static final int MOST_PATTERN_BYTES = 1000;
   private static final int STEPS_PER_STOP_CHECK = 2000;
@@ -64,12 +72,28 @@ final class ConnectionSetup {
 
   private ConnectionSetup() {}
 
-  static void restrict(long handle) {
+  static void setLimits(long handle) {
     Sqlite.LIMIT.call(handle, LIMIT_LENGTH, Limits.VALUE_BYTES);
     Sqlite.LIMIT.call(handle, LIMIT_SQL_LENGTH, MOST_STATEMENT_BYTES);
     Sqlite.LIMIT.call(handle, LIMIT_ATTACHED, 0);
     Sqlite.LIMIT.call(handle, LIMIT_LIKE_PATTERN_LENGTH, MOST_PATTERN_BYTES);
     Sqlite.LIMIT.call(handle, LIMIT_WORKER_THREADS, 0);
+    // These are the defaults of SQLite 3.37. Some builds and later versions have higher ones.
+    Sqlite.LIMIT.call(handle, LIMIT_COLUMN, 2000);
+    Sqlite.LIMIT.call(handle, LIMIT_EXPR_DEPTH, 1000);
+    Sqlite.LIMIT.call(handle, LIMIT_COMPOUND_SELECT, 500);
+    Sqlite.LIMIT.call(handle, LIMIT_FUNCTION_ARG, 127);
+    Sqlite.LIMIT.call(handle, LIMIT_VARIABLE_NUMBER, 32_766);
+    Sqlite.LIMIT.call(handle, LIMIT_TRIGGER_DEPTH, 1000);
+  }
+
+  static void restrict(long handle, boolean isForMigration) {
+    setLimits(handle);
+    // SQLite can take an unknown name in double quotes for a text. Only migrations keep that, since
+    // one that relies on it can never be changed, and every new object runs it.
+    int quotedTexts = isForMigration ? 1 : 0;
+    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DQS_DML, quotedTexts, 0);
+    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DQS_DDL, quotedTexts, 0);
     Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DEFENSIVE, 1, 0);
     Sqlite.PROGRESS_HANDLER.call(handle, STEPS_PER_STOP_CHECK, STOP_CHECK, 0);
     Sqlite.SET_AUTHORIZER.call(handle, Authorizer.CALLBACK, 0);
@@ -78,12 +102,9 @@ final class ConnectionSetup {
           Authorizer.MODULES.stream().mapToLong(it -> arena.allocateFrom(it).address());
       long[] kept = LongStream.concat(names, LongStream.of(0)).toArray();
       Sqlite.DROP_MODULES.call(handle, arena.allocateFrom(JAVA_LONG, kept).address());
-      for (String name : COUNTING_FUNCTIONS) {
-        if (Sqlite.createFunction(handle, arena.allocateFrom(name).address(), REFUSING_FUNCTION)
-            != Sqlite.OK) {
-          throw new Violation("SQLite has no memory for a connection");
-        }
-      }
+    }
+    for (String name : COUNTING_FUNCTIONS) {
+      Sqlite.createFunction(handle, name, /* parameters= */ 0, 0, 0, REFUSING_FUNCTION);
     }
   }
 }

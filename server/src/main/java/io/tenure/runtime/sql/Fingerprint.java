@@ -15,11 +15,11 @@ import java.util.function.Function;
 /**
  * Stands for all that a connection keeps of a database when it forgets the pages: the schema with
  * its root pages, the settings of FTS5 tables, and the planner's statistics. Databases with equal
- * hashes can therefore take turns on one connection.
+ * hashes can therefore take turns on one connection, unless they have virtual tables.
  *
  * @param settingsPages the roots of the tables that hold those settings and statistics
  */
-record Fingerprint(ByteString hash, List<Integer> settingsPages, boolean hasVirtualTables) {
+record Fingerprint(ByteString hash, List<Integer> settingsPages) {
   static Fingerprint read(Function<String, List<Object[]>> query) {
     MessageDigest digest = sha256();
     List<Object[]> schema = query.apply("SELECT name, rootpage, type, sql FROM sqlite_schema");
@@ -40,9 +40,7 @@ record Fingerprint(ByteString hash, List<Integer> settingsPages, boolean hasVirt
       }
     }
     return new Fingerprint(
-        ByteString.copyFrom(digest.digest(), 0, Schema.FINGERPRINT_BYTES),
-        settingsPages,
-        !settingsOfVirtualTables.isEmpty());
+        ByteString.copyFrom(digest.digest(), 0, Schema.FINGERPRINT_BYTES), settingsPages);
   }
 
   boolean haveSettingsChangedIn(Database database) {

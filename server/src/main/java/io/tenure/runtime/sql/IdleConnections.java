@@ -7,7 +7,8 @@ import java.util.LinkedHashMap;
 /**
  * The process's connections that no turn is using. They belong to no object: any database with the
  * same {@link Fingerprint} may take one, with its parsed schema and its prepared statements. So a
- * million objects of one type need about as many connections as there are threads.
+ * million objects of one type need about as many connections as there are threads. Only a database
+ * with virtual tables needs one of its own.
  */
 final class IdleConnections {
   static final IdleConnections OF_PROCESS = new IdleConnections();
@@ -33,7 +34,9 @@ final class IdleConnections {
     for (Connection connection : fitting) {
       chosen = connection.hasPagesOf(database) ? connection : chosen;
     }
-    return remove(fingerprint, fitting, chosen);
+    return chosen.hasPagesOf(database) || chosen.canChangeDatabase()
+        ? remove(fingerprint, fitting, chosen)
+        : new Connection(/* isForMigration= */ false);
   }
 
   /** Keeps the connection or closes it, and closes the oldest ones if there are too many. */

@@ -112,7 +112,11 @@ public final class Migrations {
       int freedPages = connection.commit();
       Schema schema = database.schema();
       database.setSchema(
-          new Schema(schema.fingerprint(), leastVersion, checksums, schema.attempts()));
+          new Schema(
+              schema.fingerprint(),
+              Math.max(leastVersion, schema.leastVersion()),
+              checksums,
+              schema.attempts()));
       return freedPages;
     } catch (SqlException | Violation e) {
       String detail =

@@ -5,7 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.tenure.runtime.Violation;
 import io.tenure.runtime.sql.Native.Function;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
 
@@ -29,6 +31,7 @@ final class Sqlite {
   static final Function BIND_INT64 = function("bind_int64");
   static final Function BIND_PARAMETER_COUNT = function("bind_parameter_count");
   static final Function BIND_TEXT = function("bind_text");
+  static final Function BIND_VALUE = function("bind_value");
   static final Function CHANGES64 = function("changes64");
   static final Function CLEAR_BINDINGS = function("clear_bindings");
   static final Function CLOSE_V2 = function("close_v2");
@@ -38,6 +41,7 @@ final class Sqlite {
   static final Function COLUMN_INT64 = function("column_int64");
   static final Function COLUMN_NAME = function("column_name");
   static final Function COLUMN_TYPE = function("column_type");
+  static final Function COLUMN_VALUE = function("column_value");
   static final Function DB_CONFIG = function("db_config");
   static final Function DROP_MODULES = function("drop_modules");
   static final Function ERRMSG = function("errmsg");
@@ -55,8 +59,14 @@ final class Sqlite {
   static final Function STMT_READONLY = function("stmt_readonly");
   static final Function STMT_STATUS = function("stmt_status");
   static final Function RESULT_ERROR = function("result_error");
+  static final Function RESULT_ERROR_CODE = function("result_error_code");
+  static final Function RESULT_VALUE = function("result_value");
   static final Function TOTAL_CHANGES64 = function("total_changes64");
   static final Function TXN_STATE = function("txn_state");
+  static final Function USER_DATA = function("user_data");
+  static final Function VALUE_SUBTYPE = function("value_subtype");
+  static final Function VALUE_TEXT = function("value_text");
+  static final Function VALUE_TYPE = function("value_type");
 
   private static final int CONFIG_MALLOC = 4;
   private static final int CONFIG_MEMSTATUS = 9;
@@ -87,13 +97,26 @@ final class Sqlite {
 
   private Sqlite() {}
 
-  /** Gives a connection a SQL function without parameters. It hides a built-in one of that name. */
-  static int createFunction(long connection, long name, long callback) {
+  /**
+   * Gives a connection a SQL function, which hides a built-in one of that name.
+   *
+   * @param parameters how many it takes, or -1 for any number
+   */
+  static void createFunction(
+      long connection, String name, int parameters, int flags, long userData, long callback) {
     int utf8 = 1;
-    try {
-      return (int) CREATE_FUNCTION.invokeExact(connection, name, 0, utf8, 0L, callback, 0L, 0L);
+    int code;
+    try (Arena arena = Arena.ofConfined()) {
+      long text = arena.allocateFrom(name).address();
+      code =
+          (int)
+              CREATE_FUNCTION.invokeExact(
+                  connection, text, parameters, flags | utf8, userData, callback, 0L, 0L);
     } catch (Throwable thrown) {
       throw Native.unchecked(thrown);
+    }
+    if (code != OK) {
+      throw new Violation("SQLite has no memory for a connection");
     }
   }
 

@@ -49,12 +49,12 @@ final class Statements {
         var statement = new Statement(connection, handle, own);
         int end = start + own.length();
         boolean isLast = NO_STATEMENT.matcher(text).region(end, text.length()).matches();
-        if (start == 0 && isLast) {
+        if (start == 0 && isLast && (connection.isTrusted() || !statement.doesNothing())) {
           keep(text, statement);
           return runner.apply(statement);
         }
         try {
-          if (!mayBeSeveral) {
+          if (!mayBeSeveral && !isLast) {
             throw new SqlException(
                 "only an execute without values may have several statements", text, Sqlite.MISUSE);
           }

@@ -9,9 +9,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Reads one value as a declared type, which may have changed since the value was written. It
@@ -40,6 +42,9 @@ final class ValueReader {
 
   /** The last member, if any, that the value lacked. */
   private String absentMember;
+
+  /** The names of all members that the classes have, and that were not stored. */
+  private Set<String> absentNames = Set.of();
 
   /** The last member, if any, that its class lacked. */
   private String unknownMember;
@@ -239,15 +244,32 @@ final class ValueReader {
               + "."
               + struct.members[Arrays.asList(values).indexOf(Struct.ABSENT)].name;
       refuseIfRenamed();
+      noteAbsentMembers(struct, values);
     }
     Object value =
         struct.isRecord ? newRecord(struct, types, values) : newPlainObject(struct, types, values);
     Object restored =
-        struct.singletons == null
-            ? value
-            : struct.singletons.restore(value, notes().singletonAt(offset));
+        struct.singletons == null ? value : constantFor(struct, value, notes().singletonAt(offset));
     if (droppedCount > droppedBefore && restored == value) {
       struct.partialCopies.add(value, droppedMember);
+    }
+    return restored;
+  }
+
+  private void noteAbsentMembers(Struct struct, Object[] values) {
+    absentNames = absentNames.isEmpty() ? new HashSet<>() : absentNames;
+    for (int i = 0; i < values.length; i++) {
+      if (Struct.ABSENT.equals(values[i])) {
+        absentNames.add(struct.members[i].name);
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Object constantFor(Struct struct, Object copy, String name) {
+    Object restored = struct.singletons.restore(copy, name, absentNames);
+    if (restored == copy && name != null && struct.singletons.hasOnlyConstants()) {
+      throw new UnfitValue(nameOf(struct.type) + " has no constant " + name);
     }
     return restored;
   }

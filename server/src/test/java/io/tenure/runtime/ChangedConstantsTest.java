@@ -1,0 +1,77 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One jar stores a constant, and the next jar has changed its class. */
+class ChangedConstantsTest {
+  private static final String SOURCE =
+      """
+      public static class Member extends DurableObject {
+        private final Cell<Standing> standing = cell("standing", Standing.class);
+
+        public void ban() { standing.set(Standing.BANNED); }
+        public String show() { return standing.get().equals(Standing.BANNED) + " " + standing.get().label; }
+      }
+      static final class Standing {
+        static final Standing WELCOME = new Standing("welcome");
+        static final Standing BANNED = new Standing("banned");
+        final String label;
+        /* more */
+        private Standing(String label) { this.label = label; /* set */ }
+      }
+      """;
+  private static final String WITH_EQUALS =
+      SOURCE.replace(
+          "/* more */",
+          "/* more */ public boolean equals(Object o) {"
+              + " return o instanceof Standing s && label.equals(s.label) /* and */; }");
+
+  @TempDir Path folder;
+
+  @Test
+  void aMemberIsAdded_theConstantComesBackAsItself() throws IOException {
+    for (String source : List.of(SOURCE, WITH_EQUALS)) {
+      String next =
+          source
+              .replace("/* more */", "final int rank;")
+              .replace("/* set */", "rank = label.length();")
+              .replace("/* and */", "&& rank == s.rank");
+
+      assertThat(readerAfter(source, next).call("show")).contains("true banned");
+    }
+  }
+
+  @Test
+  void itsContentsChange_itIsStillThatConstant_unlessItsClassComparesContents() throws IOException {
+    assertThat(readerAfter(SOURCE, SOURCE.replace("banned", "barred")).call("show"))
+        .contains("true barred");
+    assertThat(readerAfter(WITH_EQUALS, WITH_EQUALS.replace("banned", "barred")).call("show"))
+        .contains("false banned");
+  }
+
+  @Test
+  void theConstantIsGone_theValueIsRefused() throws IOException {
+    String next = SOURCE.replace("BANNED", "MUTED").replace("banned", "muted");
+
+    assertThat(readerAfter(SOURCE, next).run("show").toString()).contains("no constant BANNED");
+  }
+
+  private TestObject readerAfter(String source, String next) throws IOException {
+    TestObject writer = memberOf(source);
+    writer.call("ban");
+    TestObject reader = memberOf(next);
+    reader.state = writer.state;
+    return reader;
+  }
+
+  private TestObject memberOf(String source) throws IOException {
+    Path jar = Jars.compile(folder, "App", source, "-parameters");
+    return new TestObject(Application.load(List.of(jar)).type("member").orElseThrow());
+  }
+}
