@@ -123,6 +123,7 @@ public sealed interface Work {
       if (mistake == null && isOutdated(request, activation)) {
         return Start.answer(Replies.aborted());
       } else if (mistake == null
+          && request.senderCheck == null
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
         return Start.answer(WebAccess.noSuchObject());
@@ -135,6 +136,21 @@ public sealed interface Work {
       return request.call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD
           ? Start.recorded(mistake, request, activation)
           : Start.answer(mistake);
+    }
+
+    @Override
+    public Supplier<Outcome> code(Request request, Activation activation, Turn turn) {
+      Supplier<Outcome> code = Work.super.code(request, activation, turn);
+      SenderCheck check = request.senderCheck;
+      return check == null ? code : () -> check.judge(turn, code.get());
+    }
+
+    @Override
+    public void record(
+        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
+      if (request.senderCheck != null && !(outcome instanceof Outcome.Unavailable)) {
+        request.senderCheck.answer(reply);
+      }
     }
 
     /**

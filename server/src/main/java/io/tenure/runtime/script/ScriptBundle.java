@@ -45,7 +45,14 @@ public final class ScriptBundle {
     for (var type : manifest.path("types").properties()) {
       types.put(
           type.getKey(),
-          new ScriptType(type.getKey(), type.getValue(), environment, sql, workers, effects));
+          new ScriptType(
+              type.getKey(),
+              type.getValue(),
+              manifest.path("definitions"),
+              environment,
+              sql,
+              workers,
+              effects));
     }
   }
 

@@ -7,6 +7,7 @@ import io.tenure.runtime.Exposure;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.TypeServices;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.fields.Fields;
@@ -60,16 +61,19 @@ final class ScriptType implements TypeServices {
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
   private final Exposure exposure;
+  private final ScriptParameters parameters;
   private final boolean hasPlainFields;
 
   ScriptType(
       String name,
       JsonNode description,
+      JsonNode definitions,
       Environment environment,
       TypeSql sql,
       Workers workers,
       EffectWorkers effects) {
     this.name = name;
+    this.parameters = new ScriptParameters(description.path("methods"), definitions);
     this.environment = environment;
     this.sql = sql;
     this.workers = workers;
@@ -127,6 +131,11 @@ final class ScriptType implements TypeServices {
   @Override
   public Set<String> readOnlyMethods() {
     return readOnlyNames;
+  }
+
+  @Override
+  public ParameterForm formOf(String method, String parameter) {
+    return parameters.formOf(method, parameter);
   }
 
   @Override

@@ -76,6 +76,7 @@ final class OneNode implements NodeControls {
           Board.class,
           Club.class,
           Depot.class,
+          Till.class,
           Depot.Letterbox.class,
           FailedAdmissionTest.Porter.class,
           StringsHeaderTest.Mirror.class);
