@@ -56,13 +56,14 @@ final class ScriptType implements TypeServices {
   private final EffectWorkers effects;
   private final Failures effectFailures;
   private final Fields fields = new Fields(ScriptType.class);
-  private final Invocations invocations = new Invocations(Map.of());
   private final Map<String, Method> methods = new HashMap<>();
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
   private final Exposure exposure;
   private final ScriptParameters parameters;
   private final boolean hasPlainFields;
+  private volatile Invocations invocations = new Invocations(Map.of());
+  private volatile Set<String> scriptTypes = Set.of();
 
   ScriptType(
       String name,
@@ -113,6 +114,15 @@ final class ScriptType implements TypeServices {
         key,
         new Method(
             method, title, isReadOnly, new Failures(title, System::nanoTime), new Batching()));
+  }
+
+  void setSiblings(Map<String, Class<?>> javaTypes, Set<String> scriptTypes) {
+    this.invocations = new Invocations(javaTypes);
+    this.scriptTypes = Set.copyOf(scriptTypes);
+  }
+
+  boolean isScript(String type) {
+    return scriptTypes.contains(type);
   }
 
   Method method(String key) {

@@ -1,0 +1,145 @@
+package io.tenure.system.typescript;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tenure.host.turn.Turn;
+import io.tenure.runtime.Application;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.system.Clusters;
+import io.tenure.system.TestJars;
+import io.tenure.testkit.Patience;
+import io.tenure.testkit.Program;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+
+/** What a bundle's effects and turns give their host, which this test stands in for. */
+class ScriptOutcomesTest {
+  private final Path folder = Clusters.emptyFolder("script-outcomes").toAbsolutePath();
+  private final Application application =
+      Application.load(
+          List.of(
+              Program.repository()
+                  .resolve(
+                      TypeScriptProjects.build("typescript/test/ward", "script-outcomes-build")),
+              TestJars.write(folder.resolve("visitor.jar"), Map.of(), Visitor.class)));
+  private final ObjectType patient = application.type("patient").orElseThrow();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  ScriptOutcomesTest() throws IOException {}
+
+  @AfterAll
+  void endProcesses() {
+    threads.shutdownNow();
+    application.retireScripts();
+  }
+
+  @Test
+  void aRunIsStoppedWhileItsProcessLoads_itsCodeDoesNotBegin() {
+    var stopped =
+        new EffectRun.Progress() {
+          @Override
+          public void emit(ByteString json) {}
+
+          @Override
+          public boolean isStopped() {
+            return true;
+          }
+        };
+
+    assertThat(run("text", "1", stopped).isAttempt()).isFalse();
+  }
+
+  @Test
+  void anEffectsProcessIsKilled_thatIsNoAttempt() {
+    assertThat(run("die", "0", _ -> {}).isAttempt()).isFalse();
+  }
+
+  @Test
+  void aResultIsFarTooLarge_itsEffectFailsAlone() {
+    assertThat(run("text", "40000000", _ -> {}).toString()).contains("Failed", "larger than 2 MiB");
+    assertThat(run("text", "1", _ -> {})).isInstanceOf(Outcome.Returned.class);
+  }
+
+  @Test
+  void aNinthEffectComputes_itIsStoppedWithoutHavingFailed() {
+    try (var own = Executors.newVirtualThreadPerTaskExecutor()) {
+      var first = new CompletableFuture<Outcome>();
+      for (int i = 0; i < 9; i++) {
+        own.execute(() -> first.complete(run("compute", "0", _ -> {})));
+      }
+      Outcome outcome = first.join();
+      own.shutdownNow();
+
+      assertThat(outcome).isEqualTo(Outcome.notRun("too many effects compute without a pause"));
+    }
+  }
+
+  @Test
+  void theHostTakesNoEvents_effectsWaitInTheirProcess() throws IOException {
+    Path sent = Files.createDirectory(folder.resolve("sent"));
+    var takesEvents = new CountDownLatch(1);
+    List<CompletableFuture<Outcome>> floods =
+        IntStream.range(0, 6)
+            .mapToObj(i -> "\"%s/%d\"".formatted(sent, i))
+            .map(
+                file ->
+                    CompletableFuture.supplyAsync(
+                        () -> run("flood", file, _ -> takesEvents.await()), threads))
+            .toList();
+
+    Patience.await("the pipe to stand still")
+        .until(() -> isReaderWaiting() || sent.toFile().list().length == floods.size());
+    String[] whollySent = sent.toFile().list();
+    takesEvents.countDown();
+
+    assertThat(whollySent).as("floods of 12 MB that the host holds").hasSize(2);
+    assertThat(floods).allMatch(it -> it.join() instanceof Outcome.Returned);
+  }
+
+  @Test
+  void aMessageFitsItsSendersBundle_itMayWaitForItsReceiversCode() {
+    assertThat(messageOf("patient", "{\"text\": \"a\"}").fitsOwnJar()).isTrue();
+    assertThat(messageOf("patient", "{\"text\": 5}").fitsOwnJar()).isFalse();
+  }
+
+  @Test
+  void aMessageFromJavaFitsTheBundleBesideIt_itMayWait_expectedToFail() {
+    assertThat(messageOf("visitor", "{\"text\": \"a\"}").fitsOwnJar()).isFalse();
+  }
+
+  private Outgoing.Message messageOf(String type, String json) {
+    Turn turn = Turn.onEmptyState();
+    var arguments = new Arguments(ByteString.copyFromUtf8(json), /* fromQuery= */ false);
+    ObjectType.Instance sender = application.type(type).orElseThrow().newInstance(type + "/x");
+    assertThat(sender.run("sendNote", arguments, turn)).isInstanceOf(Outcome.Returned.class);
+    return (Outgoing.Message) turn.posted().getFirst();
+  }
+
+  private static boolean isReaderWaiting() {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(it -> it.getKey().getState() == Thread.State.WAITING)
+        .flatMap(it -> Stream.of(it.getValue()))
+        .anyMatch(frame -> frame.getMethodName().equals("awaitRoomFor"));
+  }
+
+  private Outcome run(String name, String input, EffectRun.Progress progress) {
+    var effect = new Outgoing.Effect("key", name, ByteString.copyFromUtf8(input));
+    return patient.runEffect(new EffectRun("patient/x", effect, 1, progress));
+  }
+}
