@@ -118,7 +118,7 @@ final class RunningReplica {
           voter.replied(peer, message.getReply());
         }
         if (leadership != null && !message.getReply().hasError()) {
-          leadership.replied(peer, context.loop().nanoTime());
+          leadership.replied(peer, !message.getCannotSave(),  context.loop().nanoTime());
         }
       }
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
@@ -147,7 +147,8 @@ final class RunningReplica {
   long tick() {
     long now = context.loop().nanoTime();
     engine.tick(now);
-    commitMarks.saveIfDue(new Mark(engine.raft.committedIndex(), engine.term()), now);
+    var mark = new Mark(engine.raft.committedIndex(), engine.term());
+    commitMarks.saveIfDue(mark, now, () -> engine.noteCommitPoint(mark.index()));
     updateGate();
     if (voter != null) {
       voter.tick();
@@ -329,6 +330,11 @@ final class RunningReplica {
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision());
+    if (!gate.mayStand()) {
+      answer
+          .setHeardCommitted(gate.hearsay().committed().toLogEnd())
+          .setFloor(gate.hearsay().floor().toLogEnd());
+    }
     engine.formerLog.end().map(Position::toLogEnd).ifPresent(answer::setFormerLogEnd);
     engine.formerLog.unmetLogs().stream()
         .sorted()
@@ -363,8 +369,7 @@ final class RunningReplica {
         .ifPresent(oldVoters -> engine.raft.overrideVoters(voters, oldVoters));
     orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
-    if (leadership != null) {
-      leadership.heard(peer, answer, context.loop().nanoTime());
+    if (leadership != null && !message.getCannotSave()) { leadership.heard(peer, answer, context.loop().nanoTime());
     }
   }
 
