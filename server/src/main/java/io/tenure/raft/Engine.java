@@ -97,17 +97,18 @@ public final class Engine implements AutoCloseable {
             context.folder().resolve("log"),
             new PrecedingTerms(context.folder().resolve("meta")),
             Math.clamp(context.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES),
+            CommitMarkFile.indexIn(context.folder()),
             latch,
             context.shared().background(),
             syncs);
     schedule.stagger(context.group(), members.indexOf(context.self()));
-    applier = new Applier(context, latch, raft, schedule, retention, log);
+    applier = new Applier(context, latch, raft, schedule, retention, log, calls.peerClocks);
 
     Tuning tuning = new Tuning(calls, electionNanos);
     tuning.setFsm(applier);
     tuning.setSnapshotUri(checkpoints.toString());
     tuning.setServiceFactory(new Storage());
-    raft.start(tuning, members);
+    raft.start(tuning, members, context.shared().memory().received());
     long lastLogTerm = raft.standing(term(), members).log().term();
     if (term() < lastLogTerm) {
       raft.stepDown(lastLogTerm, "the file with its term was lost");
@@ -135,7 +136,10 @@ public final class Engine implements AutoCloseable {
   void tick(long nowNanos) {
     calls.expire(nowNanos);
     calls.replaceStalledReplicators(nowNanos);
-    transfers.tick();
+    raft.freeMemoryIfShort();
+transfers.tick();
+if (log.isStuck()) { context.shared().writeCheck().doubt(); }
+context.shared().writeCheck().tick(nowNanos, context.shared().background());
     context.shared().rocks().noteProgressOfReads();
     retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
     spareSpace.tick(applier.table());
@@ -146,6 +150,24 @@ public final class Engine implements AutoCloseable {
   boolean tryToCheckpointEarly() {
     log.endFileSoon();
     return schedule.tryToBringForward(() -> raft.lastApplied() > raft.checkpointIndex());
+  }
+
+  void noteCommitPoint(long index) {
+    raft.commitPointAt(index).ifPresent(new CommitPointFile(context.folder())::save);
+  }
+
+  /**
+   * For an engine that has run, and has met damage. What its table holds in memory may be the last
+   * sound copy of some entries.
+   */
+  void saveTable() {
+    context.runner().stop();
+    try {
+      applier.table().flushWithBuffers();
+      noteCommitPoint(appliedIndex());
+    } catch (RuntimeException e) {
+      LOG.warn("Group {}: could not save its table: {}", context.group(), e.toString());
+    }
   }
 
   /** See {@link VoteFile#savingOnce}. */
@@ -191,11 +213,10 @@ public final class Engine implements AutoCloseable {
   public void close() {
     latch.pull();
     context.runner().stop();
-    stopRaft();
-    transfers.close();
+    stopRaft(); calls.close(); transfers.close();
     if (applier != null) {
-      applier.close();
-    }
+      applier.proposals.share.close();
+applier.close(); }
     if (formerLog != null) {
       formerLog.close();
     }

@@ -1,5 +1,8 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Formats;
+import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
@@ -11,8 +14,12 @@ public abstract class KeyedRequest {
   /** Null unless a client has written its key in quotes or in capitals. */
   public final UsualSpelling usualSpelling;
 
+  private volatile boolean hasRandomId;
   private StoredKeys storedKeys;
   private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
+
+  /** Null until the turn first needs to know. */
+  private Boolean hasUsualIds;
 
   protected KeyedRequest(Call call) {
     this.call = call;
@@ -24,6 +31,18 @@ public abstract class KeyedRequest {
 
   /** The time that the key carries, or {@link Keys#NO_TIME}. */
   public abstract long keyMillis();
+
+  /** The type that is to run the call. */
+  public abstract ObjectType type();
+
+  /** Its answer may hold an id that was drawn for this call alone. Any thread may say so. */
+  public void noteRandomId() {
+    hasRandomId = true;
+  }
+
+  protected boolean hasRandomId() {
+    return hasRandomId;
+  }
 
   public abstract long queuedNanos();
 
@@ -53,15 +72,34 @@ public abstract class KeyedRequest {
     return earlierAttempt;
   }
 
+  /**
+   * Whether all random ids of the turn and its callees follow from the keys of {@link
+   * UsualSpelling}. Before {@link Formats#FOURTH} some followed from the call's own key, and so they
+   * still do if an attempt from that time may have passed them on. The first answer stands.
+   */
+  public boolean chooseUsualIds(Layout layout) {
+    if (hasUsualIds == null) {
+      hasUsualIds =
+          earlierAttempt.getMayHaveChangedOthers()
+              ? earlierAttempt.getHasUsualIds()
+              : layout.hasFormat(Formats.FOURTH);
+    }
+    return hasUsualIds;
+  }
+
+  boolean hasChosenUsualIds() {
+    return hasUsualIds != null ? hasUsualIds : earlierAttempt.getHasUsualIds();
+  }
+
   /** The call is to run, although its key or its rival key has this record. */
   public void takeOver(KeyRecord earlier) {
     boolean hasLaterLog =
         earlier.getCallLog().getRevision() > earlierAttempt.getCallLog().getRevision();
-    if (hasLaterLog && Fingerprints.match(earlier, call)) {
+    if (hasLaterLog && Fingerprints.match(earlier, this)) {
       earlierAttempt = earlierAttempt.toBuilder().setCallLog(earlier.getCallLog()).build();
     }
     if (earlier.getMayHaveChangedOthers()) {
-      earlierAttempt = earlierAttempt.toBuilder().setMayHaveChangedOthers(true).build();
+      earlierAttempt = earlierAttempt.toBuilder().setMayHaveChangedOthers(true).setHasUsualIds(earlier.getHasUsualIds()).build();
     }
   }
 }

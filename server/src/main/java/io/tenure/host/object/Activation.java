@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.Signal;
+import io.tenure.host.calls.CallingTurn;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -71,7 +73,9 @@ public final class Activation extends Resident
   private CodeVersion version;
 
   private boolean hasWonClaim;
+  private boolean awaitsRelease;
   private boolean called;
+  private boolean isKnownAtHome;
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
@@ -118,7 +122,12 @@ public final class Activation extends Resident
     return live != null;
   }
 
-  /** Only calls that are sure of the name's home get this far. */
+  /** Only calls that are sure of the name's home get this far. A wake-up proves nothing. */
+  public boolean isKnownAtHome() {
+    return isKnownAtHome;
+  }
+
+  /** A wake-up counts as a call here. */
   public boolean hasBeenCalled() {
     return called;
   }
@@ -257,6 +266,12 @@ public final class Activation extends Resident
     return attached.decisions;
   }
 
+  /** Whether a transaction still holds this object, by the step or the waiting turn that it names. */
+  boolean confirms(Signal check) {
+    CallingTurn turn = hasCalls() ? runner.waiting.first().calls() : null;
+    return (isLocked() && attached.participant.hasStep(check)) || (turn != null && turn.confirm(check));
+  }
+
   boolean isLocked() {
     return attached.participant != null && attached.participant.isLocked();
   }
@@ -379,6 +394,7 @@ public final class Activation extends Resident
   public void offer(Request request) {
 
     called = true;
+    isKnownAtHome |= !(request.work instanceof Work.Ring);
     long beforeNanos = lastUsedNanos;
     lastUsedNanos = tenancy.nanoTime();
     if (attached.usedSinceCallNanos != 0) {
@@ -411,7 +427,12 @@ public final class Activation extends Resident
 
   @Override
   public void enqueueHook(Call call, Consumer<Reply.Builder> then) {
-    enqueue(Request.ofHost(call, Work.Invoke.METHOD, then));
+    enqueue(Request.ofHost(call, new Work.TellPresence(presenceHook()), then));
+  }
+
+  /** Null unless the type has that hook, and the object has been called. */
+  PresenceHook presenceHook() {
+    return attached.presence == null ? null : attached.presence.hook();
   }
 
   @Override
@@ -429,10 +450,22 @@ public final class Activation extends Resident
     offer(Request.ofHost(call, new Work.Ring(attempt), then));
   }
 
+  /** Returns false if its claim has won already, so that it can be released at once. */
+  boolean putOffReleaseUntilClaimed() {
+    awaitsRelease = !hasWonClaim;
+    return awaitsRelease;
+  }
+
+  boolean awaitsRelease() {
+    return awaitsRelease;
+  }
+
   /** The claim is committed. If the lease was inherited, the object has been running already. */
   public void claimWon(ClaimResult grant) {
     hasWonClaim = true;
-    if (isGranted()) {
+    if (awaitsRelease) {
+      tenancy.release(this);
+    } else if (isGranted()) {
       advance();
     } else {
       granted(grant, 0);

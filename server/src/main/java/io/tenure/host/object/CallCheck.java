@@ -1,10 +1,12 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.TurnKeys;
 import io.tenure.cluster.Layout;
 import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.ParameterForm;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Keys;
@@ -29,7 +31,10 @@ public final class CallCheck {
         || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
-    if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call)) {
+    TurnKeys independent = call.getOrigin().getIndependentKeys();
+    if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call)
+        || (call.getOrigin().hasIndependentKeys() && independent.getKey().isEmpty())
+        || !fitsKey(independent.getKey(), call) || !fitsKey(independent.getRivalKey(), call) || !fitsKey(independent.getMarkerKey(), call)) {
       return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
     }
     if (call.getShard() != 0 && !layout.isShard(call.getShard())) {
@@ -81,6 +86,12 @@ public final class CallCheck {
       return Replies.error(
           Status.FORBIDDEN,
           "%s.%s writes, and the token may only read this object".formatted(typeName, method));
+    }
+    String bytes = call.getBytesArgument();
+    if (!bytes.isEmpty() && type.formOf(method, bytes) == ParameterForm.TEXT) {
+      return Replies.error(
+          Status.BAD_REQUEST,
+          "argument '%s' is a string, so send it as JSON and not as bytes".formatted(bytes));
     }
     return null;
   }

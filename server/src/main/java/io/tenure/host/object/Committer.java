@@ -1,6 +1,8 @@
 package io.tenure.host.object;
 
 import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.idempotency.Fingerprints;
+import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
@@ -29,7 +31,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
       events =
           Events.newBuilder()
               .setFollowsDeletion(turn.deletesObject())
-              .setFirst(live.lastEvent() + 1)
+              .setFirst(turn.lastEvent() - turn.events().size() + 1)
               .addAllData(turn.events())
               .build();
     }
@@ -57,9 +59,10 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   }
 
   /** Sends the commit unless it is empty, and returns its size or 0. The record may be null. */
-  int save(Request request, Turn turn, KeyRecord record) {
+  int save(Request request, Turn turn, KeyRecord ordinary) {
+    KeyRecord record = recordToStore(request, turn, ordinary);
     if (record != null) {
-      KeptAnswers.addTo(turn, request.call, record);
+      KeptAnswers.addTo(turn, request, record, tenancy.shared.context().layout());
     }
     // A token that may only read must not be able to fill the stores with the records of keys.
     // So its turn has one only if somebody could tell that it had run twice.
@@ -85,6 +88,23 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
       request.trace().committing(commit.getSequence(), batch, commit.getSerializedSize());
     }
     return commit.getSerializedSize();
+  }
+
+  private KeyRecord recordToStore(Request request, Turn turn, KeyRecord ordinary) {
+    if (ordinary == null || request.senderCheck != null) {
+      return null;
+    } else if (!tenancy.shared.context().layout().hasFormat(Formats.FOURTH)) {
+      return ordinary;
+    } else if (StrangersKeys.hasOne(request.call)) {
+      return StrangersKeys.recordOf(request.call, ordinary, hasEffects(turn));
+    }
+    return Fingerprints.hasRawBody(request.call)
+        ? ordinary.toBuilder().setJsonFingerprint(Fingerprints.asJson(request)).build()
+        : ordinary;
+  }
+
+  static boolean hasEffects(Turn turn) {
+    return turn.needsCommit() || !turn.posted().isEmpty() || !turn.socketOutputs().isEmpty();
   }
 
   /**

@@ -1,11 +1,13 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.KeyClock;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.idempotency.KeyLookup;
 import io.tenure.host.idempotency.StoredKeys;
+import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
 import io.tenure.wire.CallerKeys;
@@ -41,7 +43,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     } else if (seen.getExpired() && KeptAnswers.areKeptFor(request.call)) {
       // A load would wait for the very room that the key's lookup holds.
       request.releaseLookupPermit();
-      seen = KeptAnswers.find(turn, request.call);
+      seen = KeptAnswers.find(turn, request);
     }
     KeyRecord first = seen.getRecord();
     if (seen.getExpired() && request.call.hasOrder()) {
@@ -49,6 +51,11 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
       return Start.recorded(repeat(request, seen), request, activation);
     } else if (!KeyCheck.isAnswerTo(request, seen)) {
       request.takeOver(first);
+      return null;
+    }
+    if (request.mistake() == null && StrangersKeys.mayHaveAnotherSender(first, request.call)) {
+      request.releaseLookupPermit();
+      request.senderCheck = new SenderCheck(first);
       return null;
     }
     KeptAnswers.addIfMissing(turn, request.call, first);
@@ -65,10 +72,22 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
   }
 
   private FoundKey check(Request request) {
-    long horizonMillis =
-        Math.max(tenancy.keyClock().getHorizonMillis(), tenancy.keyClock().getRefusedUntilMillis());
-    return keys.check(request, tenancy.recentKeys, horizonMillis);
-  }
+FoundKey found = keys.check(request, tenancy.recentKeys, tenancy.keyClock().getHorizonMillis());
+return found != null && !found.hasRecord() && isStale(request) ? FoundKey.newBuilder().setExpired(true).build() : found;
+}
+
+/** Whether a client's UUIDv7 is older than the window, by the stores' wall clocks and by ours. */
+private boolean isStale(Request request) {
+KeyClock clock = tenancy.keyClock();
+return request.keyMillis() != Keys.NO_TIME && request.keyMillis() < clock.getStaleBeforeMillis() && !request.call.hasOrigin()
+ && request.keyMillis() < activation.wallMillis() - clock.getWindowMillis();
+}
+
+/** A time that a fresh key may safely carry. */
+private long shardMillis() {
+KeyClock clock = tenancy.keyClock();
+return Math.max(clock.getNowMillis(), clock.getStaleBeforeMillis() + clock.getWindowMillis());
+}
 
   /** Results may be large, so a call that is not yet first is looked up only if there is room. */
   public void lookUpIfNeeded(Request request, boolean isFirst) {
@@ -168,11 +187,12 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
               : first.getValue().toStringUtf8();
       return Replies.error(Status.KEY_EXPIRED, why)
           .setIsRepeat(request.call.hasOrigin())
-          .setKeyClockMillis(tenancy.keyClock().getNowMillis());
+          .setKeyClockMillis(shardMillis());
     }
+    Status status = first.hasAnsweredStatus() ? first.getAnsweredStatus() : first.getStatus();
     Reply.Builder reply =
-        Fingerprints.match(first, request.call)
-            ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
+        Fingerprints.match(first, request)
+            ? Reply.newBuilder().setStatus(status).setValue(first.getValue())
             : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
     return CallRecords.repeat(request, first, reply);
   }
