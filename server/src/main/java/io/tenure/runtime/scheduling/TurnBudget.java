@@ -124,15 +124,16 @@ final class TurnBudget {
         : Math.clamp(cpuNanos() - cpuAtLastTickNanos, elapsedNanos / 4, elapsedNanos);
   }
 
-  /** A turn that is blocked in its own I/O fails without a strike, since it may block again. */
+  /** A turn that cannot be blamed still fails if it hoards, or is blocked in its own I/O. */
   private Outcome outcomeOfStop(boolean closing) {
     String detail = turn.kind() + " was stopped: " + stopReason;
-    if (closing || wasFrozen() || isDeputyLost()) {
+    if (closing || isDeputyLost()) {
       return Outcome.notRun(detail);
     } else if (isToBlame()) {
       return new Outcome.Harmed(detail, /* stillRuns= */ false);
     }
-    return isInOwnIo() ? new Outcome.Failed(detail) : Outcome.notRun(detail);
+    boolean mayRecur = appetite.threatensHeap() || (isInOwnIo() && !wasFrozen());
+    return mayRecur ? new Outcome.Failed(detail) : Outcome.notRun(detail);
   }
 
   private boolean wasFrozen() {

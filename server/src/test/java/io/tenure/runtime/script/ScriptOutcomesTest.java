@@ -1,4 +1,4 @@
-package io.tenure.system.typescript;
+package io.tenure.runtime.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +10,6 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Outgoing;
-import io.tenure.system.Clusters;
-import io.tenure.system.TestJars;
-import io.tenure.testkit.Patience;
-import io.tenure.testkit.Program;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,23 +21,45 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.time.Duration;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 import org.junit.jupiter.api.Test;
 
 /** What a bundle's effects and turns give their host, which this test stands in for. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ScriptOutcomesTest {
-  private final Path folder = Clusters.emptyFolder("script-outcomes").toAbsolutePath();
-  private final Application application =
-      Application.load(
-          List.of(
-              Program.repository()
-                  .resolve(
-                      TypeScriptProjects.build("typescript/test/ward", "script-outcomes-build")),
-              TestJars.write(folder.resolve("visitor.jar"), Map.of(), Visitor.class)));
-  private final ObjectType patient = application.type("patient").orElseThrow();
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private static final String PROJECT = "../typescript/test/ward";
+  private static final String VISITOR =
+      """
+      public static final class Visitor extends io.tenure.api.DurableObject {
+        public void sendNote(String text) {
+          object("patient", "other").send("note", java.util.Map.of("text", text));
+        }
+      }
+      """;
 
-  ScriptOutcomesTest() throws IOException {}
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Application application;
+  private final ObjectType patient;
+  private final Path folder;
+
+  ScriptOutcomesTest(@TempDir Path folder) throws IOException, InterruptedException {
+    boolean hasNpm = new ProcessBuilder("sh", "-c", "command -v npm").start().waitFor() == 0;
+    Assumptions.assumeTrue(hasNpm || "true".equals(System.getenv("CI")), "needs Node with npm");
+    Process build = new ProcessBuilder("../typescript/build-project", PROJECT).redirectErrorStream(true).start();
+    String output = build.inputReader().readAllAsString();
+    assertThat(build.waitFor()).as(output).isZero();
+    this.folder = folder;
+    this.application = Application.load(List.of(Path.of(PROJECT, "dist/objects.zip"), Jars.compile(folder, "Ward", VISITOR)));
+    this.patient = application.type("patient").orElseThrow();
+  }
 
   @AfterAll
   void endProcesses() {
@@ -103,7 +121,7 @@ class ScriptOutcomesTest {
                         () -> run("flood", file, _ -> takesEvents.await()), threads))
             .toList();
 
-    Patience.await("the pipe to stand still")
+    Awaitility.await("the pipe to stand still").atMost(Duration.ofMinutes(2))
         .until(() -> isReaderWaiting() || sent.toFile().list().length == floods.size());
     String[] whollySent = sent.toFile().list();
     takesEvents.countDown();
