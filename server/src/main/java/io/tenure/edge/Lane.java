@@ -130,6 +130,11 @@ public final class Lane implements Receiver {
     new RoutedCall(router, invocation, null, (result, _, _) -> then.accept(result)).start();
   }
 
+  /** For an edge that is about to end: every call gets a retryable error instead of no answer. */
+  public void giveUpCalls() {
+    calls.giveUp();
+  }
+
   /** For a call that is about to be made. */
   Router router() {
     ticker.noteWork();

@@ -1,5 +1,8 @@
 package io.tenure.security.tokens;
 
+import io.tenure.api.spi.TextFiles;
+import java.util.List;
+import java.util.regex.Pattern;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -8,16 +11,26 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
-/** Makes files that hold one random secret, and that only their owner may read. */
+/** Reads and makes the files that have a secret on each line. */
 public final class SecretFiles {
   /** In the data folder of a node whose admin paths are closed, the token that can found. */
   public static final String INIT_TOKEN = "init.token";
 
   private static final int SECRET_BYTES = 32;
 
+  private static final Pattern COMMENT = Pattern.compile("#|;|//|--\\s");
+
   private SecretFiles() {}
 
-  /** Replaces the file if it exists. */
+  /** Without blank lines and comments, whose text anybody may know. */
+  static List<String> linesOf(Path file) throws IOException {
+    return TextFiles.lines(file).stream()
+        .map(String::strip)
+        .filter(line -> !line.isEmpty() && !COMMENT.matcher(line).lookingAt())
+        .toList();
+  }
+
+  /** Writes one random secret, which only the owner may read. It replaces the file if that exists. */
   public static void write(Path file) throws IOException {
     byte[] secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);

@@ -14,7 +14,6 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
-import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.SurrogateEscapes;
 import java.text.ParseException;
@@ -140,7 +139,7 @@ public final class TokenVerifier {
           claims.getExpirationTime().toInstant().toEpochMilli(),
           rules.scopesOf(claims),
           rules.whyOutOfScope(claims),
-          ByteString.copyFromUtf8(payloadOf(token).toString()),
+          ByteString.copyFromUtf8(payloadOf(token)),
           keys.signerOf(token));
     } catch (BadJOSEException e) {
       throw new InvalidTokenException("the token is not accepted: " + e.getMessage());
@@ -158,19 +157,19 @@ public final class TokenVerifier {
   }
 
   /** The claims as they were signed. The library's own copy has rounded their large numbers. */
-  private static Json payloadOf(SignedJWT token) throws InvalidTokenException {
+  private static String payloadOf(SignedJWT token) throws InvalidTokenException {
     ByteString payload = ByteString.copyFrom(token.getPayload().toBytes());
     if (!payload.isValidUtf8()) {
       throw new InvalidTokenException("a token's claims are UTF-8");
     }
-    return Json.parse(payload.toStringUtf8());
+    return payload.toStringUtf8();
   }
 
   /** A subject that UTF-8 cannot carry would reach the host as some other subject. */
   static String subjectOf(SignedJWT token) throws InvalidTokenException {
     JsonNode claim =
         JsonMapping.VALUES
-            .readTree(SurrogateEscapes.resolve(payloadOf(token).toString()))
+            .readTree(SurrogateEscapes.resolve(payloadOf(token)))
             .path("sub");
     String subject = claim.isString() || claim.isIntegralNumber() ? claim.asString() : null;
     if (subject == null

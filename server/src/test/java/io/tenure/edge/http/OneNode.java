@@ -1,5 +1,7 @@
 package io.tenure.edge.http;
 
+import io.tenure.edge.HostLane;
+import io.tenure.runtime.outgoing.EffectThreads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -114,6 +116,9 @@ final class OneNode implements NodeControls {
     Turns turns =
         (_, code, finished, _) -> loop.execute(() -> finished.accept(outcomes.apply(code.get())));
     Address host = Address.host(ID);
+    Address routerAddress = Address.edgeLane(ID, 1);
+    var router = new HostLane(context(routerAddress), new Hints(100), Budgets.ofHeap());
+    receivers.put(routerAddress, router);
     receivers.put(
         host,
         new Host(
@@ -121,7 +126,7 @@ final class OneNode implements NodeControls {
             type -> type.equals(Yjs.TYPE) ? Optional.of(YJS) : APPLICATION.type(type),
             turns,
             IdleRelease.after(Duration.ofMinutes(1)),
-            MemoryBudget.of(() -> 64 << 20)));
+            MemoryBudget.of(() -> 64 << 20), router, EffectThreads.VIRTUAL));
     startLeader(PARTITION, Partition::new);
     startLeader(SHARD, parts -> new Shard(parts, Duration.ofHours(1), () -> 1 << 20));
   }

@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.security.tokens.AdminTokens;
 import static io.tenure.edge.http.TillNode.HTTP;
 import static io.tenure.edge.http.TillNode.bodyOf;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -174,6 +175,17 @@ class PublicPathsTest {
     String withMark =
         RawClient.bytes(0xef, 0xbb, 0xbf) + "{\"id\":\"p\",\"more\":[1],\"cents\":5}\r\n";
     assertThat(till.post(HOOK, withMark, SIGNED)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void readOnlyAdminTokenAsksForTheMapThatHasTheSecretOfIds_itIsRefused() throws Exception {
+    String token = "t".repeat(32);
+    var admin = AdminTokens.in(Files.writeString(folder.resolve("admin"), token + " read-only"));
+    var access = new AccessControl(Optional.empty(), Optional.of(() -> admin), ClientLimits.DEFAULTS);
+    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+
+    assertThat(till.send("GET", "/v1/admin/backup/map", "", "Authorization: Bearer " + token))
+        .startsWith("HTTP/1.1 403");
   }
 
   private String cents(String name) {
