@@ -164,7 +164,8 @@ function hidesData(instance: object, prototype: object): boolean {
   return (
     members.some(({ enumerable, value }) => enumerable && typeof value !== "function") ||
     PRIVATE_FIELD.some((trace) => trace.test(source)) ||
-    (!mayCallPrivateMethod && members.some(({ get }) => get !== undefined && needsMoreThanMembers(instance, get))) ||
+    (!mayCallPrivateMethod &&
+      members.some(({ get }) => get !== undefined && needsMoreThanMembers(instance, get))) ||
     (Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0) ||
     hidesData(instance, parent)
   );

@@ -130,7 +130,10 @@ describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
     });
     const expected = [];
 
-    for (const [method, body] of [["PUT", "body"], ["DELETE", ""]]) {
+    for (const [method, body] of [
+      ["PUT", "body"],
+      ["DELETE", ""],
+    ]) {
       for (const last of ["die", "die", "die", "live", "live", "live"]) {
         const path = `/v1/http/a/b%2F/${last}`;
         const { status } = await fetch(proxy + path, { method, body });

@@ -1,6 +1,5 @@
 package io.tenure.net;
 
-import io.tenure.security.certificates.Revocations;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -11,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.tenure.security.Reloading;
 import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.security.certificates.Revocations;
 import io.tenure.security.certificates.TrustedAuthorities;
 import io.tenure.wire.NodeInfo;
 import java.io.IOException;
@@ -35,7 +35,8 @@ public final class NodeCredentials {
   private final SslContext accepting;
   private final SslContext dialling;
 
-  private NodeCredentials(Path folder, Revocations revocations) throws IOException, GeneralSecurityException {
+  private NodeCredentials(Path folder, Revocations revocations)
+      throws IOException, GeneralSecurityException {
     // This comes first, so that a revocation holds even if the node's own files cannot be used.
     authorities = TrustedAuthorities.readFrom(folder, revocations);
     this.revocations = revocations;
@@ -66,7 +67,8 @@ public final class NodeCredentials {
                 CertifiedKey.filesIn(folder).stream(), TrustedAuthorities.filesIn(folder).stream())
             .toList();
     var revocations = new Revocations();
-    return new Reloading<>("the certificates in " + folder, files, () -> read(folder, self, revocations));
+    return new Reloading<>(
+        "the certificates in " + folder, files, () -> read(folder, self, revocations));
   }
 
   static NodeCredentials read(Path folder, NodeInfo self, Revocations revocations)

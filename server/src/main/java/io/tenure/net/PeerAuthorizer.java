@@ -102,7 +102,9 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
       return;
     }
     try {
-      if (!current.equals(checkedAgainst) || Instant.now().isAfter(expiry) || current.authorities.hasRevoked(chain)) {
+      if (!current.equals(checkedAgainst)
+          || Instant.now().isAfter(expiry)
+          || current.authorities.hasRevoked(chain)) {
         checkedAgainst = current;
         verifiedIdentity();
       }

@@ -124,7 +124,7 @@ final class Node implements NodeControls {
             new VitalsMeter(
                 options.cores,
                 meters,
- security::troubles,
+                security::troubles,
                 new TrafficMeter(
                     meters,
                     () -> host.map(HostRole::hottestObjects).orElse(List.of()),

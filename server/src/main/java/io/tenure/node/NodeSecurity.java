@@ -1,6 +1,5 @@
 package io.tenure.node;
 
-import java.util.ArrayList;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.code.DeployTrust;
@@ -24,6 +23,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -50,13 +50,13 @@ final class NodeSecurity {
         Optional.ofNullable(options.tlsFolder)
             .map(folder -> watch(NodeCredentials.in(folder, self)));
     Optional<Supplier<ServerCertificate>> https =
-        Optional.ofNullable(options.httpsFolder)
-            .map(folder -> watch(ServerCertificate.in(folder)));
+        Optional.ofNullable(options.httpsFolder).map(folder -> watch(ServerCertificate.in(folder)));
     Optional<Supplier<AdminTokens>> admin =
         Optional.ofNullable(options.adminTokenFile)
             .map(
                 file ->
-                    watch("the admin tokens", file, () -> AdminTokens.in(file), AdminTokens.NONE).keeping(former -> former.stillIn(file)));
+                    watch("the admin tokens", file, () -> AdminTokens.in(file), AdminTokens.NONE)
+                        .keeping(former -> former.stillIn(file)));
     tokens = signingKeys(options).map(keys -> new TokenVerifier(keys, options.claimRules()));
     areAdminPathsClosed = tokens.isPresent() && admin.isEmpty();
     deployTrust = deployTrustOf(node.host.app);
@@ -109,10 +109,11 @@ final class NodeSecurity {
         .map(
             file ->
                 watch(
-                        "the JWT secret",
-                        file,
-                        () -> SigningKeys.inSecretFile(file),
-                        SigningKeys.NONE).keeping(former -> former.stillIn(file))
+                            "the JWT secret",
+                            file,
+                            () -> SigningKeys.inSecretFile(file),
+                            SigningKeys.NONE)
+                        .keeping(former -> former.stillIn(file))
                     ::get);
   }
 
@@ -125,8 +126,7 @@ final class NodeSecurity {
     return options.acceptsUnsignedDeploys ? DeployTrust.ANYBODY : DeployTrust.NOBODY;
   }
 
-  private <T> Reloading<T> watch(
-      String what, Path file, Reloading.Loader<T> loader, T none) {
+  private <T> Reloading<T> watch(String what, Path file, Reloading.Loader<T> loader, T none) {
     return watch(new Reloading<>(what + " in " + file, List.of(file), loader).orWhenEmptied(none));
   }
 

@@ -94,7 +94,7 @@ final class VitalsMeter {
         .setObjects((int) objects)
         .setDetours(lastingDetours())
         .setObstacle(shortened(obstacle))
-.addAllUnusableFiles(unusableFiles.get().stream().map(VitalsMeter::shortened).toList())
+        .addAllUnusableFiles(unusableFiles.get().stream().map(VitalsMeter::shortened).toList())
         .build();
   }
 

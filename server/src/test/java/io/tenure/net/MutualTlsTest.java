@@ -1,6 +1,5 @@
 package io.tenure.net;
 
-import io.tenure.security.certificates.CertifiedKey;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import com.google.protobuf.Message;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.security.Reloading;
 import io.tenure.security.certificates.CertificateAuthority;
+import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
@@ -131,7 +131,8 @@ class MutualTlsTest {
   }
 
   @Test
-  void anotherAuthoritysListTakesThePlaceOfOne_itsRevocationsHoldEvenAfterARestart() throws Exception {
+  void anotherAuthoritysListTakesThePlaceOfOne_itsRevocationsHoldEvenAfterARestart()
+      throws Exception {
     Path own = issue(authority, edge, DAY);
     Path list = folder.resolve("store/ca.crl");
     storeCredentials.get().revocations.keepIn(folder);

@@ -1,9 +1,9 @@
 package io.tenure.edge.http;
 
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
 import io.tenure.edge.metering.Holding;
 import java.time.Duration;

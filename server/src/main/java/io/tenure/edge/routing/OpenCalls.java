@@ -112,7 +112,8 @@ public final class OpenCalls {
   public void tick(Duration interval) {
     admission.tick(interval, open.size());
     long nowNanos = nanoTime();
-    while (!open.isEmpty() && (hasGivenUp || nowNanos - open.getFirst().startedNanos > DEADLINE_NANOS)) {
+    while (!open.isEmpty()
+        && (hasGivenUp || nowNanos - open.getFirst().startedNanos > DEADLINE_NANOS)) {
       open.getFirst().timeOut();
     }
   }

@@ -2,12 +2,12 @@ package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Turn;
+import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import io.tenure.payload.WebAnswer;
 
 /**
  * Decides what a stranger is told who repeats an applied HTTP request with other headers. That may

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
-import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -49,7 +48,8 @@ public final class TrustedAuthorities {
   public static TrustedAuthorities readFrom(Path folder, Revocations revocations)
       throws IOException, GeneralSecurityException {
     revocations.addFrom(folder.resolve(REVOCATIONS_FILE));
-    return new TrustedAuthorities(PemFiles.certificates(folder.resolve(AUTHORITIES_FILE)), revocations);
+    return new TrustedAuthorities(
+        PemFiles.certificates(folder.resolve(AUTHORITIES_FILE)), revocations);
   }
 
   public boolean hasRevoked(List<X509Certificate> chain) {

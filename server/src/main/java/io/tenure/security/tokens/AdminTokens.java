@@ -2,14 +2,12 @@ package io.tenure.security.tokens;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tenure.api.spi.TextFiles;
 import io.tenure.security.NoCredentialException;
 import io.tenure.security.tokens.Scopes.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,15 +1,15 @@
 package io.tenure.security.tokens;
 
-import io.tenure.api.spi.TextFiles;
-import java.util.List;
-import java.util.regex.Pattern;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.tenure.api.spi.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** Reads and makes the files that have a secret on each line. */
 public final class SecretFiles {
@@ -30,7 +30,9 @@ public final class SecretFiles {
         .toList();
   }
 
-  /** Writes one random secret, which only the owner may read. It replaces the file if that exists. */
+  /**
+   * Writes one random secret, which only the owner may read. It replaces the file if that exists.
+   */
   public static void write(Path file) throws IOException {
     byte[] secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);

@@ -1,6 +1,5 @@
 package io.tenure.security.tokens;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
@@ -21,6 +20,7 @@ import java.security.Key;
 import java.text.ParseException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The keys with which an edge checks tokens' signatures. */
 public final class SigningKeys {
@@ -76,7 +76,8 @@ public final class SigningKeys {
     List<String> lines = SecretFiles.linesOf(file);
     return new SigningKeys(
         keys.stream()
-            .filter(key -> lines.contains(new String(key.toOctetSequenceKey().toByteArray(), UTF_8)))
+            .filter(
+                key -> lines.contains(new String(key.toOctetSequenceKey().toByteArray(), UTF_8)))
             .toList());
   }
 

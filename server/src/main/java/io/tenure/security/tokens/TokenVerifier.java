@@ -168,9 +168,7 @@ public final class TokenVerifier {
   /** A subject that UTF-8 cannot carry would reach the host as some other subject. */
   static String subjectOf(SignedJWT token) throws InvalidTokenException {
     JsonNode claim =
-        JsonMapping.VALUES
-            .readTree(SurrogateEscapes.resolve(payloadOf(token)))
-            .path("sub");
+        JsonMapping.VALUES.readTree(SurrogateEscapes.resolve(payloadOf(token))).path("sub");
     String subject = claim.isString() || claim.isIntegralNumber() ? claim.asString() : null;
     if (subject == null
         || subject.isEmpty()

@@ -1,11 +1,11 @@
 package io.tenure.edge.http;
 
-import io.tenure.security.tokens.AdminTokens;
 import static io.tenure.edge.http.TillNode.HTTP;
 import static io.tenure.edge.http.TillNode.bodyOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
+import io.tenure.security.tokens.AdminTokens;
 import io.tenure.security.tokens.KeySource;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
@@ -181,7 +181,8 @@ class PublicPathsTest {
   void readOnlyAdminTokenAsksForTheMapThatHasTheSecretOfIds_itIsRefused() throws Exception {
     String token = "t".repeat(32);
     var admin = AdminTokens.in(Files.writeString(folder.resolve("admin"), token + " read-only"));
-    var access = new AccessControl(Optional.empty(), Optional.of(() -> admin), ClientLimits.DEFAULTS);
+    var access =
+        new AccessControl(Optional.empty(), Optional.of(() -> admin), ClientLimits.DEFAULTS);
     till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
 
     assertThat(till.send("GET", "/v1/admin/backup/map", "", "Authorization: Bearer " + token))

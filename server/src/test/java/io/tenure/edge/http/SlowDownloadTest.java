@@ -66,7 +66,8 @@ class SlowDownloadTest {
   }
 
   private static String windowUpdate(int stream) {
-    return RawClient.bytes(0, 0, 4, 8, 0, 0, 0, 0, stream, 0, STEP_BYTES >> 16, STEP_BYTES >> 8, STEP_BYTES);
+    return RawClient.bytes(
+        0, 0, 4, 8, 0, 0, 0, 0, stream, 0, STEP_BYTES >> 16, STEP_BYTES >> 8, STEP_BYTES);
   }
 
   private void send(String bytes) {

@@ -104,8 +104,12 @@ class WithdrawalTest {
   void anEditLeavesAListMalformed_onlyWhatItStillHasIsAccepted() throws Exception {
     String leaked = "l".repeat(32);
     Path file = Files.writeString(folder.resolve("list"), leaked + "\n" + SECRET);
-    var tokens = reloading(file, () -> AdminTokens.in(file), AdminTokens.NONE).keeping(it -> it.stillIn(file));
-    var keys = reloading(file, () -> SigningKeys.inSecretFile(file), SigningKeys.NONE).keeping(it -> it.stillIn(file));
+    var tokens =
+        reloading(file, () -> AdminTokens.in(file), AdminTokens.NONE)
+            .keeping(it -> it.stillIn(file));
+    var keys =
+        reloading(file, () -> SigningKeys.inSecretFile(file), SigningKeys.NONE)
+            .keeping(it -> it.stillIn(file));
 
     Files.writeString(file, "replaced\n" + SECRET);
     checkThrice(tokens);
@@ -186,6 +190,4 @@ class WithdrawalTest {
       credentials.reloadIfChanged();
     }
   }
-
-
 }
