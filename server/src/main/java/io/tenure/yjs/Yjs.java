@@ -48,10 +48,15 @@ public final class Yjs extends DurableObject {
 
   private record Tally(int updates, int updateBytes, long nextChunk) {}
 
+  /** The document's state vector, or a lower one, while it has this life and this tally. */
+  private record Clocks(long life, Tally tally, StateVector state) {}
+
   public static final String TYPE = "yjs";
 
   /** The code of a refusal that will not be repeated if the client connects again. */
   public static final String START_AGAIN = "start_again";
+
+  public static final String RESTS_ON_MISSING = "an update rests on another that the room lacks";
 
   /** The code of a refusal because the document that a call rests on has been deleted. */
   public static final String DELETED = "deleted";
@@ -105,6 +110,7 @@ public final class Yjs extends DurableObject {
           map("staged-chunks", byte[].class),
           map("staged-order", String.class),
           map("staged-deletions", Boolean.class),
+          map("staged-needs", byte[].class),
           cell("staged-parts", 0L));
 
   /** Null until a room that was once deleted needs them. They change only with its life. */
@@ -112,12 +118,40 @@ public final class Yjs extends DurableObject {
 
   private long lifeOfDeletedAuthors;
 
-  /** Takes an edit. It usually reads nothing of the document. */
+  /** What the last edit left, or null. If that edit was rolled back, the tally differs. */
+  private Clocks clocks;
+
+  /**
+   * Takes an edit, unless it rests on something that the document lacks, as on what its client has
+   * from another tab. Yjs would apply only the deletions of such an edit. It usually reads nothing
+   * of the document.
+   */
   public void edit(byte[] update) {
     requireNothingDeletedIn(update);
-    if (check(update)) {
-      store(update);
+    if (!check(update)) {
+      return;
     }
+    ByteString bytes = ByteString.copyFrom(update);
+    StateVector needs = new StateVector().addNeedsOf(bytes);
+    StateVector state = takeClocks();
+    state.advanceOver(bytes);
+    if (!state.covers(needs)) {
+      MergedUpdates known = outlineWith(updates.all().values());
+      known.add(bytes);
+      state = known.state();
+      if (!state.covers(needs)) {
+        throw new Rejected(START_AGAIN, RESTS_ON_MISSING);
+      }
+    }
+    store(update);
+    clocks = new Clocks(life(), tally.get(), state);
+  }
+
+  private StateVector takeClocks() {
+    Clocks last = clocks;
+    clocks = null;
+    boolean isCurrent = last != null && last.life == life() && last.tally.equals(tally.get());
+    return isCurrent ? last.state : new StateVector();
   }
 
   /** Takes several edits, in order. */
@@ -132,15 +166,15 @@ public final class Yjs extends DurableObject {
   }
 
   /** As {@link #restore}, unless the document that the client was shown has been deleted. */
-  public void restoreIn(long life, byte[] update) {
+  public boolean restoreIn(long life, byte[] update) {
     requireLife(life);
-    restore(update);
+    return restore(update);
   }
 
   /** As {@link #commit}, unless the document that the update rests on has been deleted. */
-  public void commitIn(long life, String id, int parts) {
+  public boolean commitIn(long life, String id, int parts) {
     requireLife(life);
-    commit(id, parts);
+    return commit(id, parts);
   }
 
   /** As {@link #stage}, unless the document that the update rests on has been deleted. */
@@ -164,18 +198,19 @@ public final class Yjs extends DurableObject {
     merged.add(ByteString.copyFrom(part));
     dropKnownDeletions(merged);
     staged.add(id, index, merged, mostDeletionsInOutline());
+    staged.addNeeds(id, ByteString.copyFrom(part));
     // This may start a compaction, after which the document no longer counts as empty.
     keepLife();
     countWritten(0, part.length);
   }
 
-  /** Adds a staged update to the document. Its event says only where to read it. */
-  public void commit(String id, int parts) {
+  /** Adds a staged update to the document. Its event says only where to read it. Returns as {@link #restore} does. */
+  public boolean commit(String id, int parts) {
     StagedUpdates.Complete update = staged.take(id, parts);
     MergedUpdates known = outlineWith(updates.all().values());
     if (!known.add(update.outline()) && !update.hasDeletionsInChunks()) {
       update.chunkKeys().forEach(staged::remove);
-      return;
+      return known.state().covers(update.needs());
     }
     keepLife();
     Tally before = tally.get();
@@ -193,18 +228,21 @@ public final class Yjs extends DurableObject {
     }
     tally.set(new Tally(before.updates, before.updateBytes, next));
     emit(Messages.notice(before.nextChunk));
+    return known.state().covers(update.needs());
   }
 
-  /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
-  public void restore(byte[] update) {
+  /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. Returns whether the document has all that the update rests on. It is saved either way, since a client's handshake includes what that client has had to put aside itself. */
+  public boolean restore(byte[] update) {
     requireNothingDeletedIn(update);
     var _ = check(update);
     MergedUpdates sent = MergedUpdates.withoutContent();
     sent.add(ByteString.copyFrom(update));
     dropKnownDeletions(sent);
-    if (outlineWith(updates.all().values()).add(sent.outline())) {
+    MergedUpdates known = outlineWith(updates.all().values());
+    if (known.add(sent.outline())) {
       store(update);
     }
+    return known.state().covers(new StateVector().addNeedsOf(ByteString.copyFrom(update)));
   }
 
   /** Those that still wait in a chunk are not known to this, and so are stored once more. */
@@ -315,6 +353,7 @@ public final class Yjs extends DurableObject {
 
   /** Comes before anything is added to the document. */
   private void keepLife() {
+    clocks = null;
     if (isEmpty()) {
       beganAfter.set(lastEvent());
     }

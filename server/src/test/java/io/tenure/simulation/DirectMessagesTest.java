@@ -133,6 +133,51 @@ class DirectMessagesTest {
   }
 
   @Test
+  void closeIsLostWithItsHost_theSocketIsClosedBeforeAnyLaterEvent() {
+    Guest stays = join(1, "secret");
+    Guest goes = join(1, "secret");
+    SimNode edge = bench.cluster.edges.get(1);
+
+    edge.freeze();
+    bench.restartHosts();
+    bench.insist(CLUB, "kick", Map.of("socket", goes.seat.id()));
+    bench.restartHosts();
+    bench.insist(CLUB, "announce", Map.of("times", 1));
+    edge.thaw();
+    bench.world.runFor(20_000);
+
+    assertThat(stays.events).isEqualTo(3);
+    assertThat(goes.events).isEqualTo(2);
+    assertThat(goes.refusal.explanation().objectsCode()).isEqualTo("kicked");
+  }
+
+  @Test
+  void operatorDeletesTheObject_aSocketThatHasEveryEventIsReset() {
+    Guest guest = join(0, "secret");
+
+    bench.call(CLUB, Methods.DELETE, Map.of());
+    bench.world.runFor(3000);
+
+    assertThat(guest.events).isOne();
+    assertThat(guest.resets).containsExactly(2L);
+  }
+
+  @Test
+  void othersKeepJoiningFromTheStart_aSocketStillCatchesUp() {
+    for (int i = 0; i < 20; i++) {
+      bench.call(CLUB, "announce", Map.of("times", 10));
+    }
+    SimNode edge = bench.cluster.edges.get(1);
+    var first = new Guest(bench.cluster, edge, CLUB, "secret");
+    for (int i = 0; i < 2000 && first.events < 200; i++) {
+      var _ = new Guest(bench.cluster, edge, CLUB, "secret");
+      bench.world.runFor(2);
+    }
+
+    assertThat(first.events).isGreaterThanOrEqualTo(200);
+  }
+
+  @Test
   void readOnlyMethodAsksForItsSocket_itFails_sinceReadsAreShared() {
     List<Result> results = new ArrayList<>();
     join(0, "secret").call("whoAmI", Map.of(), results::add);

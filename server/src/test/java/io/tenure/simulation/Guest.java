@@ -21,6 +21,8 @@ final class Guest implements Subscriber {
   final String password;
   final List<String> messages = new ArrayList<>();
   final RoomMember seat;
+  final List<Long> resets = new ArrayList<>();
+  int events;
   boolean isAdmitted;
   Result refusal;
 
@@ -87,11 +89,14 @@ final class Guest implements Subscriber {
 
   @Override
   public void event(Event event) {
+    events++;
     assertThat(isAdmitted).isTrue();
   }
 
   @Override
-  public void reset(long number) {}
+  public void reset(long number) {
+    resets.add(number);
+  }
 
   @Override
   public void stranded() {}

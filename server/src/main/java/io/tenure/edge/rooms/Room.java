@@ -51,6 +51,9 @@ public final class Room implements Hosts.Listener {
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
 
+  /** How many sockets the object had closed when the last subscription began. */
+  private long knownCloses;
+
   /** A join is on its way to the owner, or the room is pausing after one that failed. */
   private boolean asking;
 
@@ -165,7 +168,7 @@ public final class Room implements Hosts.Listener {
     Subscribe subscribe =
         subscription != null
             ? null
-            : Subscribe.newBuilder().setReplaces(lastSubscriptionId).build();
+            : Subscribe.newBuilder().setReplaces(lastSubscriptionId).setKnownCloses(knownCloses).build();
     new RoutedCall(
             router,
             mayCreate ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
@@ -219,7 +222,19 @@ public final class Room implements Hosts.Listener {
     needsOwner = true;
     unusedNames.remove(this);
     stranding.ownerReached();
+    if (!reply.getSubscribed() && (subscription == null || subscription.route().epoch() != route.epoch())) {
+      // Only a new subscription tells which sockets must not get this owner's events.
+      joining.addAll(joiners);
+      asking = false;
+      lost(false);
+      return;
+    }
     if (reply.getSubscribed()) {
+      knownCloses = reply.getCloseCount();
+      reply.getClosesList().forEach(membership::deliver);
+      if (reply.getHasForgottenCloses()) {
+        membership.dismissAll();
+      }
       subscription = router.hosts.subscribed(reply.getId(), route, this);
       lastSubscriptionId = reply.getId();
       edgePresence.subscribed(subscription, reply.getWantsIds(), feed.seats());

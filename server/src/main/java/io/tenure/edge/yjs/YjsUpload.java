@@ -29,9 +29,15 @@ import java.util.UUID;
  * each of them unless it has all the parts before it.
  */
 final class YjsUpload {
-  private record Update(ByteString bytes, boolean isHandshake, boolean needsParts) {
+  private enum Kind {
+    EDIT,
+    DURING_HANDSHAKE,
+    HANDSHAKE_ANSWER
+  }
+
+  private record Update(ByteString bytes, Kind kind, boolean needsParts) {
     boolean sharesACall() {
-      return !isHandshake && !needsParts;
+      return kind == Kind.EDIT && !needsParts;
     }
 
     /** The parts of a large update that are made but not yet sent can be as large again. */
@@ -81,10 +87,14 @@ final class YjsUpload {
 
   /** Throws {@link MalformedException}. */
   void add(ByteString bytes, boolean isHandshake) {
+    add(bytes, isHandshake ? Kind.HANDSHAKE_ANSWER : Kind.EDIT);
+  }
+
+  private void add(ByteString bytes, Kind kind) {
     if (hasFailed) {
       return;
     }
-    var update = new Update(bytes, isHandshake, UpdateSplitter.isNeededFor(bytes));
+    var update = new Update(bytes, kind, UpdateSplitter.isNeededFor(bytes));
     unsaved.add(update);
     heldBytes += update.heldBytes();
     socket.countUnanswered(update.weight());
@@ -100,7 +110,7 @@ final class YjsUpload {
    */
   void addDuringHandshake(ByteString bytes) {
     needsLife = true;
-    add(bytes, /* isHandshake= */ true);
+    add(bytes, Kind.DURING_HANDSHAKE);
   }
 
   /**
@@ -131,7 +141,7 @@ final class YjsUpload {
     } else if (first.needsParts) {
       parts = new UpdateSplitter(first.bytes);
       countParts();
-    } else if (first.isHandshake) {
+    } else if (first.kind != Kind.EDIT) {
       callInLife("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
     } else {
       saveSmallOnes();
@@ -238,10 +248,17 @@ final class YjsUpload {
         result -> {
           if (result.code() != Code.OK) {
             fail(result);
+          } else if (!hasFailed && needsHandshake(result)) {
+            fail(Result.refusal(Code.UNAVAILABLE, Yjs.RESTS_ON_MISSING));
           } else if (!hasFailed) {
             then.run();
           }
         });
+  }
+
+  /** Whether the room lacks what the update rests on. An answer has brought all that there is. */
+  private boolean needsHandshake(Result result) {
+    return result.value().toStringUtf8().equals("false") && unsaved.element().kind != Kind.HANDSHAKE_ANSWER;
   }
 
   private void saved(int count) {

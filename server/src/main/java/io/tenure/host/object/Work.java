@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.host.turn.ClosedSockets;
 import io.tenure.wire.TransactionState;
 import com.google.protobuf.ByteString;
 import io.tenure.host.alarms.AlarmAttempt;
@@ -227,6 +228,7 @@ public sealed interface Work {
       reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
       reply.setAdmitsSockets(request.type().hasHook(ObjectType.CONNECT_HOOK));
       if (request.call.hasSubscribe()) {
+        new ClosedSockets(turn).report(request.call.getSubscribe(), request.edge, reply);
         if (!activation
             .tenancy
             .shared
@@ -246,7 +248,13 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       var left = request.type().rowsLeftByDeletion(turn);
-      turn.deleteObject();
+      if (turn.lastEvent() > activation.live().lastDeletedEvent()
+          && activation.tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
+        // No event tells of this deletion. It takes a number, so that every subscriber is reset.
+        turn.deleteObjectAndSkipEventsThrough(turn.lastEvent() + 1);
+      } else {
+        turn.deleteObject();
+      }
       left.forEach(turn::put);
       new RestoreRows(turn).discardUpload();
       return new Start.End(noResult());

@@ -474,6 +474,13 @@ public final class Turn implements TurnState {
 
   @Override
   public void send(SocketOutput output) {
+    if (output instanceof SocketOutput.Close close && context != null && context.layout().hasFormat(Formats.FOURTH)) {
+      new ClosedSockets(this).add(close);
+    }
+    addOutput(output);
+  }
+
+  private void addOutput(SocketOutput output) {
     socketOutputs = socketOutputs.isEmpty() ? new ArrayList<>() : socketOutputs;
     socketOutputs.add(output);
   }
