@@ -33,7 +33,11 @@ final class StagedUpdates {
    * @param needs what its structs rest on
    */
   record Complete(
-      List<String> chunkKeys, int chunkBytes, ByteString outline, boolean hasDeletionsInChunks, StateVector needs) {}
+      List<String> chunkKeys,
+      int chunkBytes,
+      ByteString outline,
+      boolean hasDeletionsInChunks,
+      StateVector needs) {}
 
   private static final Pattern ID = Pattern.compile("[\\w-]{1,64}");
 
@@ -108,7 +112,9 @@ final class StagedUpdates {
 
   private StateVector needsOf(String id) {
     byte[] stored = needs.get(id);
-    return stored == null ? new StateVector() : StateVector.decode(ByteString.copyFrom(stored), _ -> true);
+    return stored == null
+        ? new StateVector()
+        : StateVector.decode(ByteString.copyFrom(stored), _ -> true);
   }
 
   /** Ends an update that has so many parts, and returns it. */

@@ -204,7 +204,10 @@ public final class Yjs extends DurableObject {
     countWritten(0, part.length);
   }
 
-  /** Adds a staged update to the document. Its event says only where to read it. Returns as {@link #restore} does. */
+  /**
+   * Adds a staged update to the document. Its event says only where to read it. Returns as {@link
+   * #restore} does.
+   */
   public boolean commit(String id, int parts) {
     StagedUpdates.Complete update = staged.take(id, parts);
     MergedUpdates known = outlineWith(updates.all().values());
@@ -231,7 +234,11 @@ public final class Yjs extends DurableObject {
     return known.state().covers(update.needs());
   }
 
-  /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. Returns whether the document has all that the update rests on. It is saved either way, since a client's handshake includes what that client has had to put aside itself. */
+  /**
+   * Takes what a client sends when it connects. That repeats all deletions, and is seldom news.
+   * Returns whether the document has all that the update rests on. It is saved either way, since a
+   * client's handshake includes what that client has had to put aside itself.
+   */
   public boolean restore(byte[] update) {
     requireNothingDeletedIn(update);
     var _ = check(update);

@@ -27,7 +27,10 @@ class MissingNeighboursTest {
   @MethodSource("updates")
   void edit_isRefusedUntilTheLetterHasCome(String update) {
     edit(letter(0));
-    assertThat(edit(update)).isInstanceOf(Outcome.Rejected.class).asString().contains(Yjs.START_AGAIN);
+    assertThat(edit(update))
+        .isInstanceOf(Outcome.Rejected.class)
+        .asString()
+        .contains(Yjs.START_AGAIN);
     assertThat(room.lastEvent()).isOne();
 
     edit(letter(1));

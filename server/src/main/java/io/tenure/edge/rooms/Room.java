@@ -168,7 +168,10 @@ public final class Room implements Hosts.Listener {
     Subscribe subscribe =
         subscription != null
             ? null
-            : Subscribe.newBuilder().setReplaces(lastSubscriptionId).setKnownCloses(knownCloses).build();
+            : Subscribe.newBuilder()
+                .setReplaces(lastSubscriptionId)
+                .setKnownCloses(knownCloses)
+                .build();
     new RoutedCall(
             router,
             mayCreate ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
@@ -222,7 +225,8 @@ public final class Room implements Hosts.Listener {
     needsOwner = true;
     unusedNames.remove(this);
     stranding.ownerReached();
-    if (!reply.getSubscribed() && (subscription == null || subscription.route().epoch() != route.epoch())) {
+    if (!reply.getSubscribed()
+        && (subscription == null || subscription.route().epoch() != route.epoch())) {
       // Only a new subscription tells which sockets must not get this owner's events.
       joining.addAll(joiners);
       asking = false;

@@ -258,7 +258,8 @@ final class YjsUpload {
 
   /** Whether the room lacks what the update rests on. An answer has brought all that there is. */
   private boolean needsHandshake(Result result) {
-    return result.value().toStringUtf8().equals("false") && unsaved.element().kind != Kind.HANDSHAKE_ANSWER;
+    return result.value().toStringUtf8().equals("false")
+        && unsaved.element().kind != Kind.HANDSHAKE_ANSWER;
   }
 
   private void saved(int count) {

@@ -1,7 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.host.turn.ClosedSockets;
-import io.tenure.wire.TransactionState;
 import com.google.protobuf.ByteString;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
@@ -9,6 +7,7 @@ import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.PresenceHook;
+import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
@@ -24,6 +23,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
 import io.tenure.wire.Transaction;
+import io.tenure.wire.TransactionState;
 import io.tenure.wire.TurnKeys;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -457,7 +457,10 @@ public sealed interface Work {
         case Methods.PREPARE ->
             reply.setTransactionState(activation.participant().prepare(signal, turn));
         case Methods.CHECK ->
-            reply.setTransactionState(activation.confirms(signal) ? TransactionState.TRANSACTION_OPEN : TransactionState.TRANSACTION_ABORTED);
+            reply.setTransactionState(
+                activation.confirms(signal)
+                    ? TransactionState.TRANSACTION_OPEN
+                    : TransactionState.TRANSACTION_ABORTED);
         case Methods.VERDICT -> activation.participant().resolve(signal, turn);
         default ->
             reply.setTransactionState(

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.host.reply.SocketPayloads;
 import io.tenure.runtime.SocketOutput;
-import io.tenure.wire.DirectMessage;
-import io.tenure.wire.SocketIds;
 import io.tenure.wire.Address;
+import io.tenure.wire.DirectMessage;
 import io.tenure.wire.Reply;
+import io.tenure.wire.SocketIds;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Subscribe;
 import java.nio.ByteBuffer;
@@ -41,7 +41,8 @@ public record ClosedSockets(Turn turn) {
     }
     reply.setHasForgottenCloses(count - known > MOST_KEPT);
     String prefix = SocketIds.prefixOf(lane);
-    for (var row : turn.range(keyOf(known + 1), keyOf(count + 1), MOST_KEPT, /* downwards= */ false)) {
+    for (var row :
+        turn.range(keyOf(known + 1), keyOf(count + 1), MOST_KEPT, /* downwards= */ false)) {
       try {
         DirectMessage close = DirectMessage.parseFrom(row.getValue());
         if (close.getSocketsList().stream().anyMatch(id -> id.startsWith(prefix))) {
