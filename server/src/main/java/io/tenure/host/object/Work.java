@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.TransactionState;
 import com.google.protobuf.ByteString;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
@@ -8,6 +7,7 @@ import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.PresenceHook;
+import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
@@ -23,6 +23,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
 import io.tenure.wire.Transaction;
+import io.tenure.wire.TransactionState;
 import io.tenure.wire.TurnKeys;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -227,6 +228,7 @@ public sealed interface Work {
       reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
       reply.setAdmitsSockets(request.type().hasHook(ObjectType.CONNECT_HOOK));
       if (request.call.hasSubscribe()) {
+        new ClosedSockets(turn).report(request.call.getSubscribe(), request.edge, reply);
         if (!activation
             .tenancy
             .shared
@@ -246,7 +248,13 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       var left = request.type().rowsLeftByDeletion(turn);
-      turn.deleteObject();
+      if (turn.lastEvent() > activation.live().lastDeletedEvent()
+          && activation.tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
+        // No event tells of this deletion. It takes a number, so that every subscriber is reset.
+        turn.deleteObjectAndSkipEventsThrough(turn.lastEvent() + 1);
+      } else {
+        turn.deleteObject();
+      }
       left.forEach(turn::put);
       new RestoreRows(turn).discardUpload();
       return new Start.End(noResult());
@@ -449,7 +457,10 @@ public sealed interface Work {
         case Methods.PREPARE ->
             reply.setTransactionState(activation.participant().prepare(signal, turn));
         case Methods.CHECK ->
-            reply.setTransactionState(activation.confirms(signal) ? TransactionState.TRANSACTION_OPEN : TransactionState.TRANSACTION_ABORTED);
+            reply.setTransactionState(
+                activation.confirms(signal)
+                    ? TransactionState.TRANSACTION_OPEN
+                    : TransactionState.TRANSACTION_ABORTED);
         case Methods.VERDICT -> activation.participant().resolve(signal, turn);
         default ->
             reply.setTransactionState(
