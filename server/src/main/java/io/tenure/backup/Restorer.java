@@ -1,5 +1,6 @@
 package io.tenure.backup;
 
+import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ClusterMap;
@@ -27,7 +28,15 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
   /** The coordinator makes its last shards up to 90 s after the first stores arrive. */
   private static final Duration LONGEST_WAIT_FOR_SHARDS = Duration.ofMinutes(2);
 
-  void restore(Map<String, String> renaming, boolean holds)
+  /** What the operator has said that the new cluster is for. */
+  enum Purpose {
+    /** It may be a copy beside the live cluster, so it is held as one. */
+    UNSTATED,
+    COPY,
+    REPLACEMENT
+  }
+
+  void restore(Map<String, String> renaming, Purpose purpose)
       throws BackupException, IOException, InterruptedException {
     Manifest manifest = backup.manifest;
     cluster.awaitStart(progress);
@@ -38,18 +47,17 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
           "the backup has format %d, which this cluster has not reached. Upgrade all its nodes"
               .formatted(manifest.format()));
     }
-    if (holds && !layout.hasFormat(Formats.THIRD)) {
-      throw new BackupException("--hold needs format 3. Upgrade all of this cluster's nodes");
+    boolean holds = purpose != Purpose.REPLACEMENT;
+    if (!layout.hasFormat(Formats.FOURTH)) {
+      throw new BackupException(
+          "this command is newer than the cluster. Upgrade all its nodes, or use their release");
     }
     Restore begun = layout.map().getRestore();
     boolean hasBegun = !begun.getBackup().isEmpty();
     Restore wanted = hasBegun ? begun : RestorePlan.propose(manifest, awaitShards(), renaming);
     RestorePlan.requireSame(wanted, manifest, renaming);
-    if (begun.getIsComplete() && holds && !begun.getHoldsWork()) {
-      throw new BackupException(
-          "this cluster took this backup earlier, and its alarms, messages and effects run already."
-              + " To hold them, start a new cluster with --await-restore");
-    } else if (begun.getIsComplete()) {
+    if (begun.getIsComplete()) {
+      settleHold(begun, purpose);
       progress.accept(
           "Nothing was changed: this cluster took this backup earlier, and has kept what was written"
               + " since. To go back to the backup, start a new cluster with --await-restore.");
@@ -62,13 +70,18 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     if (!hasBegun) {
       begun =
           request(
-              wanted.toBuilder().setHoldsWork(holds).build(),
+              wanted.toBuilder()
+                  .setHoldsWork(holds)
+                  .setIdSecret(ByteString.fromHex(manifest.idSecret()))
+                  .setSourceCluster(manifest.cluster())
+                  .addAllSourcePositions(manifest.positions())
+                  .build(),
               state -> !state.getBackup().isEmpty());
     }
     RestorePlan.requireSame(begun, manifest, renaming);
     if (!begun.getIsComplete()) {
       fill(begun, moved);
-      Restore.Builder last = begun.toBuilder().setHoldsWork(holds || begun.getHoldsWork());
+      Restore.Builder last = begun.toBuilder().setHoldsWork(holds);
       begun = request(last.setIsComplete(true).build(), Restore::getIsComplete);
     }
     if (!await(Restorer::isStaffed, cluster.patience())) {
@@ -77,9 +90,22 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     progress.accept(
         "Restored. The cluster serves, as generation %d."
             .formatted(cluster.currentLayout().map().getGeneration()));
-    if (begun.getHoldsWork()) {
+    settleHold(begun, purpose);
+  }
+
+  /** Another command may have completed the restore, for another purpose. */
+  private void settleHold(Restore complete, Purpose purpose)
+      throws BackupException, InterruptedException {
+    if (complete.getHoldsWork() && purpose == Purpose.REPLACEMENT) {
+      release();
+    } else if (complete.getHoldsWork()) {
       progress.accept(
-          "Its alarms, messages and effects are held until ./tenure restore --release.");
+          "Its alarms, messages and effects are held. If it replaces the cluster that was backed"
+              + " up, let them run with ./tenure restore PLACE --release.");
+    } else if (purpose == Purpose.COPY) {
+      throw new BackupException(
+          "this cluster took this backup earlier, and its alarms, messages and effects run already."
+              + " To hold them, start a new cluster with --await-restore");
     }
   }
 

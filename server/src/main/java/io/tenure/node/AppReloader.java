@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.code.local.Applications;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.loading.UnpackedLibraries;
@@ -12,6 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * So a host that reloads runs from private copies. A version that cannot be loaded is reported, and
  * the one before it carries on.
  */
-final class AppReloader {
+final class AppReloader implements Applications {
   private static final Logger log = LoggerFactory.getLogger(AppReloader.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -36,13 +38,14 @@ final class AppReloader {
 
   AppReloader(AppOptions options) {
     this.options = options;
+    this.loadedStamps = options.reloads ? stamps() : List.of();
   }
 
-  Application load() {
+  @Override
+  public synchronized Application load() {
     if (!options.reloads) {
       return loadFrom(options.jars);
     }
-    loadedStamps = stamps();
     var fresh = new ArrayList<Path>();
     try {
       for (Path jar : options.jars) {
@@ -65,7 +68,13 @@ final class AppReloader {
     }
   }
 
-  Application loadFrom(List<Path> jars) {
+  @Override
+  public Map<String, String> readConfig() {
+    return options.readEnvironment().config();
+  }
+
+  @Override
+  public Application loadFrom(List<Path> jars) {
     Application loaded = Application.load(jars, options.readEnvironment());
     if (loaded.type(Yjs.TYPE).isPresent()) {
       throw new ApplicationException("the type 'yjs' is built in, so rename your class");
@@ -93,8 +102,20 @@ final class AppReloader {
     }
   }
 
-  /** Reloads once the files have changed, and then stayed the same from one poll to the next. */
   void poll(Consumer<Application> deploy) {
+    if (!hasSettledChange()) {
+      return;
+    }
+    try {
+      deploy.accept(load());
+      log.info("Reloaded the application and its configuration");
+    } catch (RuntimeException e) {
+      log.warn("The earlier version keeps running, because the new one fails: {}", e.getMessage());
+    }
+  }
+
+  /** Whether the files have changed, and then stayed the same from one poll to the next. */
+  private synchronized boolean hasSettledChange() {
     if (!copies.stream().allMatch(Files::exists)) {
       // The system has cleaned its temporary folder. Libraries that scan the jar need a new copy.
       delete(copies);
@@ -104,18 +125,11 @@ final class AppReloader {
     List<String> stamps = stamps();
     boolean isSettled = !stamps.isEmpty() && stamps.equals(polledStamps);
     polledStamps = stamps;
-    if (isSettled && !stamps.equals(loadedStamps)) {
-      Application next;
-      try {
-        next = load();
-        deploy.accept(next);
-      } catch (RuntimeException e) {
-        log.warn(
-            "The earlier version keeps running, because the new one fails: {}", e.getMessage());
-        return;
-      }
-      log.info("Reloaded the application and its configuration");
+    if (!isSettled || stamps.equals(loadedStamps)) {
+      return false;
     }
+    loadedStamps = stamps;
+    return true;
   }
 
   /** Empty while a file is missing, as it is between a build's clean and its end. */

@@ -146,6 +146,11 @@ public final class Application {
     return digest;
   }
 
+  /** The configuration with which it was loaded. */
+  public Map<String, String> config() {
+    return environment.config();
+  }
+
   /** The type as the present jars have it. It keeps to those jars when they are replaced. */
   public Optional<ObjectType> type(String name) {
     ObjectType type = types.get(name);

@@ -136,7 +136,7 @@ class BackedUpObjectTest {
     }
     storage.write(
         Manifest.FILE,
-        new Manifest(Formats.NEWEST, "id", Instant.EPOCH.toString(), "", 0, shards).encode());
+        new Manifest(Formats.NEWEST, "id", Instant.EPOCH.toString(), "", 0, "", shards).encode());
     Map<String, String> state = new HashMap<>();
     new BackedUpObject(new BackupReader(storage), "t/callee")
         .forEachRow(

@@ -42,7 +42,8 @@ public final class Cashier extends DurableObject {
         case "now" -> seen.append(now());
         case "id" -> seen.append(randomId());
         case "effect" -> seen.append(startEffect(new Errand()));
-        case "call" -> seen.append(other.within(Duration.ofSeconds(9)).call(Cashier::play, deed.script()));
+        case "call" ->
+            seen.append(other.within(Duration.ofSeconds(9)).call(Cashier::play, deed.script()));
         case "try" -> seen.append(attempt(other, deed.script()));
         case "note" -> seen.append(other.independently().call(Cashier::note, seen.toString()));
         case "ticket" -> seen.append(other.independently().call(Cashier::note, "ticket"));

@@ -42,7 +42,10 @@ class TurnOutputTest {
 
   @Test
   void aCalleeLosesALock_itsRejectionRestsOnOneState() {
-    Result result = loseAConflict(deed("try", "middle", call("x", TOTAL), call("gate"), call("y", TOTAL), deed("reject")));
+    Result result =
+        loseAConflict(
+            deed(
+                "try", "middle", call("x", TOTAL), call("gate"), call("y", TOTAL), deed("reject")));
 
     assertThat(result.value().toStringUtf8()).isEqualTo("\"11\"");
   }
@@ -58,7 +61,8 @@ class TurnOutputTest {
   @ValueSource(strings = {"now", "id", "effect"})
   void aTurnLosesAConflict_whatItAndItsCalleesPassedOnStaysTheSame(String kind) {
     Deed draw = deed(kind);
-    Result result = loseAConflict(draw, NOTE, call("x", draw), NOTE, call("middle", draw, NOTE, call("gate")));
+    Result result =
+        loseAConflict(draw, NOTE, call("x", draw), NOTE, call("middle", draw, NOTE, call("gate")));
 
     assertThat(result.code()).isEqualTo(Code.OK);
     assertThat(notes()).hasSize(3);
@@ -66,7 +70,8 @@ class TurnOutputTest {
 
   @Test
   void aCalleesAnswerIsLost_itsCallerGetsAnotherTicket() {
-    bench.cluster.network.loses = it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
+    bench.cluster.network.loses =
+        it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
 
     assertThat(play("root", deed("try", "middle", TICKET), TICKET)).isEqualTo("timeout2");
   }
@@ -94,7 +99,8 @@ class TurnOutputTest {
   void aFinallyBlockReadsTheClock_itShowsTheTimeAfterTheCall() {
     bench.home = "c";
 
-    assertThat(bench.call("cashier/root", "millisOfACall", Map.of("callee", "far")).asLong()).isPositive();
+    assertThat(bench.call("cashier/root", "millisOfACall", Map.of("callee", "far")).asLong())
+        .isPositive();
   }
 
   @Test
@@ -106,7 +112,8 @@ class TurnOutputTest {
 
   @Test
   void aTurnSetsAThousandAlarms_theirTableCountsOnce() {
-    assertThat(bench.await("cashier/root", "setAlarms", Map.of("count", 1000), "key").code()).isEqualTo(Code.OK);
+    assertThat(bench.await("cashier/root", "setAlarms", Map.of("count", 1000), "key").code())
+        .isEqualTo(Code.OK);
   }
 
   /**
@@ -125,19 +132,28 @@ class TurnOutputTest {
           boolean isToGate = call.getObject().equals("cashier/gate");
           isAtGate[0] |= isToGate && !isOlder;
           // A host turns away a call for an unknown shard, and its sender tries again.
-          return isOlder && !isToGate && !isAtGate[0] ? call.toBuilder().setShard(999).build() : call;
+          return isOlder && !isToGate && !isAtGate[0]
+              ? call.toBuilder().setShard(999).build()
+              : call;
         };
-    bench.send("cashier/older", "play", script(call("gate"), call("x", add()), call("y", add())), "", results::add);
+    bench.send(
+        "cashier/older",
+        "play",
+        script(call("gate"), call("x", add()), call("y", add())),
+        "",
+        results::add);
     bench.world.runFor(500);
     Result result = bench.await("cashier/root", "play", script(script), "key");
     bench.world.runFor(1000);
     assertThat(results).extracting(Result::code).containsExactly(Code.OK);
-    assertThat(bench.cluster.meters.counter("tenure.host.transaction.conflicts").count()).isPositive();
+    assertThat(bench.cluster.meters.counter("tenure.host.transaction.conflicts").count())
+        .isPositive();
     return result;
   }
 
   private void holdCallsTo(String name) {
-    bench.cluster.network.loses = it -> it instanceof Call call && call.getObject().equals("cashier/" + name);
+    bench.cluster.network.loses =
+        it -> it instanceof Call call && call.getObject().equals("cashier/" + name);
   }
 
   private String play(String name, Deed... script) {
@@ -145,7 +161,11 @@ class TurnOutputTest {
   }
 
   private List<String> notes() {
-    return bench.call("cashier/book", "notes", Map.of()).valueStream().map(JsonNode::asString).toList();
+    return bench
+        .call("cashier/book", "notes", Map.of())
+        .valueStream()
+        .map(JsonNode::asString)
+        .toList();
   }
 
   private static Map<String, ?> script(Deed... script) {

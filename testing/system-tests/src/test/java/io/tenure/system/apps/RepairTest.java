@@ -158,6 +158,7 @@ class RepairTest {
   void backupIsOpenedWithAHold_nothingRingsOrLeavesUntilItIsReleased() {
     cluster.close();
     cluster = Clusters.start("repair-copy", "--secure", "--app=" + app, "--await-restore");
+    assertThat(tenure(0, "restore", backup)).contains("effects are held");
     tenure(0, "restore", backup, "--hold");
     write("setOff", "");
     tenure(0, "backup", backup + "-with-alarm");
@@ -196,7 +197,8 @@ class RepairTest {
 
     try (Socket open = edge().open(ann)) {
       assertThat(open.nextInFeed().get("t").asString()).isEqualTo("hello");
-      tenure(0, "restore", backup + "-later", "--object", OBJECT);
+      assertThat(tenure(1, "restore", backup + "-later", "--object", OBJECT)).contains("twice");
+      tenure(0, "restore", backup + "-later", "--object", OBJECT, "--forget-keys");
       write("pay", "{\"cents\": 1}");
 
       assertThat(open.nextInFeed().get("t").asString()).isEqualTo("reset");
