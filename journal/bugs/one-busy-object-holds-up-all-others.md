@@ -21,3 +21,7 @@ That method waits for modules to load, and may get 429.
 ## Tests
 
 `WorkersTest`.
+
+## Still open
+
+The script passed once, but its control, with calls of 0.4 s, failed in its only run: the other object went 4,302 ms without a write, and 1 of its 37 calls was refused. The cause is not known.

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Jars;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.EffectRun;
