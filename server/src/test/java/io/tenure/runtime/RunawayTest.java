@@ -246,7 +246,9 @@ class RunawayTest {
       String freezes =
           "for i in $(seq 20); do kill -STOP $0; sleep 0.15; kill -CONT $0; sleep 0.01; done";
       new ProcessBuilder("sh", "-c", freezes, "" + child.pid()).start().waitFor();
-      assertThat(child.inputReader().readLine()).startsWith("Unavailable").contains("was stopped", "isAttempt=false");
+      assertThat(child.inputReader().readLine())
+          .startsWith("Unavailable")
+          .contains("was stopped", "isAttempt=false");
     } finally {
       child.destroyForcibly();
     }

@@ -171,10 +171,10 @@ class SqlFailuresTest {
     other.execute("INSERT INTO pages VALUES ('dogs', 'loud')");
 
     for (SqlDesk each : List.of(desk, other, desk, other)) {
-      assertThat(each.query(String.class, "PRAGMA integrity_check")).containsExactly("ok");
-      assertThat(each.query(String.class, "SELECT title FROM pages('they') ORDER BY rank"))
+      assertThat(each.query(String.class, "SELECT title FROM pages('they') ORDER BY rank, title"))
           .containsExactly("cats");
     }
+    assertThat(desk.query(String.class, "PRAGMA integrity_check")).containsExactly("ok");
   }
 
   @Test

@@ -74,7 +74,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     this.timeouts = timeouts;
     this.idleness =
         timeouts.new Guard() {
-          /** Each stream has a deadline of its own. */
+          // Each stream has a deadline of its own.
           @Override
           void expire() {
             if (openStreams > 0) {

@@ -18,7 +18,7 @@ public final class SecretFiles {
 
   private static final int SECRET_BYTES = 32;
 
-  private static final Pattern COMMENT = Pattern.compile("#|;|//|--\\s");
+  private static final Pattern COMMENT = Pattern.compile("#|;|//.*[^\\w+/=]|--\\s");
 
   private SecretFiles() {}
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Jars;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.EffectRun;
@@ -13,23 +14,21 @@ import io.tenure.runtime.outgoing.Outgoing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.time.Duration;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-
-import org.junit.jupiter.api.Test;
 
 /** What a bundle's effects and turns give their host, which this test stands in for. */
 @Timeout(300)
@@ -53,11 +52,18 @@ class ScriptOutcomesTest {
   ScriptOutcomesTest(@TempDir Path folder) throws IOException, InterruptedException {
     boolean hasNpm = new ProcessBuilder("sh", "-c", "command -v npm").start().waitFor() == 0;
     Assumptions.assumeTrue(hasNpm || "true".equals(System.getenv("CI")), "needs Node with npm");
-    Process build = new ProcessBuilder("../typescript/build-project", PROJECT).redirectErrorStream(true).start();
+    Process build =
+        new ProcessBuilder("../typescript/build-project", PROJECT)
+            .redirectErrorStream(true)
+            .start();
     String output = build.inputReader().readAllAsString();
     assertThat(build.waitFor()).as(output).isZero();
     this.folder = folder;
-    this.application = Application.load(List.of(Path.of(PROJECT, "dist/objects.zip"), Jars.compile(folder, "Ward", VISITOR)));
+    this.application =
+        Application.load(
+            List.of(
+                Path.of(PROJECT, "dist/objects.zip"),
+                Jars.compile(folder, "Ward", VISITOR, "-parameters")));
     this.patient = application.type("patient").orElseThrow();
   }
 
@@ -121,7 +127,8 @@ class ScriptOutcomesTest {
                         () -> run("flood", file, _ -> takesEvents.await()), threads))
             .toList();
 
-    Awaitility.await("the pipe to stand still").atMost(Duration.ofMinutes(2))
+    Awaitility.await("the pipe to stand still")
+        .atMost(Duration.ofMinutes(2))
         .until(() -> isReaderWaiting() || sent.toFile().list().length == floods.size());
     String[] whollySent = sent.toFile().list();
     takesEvents.countDown();
