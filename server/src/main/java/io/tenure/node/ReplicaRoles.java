@@ -149,11 +149,13 @@ final class ReplicaRoles {
       case SHARD ->
           parts ->
               new Shard(
-                  parts,
-                  options.store.keyWindow,
-                  () -> leaseBytesPerShard,
-                  (object, isUsable) -> layout.get().crew(parts.group()).choose(object, isUsable),
-                  new MappedGroups(layout));
+                      parts,
+                      options.store.keyWindow,
+                      () -> leaseBytesPerShard,
+                      (object, isUsable) ->
+                          layout.get().crew(parts.group()).choose(object, isUsable),
+                      new MappedGroups(layout))
+                  .doubtingPeers(options.security.tlsFolder != null);
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }

@@ -4,7 +4,6 @@ import io.tenure.cluster.Context;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.idempotency.RecentKeys;
-import io.tenure.host.lease.ClaimQueue;
 import io.tenure.host.lease.HeldShares;
 import io.tenure.host.lease.TenancyClock;
 import io.tenure.host.state.IntrusiveList;
@@ -46,7 +45,7 @@ public final class Tenancy implements TenancyView {
   public final HostContext shared;
   public final CommitStream stream;
   public final HeldShares shares;
-  public final Claims claims;
+  public final Claims claims = new Claims(this);
   public final Loads loads;
   public final RecentKeys recentKeys;
   public final Activations activations;
@@ -81,7 +80,6 @@ public final class Tenancy implements TenancyView {
     this.shared = shared;
     this.shard = shard;
     this.id = id;
-    this.claims = new Claims(this);
     long salt = shared.context().random().nextLong();
     this.activations = new Activations(salt);
     this.recentKeys = new RecentKeys(salt);
@@ -166,10 +164,10 @@ public final class Tenancy implements TenancyView {
     return stream.nextBatch();
   }
 
-  public Activation claim(String object, Claim.Builder claim, ClaimQueue.Rank rank) {
+  public Activation claim(String object, Claim.Builder claim) {
     var activation = new Activation(this, object);
     activations.add(activation);
-    claims.begin(activation, claim, rank);
+    claims.begin(activation, claim);
     return activation;
   }
 
@@ -180,14 +178,7 @@ public final class Tenancy implements TenancyView {
     }
   }
 
-  /**
-   * An inherited object stays until its claim is applied, though it starts no further turn. Until
-   * then a look shows its lease as free, and would start it again under the same epoch.
-   */
   public void release(Activation activation) {
-    if (activation.putOffReleaseUntilClaimed()) {
-      return;
-    }
     activations.remove(activation);
     activation.close(NOT_HERE);
     Release release = Release.newBuilder().setEpoch(activation.epoch()).build();
@@ -196,9 +187,7 @@ public final class Tenancy implements TenancyView {
 
   /** Whether a turn may start now. If not, the activation is advanced when one may. */
   public boolean mayRun(Activation activation, int expectedBytes) {
-    if (activation.awaitsRelease()) {
-      return false;
-    } else if (mayRun(expectedBytes)) {
+    if (mayRun(expectedBytes)) {
       turnsLeftInSlice -= isInSlice ? 1 : 0;
       return true;
     }
@@ -301,7 +290,7 @@ public final class Tenancy implements TenancyView {
   }
 
   void decided(ClaimResult claim) {
-    Claims.Wanted wanted = claims.decided(claim);
+    claims.decided(claim);
     Activation activation = activations.get(claim.getObject());
     if (claim.getLease().getTenancy() == id) {
       activation.claimWon(claim);
@@ -316,10 +305,12 @@ public final class Tenancy implements TenancyView {
       activations.remove(activation);
       activation.close(Reply.newBuilder().setStatus(Status.NEEDS_HOME).build());
     } else if (claim.getHolder().isEmpty() && isAbandoned(activation)) {
-      dropUnclaimed(activation);
+      activations.remove(activation);
+      activation.close(NOT_HERE);
     } else if (claim.getHolder().isEmpty()) {
       // The claim was put off, an heir has yet to make way, or a move is in its last moments.
-      claims.repeat(wanted);
+      shared.claims().increment();
+      claims.send(claim.getObject(), Claim.newBuilder());
     } else {
       activations.remove(activation);
       activation.close(
@@ -330,11 +321,6 @@ public final class Tenancy implements TenancyView {
               .setEpoch(claim.getLease().getEpoch())
               .build());
     }
-  }
-
-  void dropUnclaimed(Activation activation) {
-    activations.remove(activation);
-    activation.close(NOT_HERE);
   }
 
   private boolean isAbandoned(Activation unclaimed) {

@@ -6,14 +6,9 @@ import java.util.Optional;
 
 /** Where other groups are, by the cluster map. A shard needs that to move objects. */
 public interface GroupLocator {
-  /** For a shard that stands alone, outside any cluster. */
+  /** For a shard whose objects never move. */
   GroupLocator NONE =
       new GroupLocator() {
-        @Override
-        public boolean hasNoOtherGroups() {
-          return true;
-        }
-
         @Override
         public List<String> membersOf(int group) {
           return List.of();
@@ -37,11 +32,6 @@ public interface GroupLocator {
   boolean isShard(int group);
 
   int partitionOf(String object);
-
-  /** Whether there is neither a directory nor another shard, so that every name belongs here. */
-  default boolean hasNoOtherGroups() {
-    return false;
-  }
 
   /** The transfer that the coordinator wants this shard to make, if there is one. */
   default Optional<TransferOrder> transferOrder(int shard) {

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Finds the outboxes whose wake-up is further ahead than any owner puts it. It was set by a wall
@@ -69,7 +68,6 @@ final class OutboxSweep {
   private final class Page implements Runnable {
     private final byte[] from = position;
     private final long toMillis = throughMillis;
-    private final Predicate<String> isHidden = index.hiddenFromSearch();
     private final long soundMillis;
     private final Consumer<List<String>> wake;
     private final List<String> late = new ArrayList<>();
@@ -84,7 +82,7 @@ final class OutboxSweep {
 
     @Override
     public void run() {
-      byte[] cut = index.searchSlice(from, AlarmIndex.AFTER_ALL, isHidden, this::visit);
+      byte[] cut = index.searchSlice(from, AlarmIndex.AFTER_ALL, this::visit);
       if (cut != null && AlarmIndex.millisOf(cut) <= toMillis) {
         next = cut;
       }

@@ -155,8 +155,7 @@ final class PeerClient {
     List<String> members = groups.membersOf(asked.group);
     asked.sentTo = "";
     asked.resendNanos = parts.loop().nanoTime() + RESEND_SOON_NANOS;
-    // Asking for a name's home changes nothing, so new names need not wait for a backup's hold.
-    if (members.isEmpty() || !(maySend.getAsBoolean() || asked.question.hasConfirmMap())) {
+    if (members.isEmpty() || !maySend.getAsBoolean()) {
       return;
     }
     String node = leaders.computeIfAbsent(asked.group, _ -> members.getFirst());

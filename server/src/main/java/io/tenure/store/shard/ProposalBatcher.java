@@ -62,14 +62,10 @@ final class ProposalBatcher {
     this.entryPace = new EntryPace(loop.nanoTime());
   }
 
-  /** The number of the only batch of this tenancy that {@link #offer} would log. */
-  long nextOf(long tenancy, long lastApplied) {
-    return Math.max(lastApplied, lastLogged(tenancy)) + 1;
-  }
-
   Offer offer(Command.Builder command, long lastApplied) {
     Batch batch = command.getBatch();
-    long expected = nextOf(batch.getTenancy(), lastApplied);
+    Logged latest = latestByTenancy.get(batch.getTenancy());
+    long expected = Math.max(lastApplied, latest == null ? 0 : latest.batch()) + 1;
     if (batch.getNumber() == expected) {
       latestByTenancy.put(
           batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));

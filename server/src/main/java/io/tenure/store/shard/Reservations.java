@@ -36,6 +36,10 @@ final class Reservations {
     }
   }
 
+  boolean isEmpty() {
+    return byObject.isEmpty();
+  }
+
   /**
    * Whether the lease is being kept for another host.
    *

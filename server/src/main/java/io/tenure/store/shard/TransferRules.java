@@ -18,7 +18,6 @@ import io.tenure.wire.TransferState;
 import io.tenure.wire.TransferVerdict;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * What the log's commands for transfers of shares do, in the source and in the target. No rule
@@ -41,10 +40,9 @@ import java.util.function.Predicate;
  */
 final class TransferRules {
   /** The state with the shares that it concerns, so that other threads see both change together. */
-  private record Version(long number, TransferState state, BitSet shares) {
-    static Version of(long number, TransferState state) {
+  private record Version(TransferState state, BitSet shares) {
+    static Version of(TransferState state) {
       return new Version(
-          number,
           state,
           state.hasDeparture()
               ? ShareTables.bits(state.getDeparture().getOrder().getShares())
@@ -59,10 +57,7 @@ final class TransferRules {
   private final Table table;
   private final Ledger ledger;
   private final ArrivingRows arriving;
-  private volatile Version present = Version.of(0, TransferState.getDefaultInstance());
-
-  /** The table shows every arrival up to this one as opened, or as swept away. */
-  private volatile long lastEndedArrival;
+  private volatile Version present;
 
   /** The objects whose leases kept the last piece from being taken. */
   private List<String> inTheWay = List.of();
@@ -72,7 +67,6 @@ final class TransferRules {
     this.ledger = ledger;
     this.arriving = new ArrivingRows(table, ledger);
     use(Records.parse(TransferState.parser(), table.get(Rows.transferState())));
-    committed();
   }
 
   TransferState state() {
@@ -123,33 +117,17 @@ final class TransferRules {
         .build();
   }
 
-  /**
-   * Says which objects a scan of an index must pass over. Call this on the loop, between two log
-   * entries, before the scan begins. Any thread may use the result.
-   *
-   * <p>A scan sees its index as of one commit, while later entries are applied. So once a transfer
-   * has taken a step, a row counts only if its object's lease still bears it out.
-   */
-  Predicate<String> hiddenFromScan() {
-    Version atStart = present;
-    return object -> {
-      boolean mayBeCopy = atStart.state().hasArrival() && atStart.concerns(object);
-      return ledger.shares.isGone(object)
-          || ((mayBeCopy || present.number() != atStart.number()) && !hasOpenLease(object));
-    };
-  }
-
-  private boolean hasOpenLease(String object) {
-    // This is read first. A lease that an ended arrival has left in the table was opened.
-    long ended = lastEndedArrival;
+  /** Whether the object's rows in the indexes are to be passed over. Any thread may ask. */
+  boolean hides(String object) {
+    Version now = present;
+    if (ledger.shares.isGone(object)) {
+      return true;
+    } else if (!now.state().hasArrival() || !now.concerns(object)) {
+      return false;
+    }
+    // A sweep may have deleted the lease since the asker read the index.
     Lease lease = ledger.leases.readPastTheCache(object);
-    return lease.getSequence() > 0 && lease.getArrival() <= ended;
-  }
-
-  /** To be called once the table has committed an entry. */
-  void committed() {
-    lastEndedArrival =
-        state().hasArrival() ? state().getArrival().getTransfer() - 1 : state().getLastArrival();
+    return lease.getSequence() == 0 || isArriving(lease, now.state());
   }
 
   /** The transfer whose rows are being deleted here, or 0. */
@@ -341,7 +319,7 @@ final class TransferRules {
   }
 
   private void use(TransferState state) {
-    present = Version.of(present.number() + 1, state);
+    present = Version.of(state);
     ledger.shares.setProgress(state.getLastEnded(), !isIdle());
     Step step = state.getDeparture().getStep();
     BitSet open = ShareTables.kept(ledger.shares.table());
