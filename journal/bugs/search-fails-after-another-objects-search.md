@@ -18,4 +18,4 @@ An object with FTS5 or R*Tree opens a connection of its own unless its last one 
 
 ## Tests
 
-`SqlFailuresTest.anotherObjectHasSearchedItsOwnTable_aRankedSearchStillWorks`.
+`SqlFailuresTest.anotherObjectHasSearchedItsOwnTable_aRankedSearchStillWorks`. With SQLite 3.40.1 it also passes without the fix, so a test that shows this bug is still owed.
