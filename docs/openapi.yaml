@@ -19,6 +19,10 @@ paths:
         in: header
         description: With "quorum", a read is confirmed by storage instead of by the lease.
         schema: {enum: [lease, quorum]}
+      - name: Tenure-Nulls
+        in: header
+        description: The names of the arguments that are null, beside those in the query.
+        schema: { type: string }
       - name: Tenure-Strings
         in: header
         description: The names of the arguments in the query that are strings, with commas between.

@@ -1,27 +1,34 @@
-// The build reads these from the source, so they do nothing when they run. Each fits both kinds of
-// decorator that TypeScript has.
+// The build reads these from the source. When they run they leave marks, by which a worker checks
+// that the build has missed none.
+
+import { mark } from "./worker/marks.js";
 
 /** Marks a method that changes nothing. It answers `GET` too, and fails if it tries to write. */
-export function readOnly(..._decorated: unknown[]): void {}
+export function readOnly(...decorated: unknown[]): void {
+  mark(decorated, { isReadOnly: true });
+}
 
 /** Gives a class another type name than that made from its own, so that it can be renamed. */
-export function typeName(_name: string): (..._decorated: unknown[]) => void {
-  return () => {};
+export function typeName(name: string): (...decorated: unknown[]) => void {
+  return (...decorated) => mark(decorated, { typeName: name });
 }
 
 /** Marks a method that only other objects may call or send to. Its overrides are internal too. */
-export function internal(..._decorated: unknown[]): void {}
+export function internal(...decorated: unknown[]): void {
+  mark(decorated, { isInternal: true });
+}
 
 /**
  * Opens `onRequest` to anybody, without a token and from any page. It must judge each request itself.
  *
- * @param _paths such as "/webhook". One that ends in a slash and a star stands for all below it
- * @param _options `creates` lets such a request reach an object that does not exist yet. Anybody can
+ * @param paths such as "/webhook". One that ends in a slash and a star stands for all below it
+ * @param options `creates` lets such a request reach an object that does not exist yet. Anybody can
  *   then make the cluster store new names
  */
 export function publicPaths(
-  _paths: readonly string[],
-  _options?: { creates?: boolean },
-): (..._decorated: unknown[]) => void {
-  return () => {};
+  paths: readonly string[],
+  options?: { creates?: boolean },
+): (...decorated: unknown[]) => void {
+  return (...decorated) =>
+    mark(decorated, { publicPaths: paths, publicCreates: options?.creates ?? false });
 }

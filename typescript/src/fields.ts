@@ -1,6 +1,6 @@
-import { Violation } from "./errors.js";
 import { fromStored } from "./values/decode.js";
 import { toStored } from "./values/encode.js";
+import { refusal } from "./worker/running.js";
 import { type Owner, turnOf } from "./worker/turn.js";
 
 /** One durable value. It is read and written whole, so keep it small. */
@@ -67,14 +67,14 @@ function entryText(value: unknown, what: string): string {
 /** Infinity stands for the largest number. */
 function whole(value: number, what: string): number {
   if (!Number.isSafeInteger(value) && value !== Infinity) {
-    throw new Violation(`${what} must be a whole number`);
+    throw refusal(`${what} must be a whole number`);
   }
   return Math.min(value, Number.MAX_SAFE_INTEGER);
 }
 
 function count(value: number, what: string): number {
   if (value < 0) {
-    throw new Violation(`${what} is negative`);
+    throw refusal(`${what} is negative`);
   }
   return whole(value, what);
 }
@@ -82,7 +82,7 @@ function count(value: number, what: string): number {
 /** Code without types may pass anything, and two different keys must not become one. */
 function key(value: string): string {
   if (typeof value !== "string") {
-    throw new Violation("a map's key must be a string");
+    throw refusal("a map's key must be a string");
   }
   return value;
 }

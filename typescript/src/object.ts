@@ -1,5 +1,5 @@
 import type { Effect } from "./effects.js";
-import { Rejected, Violation } from "./errors.js";
+import { Rejected } from "./errors.js";
 import type { Cell, DurableLog, DurableMap } from "./fields.js";
 import { StoredCell, StoredLog, StoredMap } from "./fields.js";
 import type { Alarm, Caller, Connection, EffectResult, Presence, Undelivered } from "./hooks.js";
@@ -9,6 +9,7 @@ import type { AnyMethods } from "./types.js";
 import { parseJson } from "./values/decode.js";
 import { toSentOrBytes, toStored } from "./values/encode.js";
 import { types } from "./worker/registry.js";
+import { refusal } from "./worker/running.js";
 import { claimOwner, turnOf } from "./worker/turn.js";
 
 /**
@@ -135,7 +136,7 @@ export abstract class DurableObject<Event = unknown> {
   protected setAlarm(name: string, time: Date | number): void {
     const millis = Math.ceil(Number(time));
     if (!Number.isSafeInteger(millis)) {
-      throw new Violation("an alarm's time must be a valid Date, or milliseconds since 1970");
+      throw refusal("an alarm's time must be a valid Date, or milliseconds since 1970");
     }
     this.#turn.tell("setAlarm", name, millis);
   }

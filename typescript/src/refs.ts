@@ -1,9 +1,9 @@
-import { Violation } from "./errors.js";
 import type { AnyMethods, ArgumentsOf, MethodName, ResultOf } from "./types.js";
 import { parseJson } from "./values/decode.js";
-import { isPlainObject, toSent } from "./values/encode.js";
-import { Misfit } from "./values/schema.js";
+import { describePath, isPlainObject, toSent } from "./values/encode.js";
+import { Misfit, type Schema } from "./values/schema.js";
 import { types } from "./worker/registry.js";
+import { refusal } from "./worker/running.js";
 import { type Owner, turnOf } from "./worker/turn.js";
 
 /** Another object, as seen from within a turn. It may be written in TypeScript or in Java. */
@@ -38,6 +38,7 @@ export interface ObjectRef<Methods = AnyMethods> {
 }
 
 const USUAL_TIMEOUT_MS = 5_000;
+const BYTES: Schema = { type: "string", format: "byte" };
 
 export class Reference {
   constructor(
@@ -51,21 +52,33 @@ export class Reference {
   call(method: string, args: unknown = {}): unknown {
     const { type, name, timeoutMs, isIndependent } = this;
     const turn = turnOf(this.owner);
-    const fields = this.#fieldsOf(method, args);
-    const [text] = turn.ask("call", type, name, timeoutMs, isIndependent, method, fields);
+    const { fields, fit } = this.#encode(method, args);
+    const [text, isBytes] = turn.ask(
+      "call",
+      type,
+      name,
+      timeoutMs,
+      isIndependent,
+      method,
+      fields,
+      fit,
+    );
     const result = text ? parseJson(text) : null;
-    const schema = types.method(type, method)?.result;
+    const declared = types.method(type, method)?.result;
+    const schema = isBytes && takesAnything(declared) ? BYTES : declared;
     try {
       return schema === undefined ? result : types.schemas.readResult(schema, result);
     } catch (error) {
       // The callee has done its work, and code that catches this would take it for undone.
       const why = error instanceof Misfit ? error.describe("it") : "";
-      throw turn.fail(new Violation(`the result of ${type}.${method} is refused: ${why}`));
+      throw refusal(`the result of ${type}.${method} is refused: ${why}`);
     }
   }
 
   send(method: string, args: unknown = {}): void {
-    turnOf(this.owner).tell("send", this.type, this.name, method, this.#fieldsOf(method, args));
+    const turn = turnOf(this.owner);
+    const { fields, fit } = this.#encode(method, args);
+    turn.tell("send", this.type, this.name, method, fields, fit);
   }
 
   within(timeoutMs: number): Reference {
@@ -81,13 +94,52 @@ export class Reference {
     return `${this.type}/${this.name}`;
   }
 
-  #fieldsOf(method: string, args: unknown): string[] {
+  /** Arguments that fit this project's method can be refused only by another version of it. */
+  #encode(method: string, args: unknown): { fields: string[]; fit: boolean } {
     if (!isPlainObject(args)) {
-      throw new Violation("a method's arguments must be a plain object, which names them");
+      throw refusal("a method's arguments must be a plain object, which names them");
     }
-    const mayHaveBytes = types.method(this.type, method)?.takesBytes ?? true;
-    return Object.entries(args)
+    const callee = types.method(this.type, method);
+    const members = Object.entries(args)
       .filter(([, value]) => value !== undefined)
-      .flatMap(([name, value]) => [name, toSent(value, `the argument '${name}'`, mayHaveBytes)]);
+      .map(
+        ([name, value]) =>
+          [name, toSent(value, `the argument '${name}'`, callee?.takesBytes ?? true)] as const,
+      );
+    const arriving = callee && asRead(callee.arguments, members);
+    const changed = arriving && callee?.takesBytes ? pathOfChangedBytes(args, arriving) : undefined;
+    if (changed) {
+      throw refusal(
+        `the argument ${describePath(changed)} would arrive as a string, since it is not declared as a Uint8Array`,
+      );
+    }
+    return { fields: members.flat(), fit: arriving !== undefined };
   }
+}
+
+function takesAnything(schema: Schema = {}): boolean {
+  return Object.keys(schema).length === 0;
+}
+
+/** What the method would be called with, unless it would refuse these names and their JSON. */
+function asRead(schema: Schema, members: (readonly [string, string])[]): unknown {
+  const sent = Object.fromEntries(members.map(([name, json]) => [name, parseJson(json)]));
+  try {
+    return types.schemas.read(schema, sent, "dropIfNull");
+  } catch {
+    return undefined;
+  }
+}
+
+function pathOfChangedBytes(sent: unknown, arriving: unknown): string[] | undefined {
+  if (sent instanceof Uint8Array) {
+    return arriving instanceof Uint8Array ? undefined : [];
+  }
+  for (const [name, part] of typeof sent === "object" && sent ? Object.entries(sent) : []) {
+    const path = pathOfChangedBytes(part, (arriving as Record<string, unknown>)[name]);
+    if (path) {
+      return [name, ...path];
+    }
+  }
+  return undefined;
 }

@@ -1,5 +1,5 @@
-import { Violation } from "./errors.js";
 import { describeValue } from "./values/encode.js";
+import { refusal } from "./worker/running.js";
 import { type Owner, turnOf } from "./worker/turn.js";
 
 /** What a column holds. An integer is a `bigint` only if a `number` could not hold it exactly. */
@@ -71,7 +71,7 @@ export class ObjectSql implements Sql {
     const twice = columns.find((column, index) => columns.indexOf(column) !== index);
     if (twice !== undefined) {
       // The statement may have written, and code that catches this would take it for undone.
-      throw turnOf(this.#owner).fail(new Violation(`two columns are named '${twice}'; use AS`));
+      throw refusal(`two columns are named '${twice}'; use AS`);
     }
     const emptyRow: AnyRow = Object.fromEntries(columns.map((column) => [column, null]));
     const rows: AnyRow[] = [];
@@ -101,7 +101,7 @@ function fieldOf(value: Bound, index: number): string {
     return `b${Buffer.from(value).toString("base64")}`;
   }
   const kind = typeof value === "bigint" ? "larger than 64 bits" : describeValue(value);
-  throw new Violation(`SQL cannot take the statement's value ${index + 1}: it is ${kind}`);
+  throw refusal(`SQL cannot take the statement's value ${index + 1}: it is ${kind}`);
 }
 
 function valueIn(field: string): SqlValue {

@@ -1,29 +1,5 @@
-import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import path from "node:path";
-import { expect, onTestFinished, test } from "vitest";
-import { build } from "../dist/build/build.js";
-
-async function buildFrom(source: string) {
-  const folder = mkdtempSync(path.join(tmpdir(), "my project "));
-  onTestFinished(() => rmSync(folder, { recursive: true }));
-  const settings = {
-    extends: path.resolve("tsconfig.project.json"),
-    compilerOptions: { types: [] },
-    include: ["src"],
-  };
-  mkdirSync(path.join(folder, "src"));
-  writeFileSync(path.join(folder, "package.json"), "\ufeff{}");
-  writeFileSync(path.join(folder, "tsconfig.json"), JSON.stringify(settings));
-  writeFileSync(
-    path.join(folder, "src/index.ts"),
-    `import * as t from "tenure-objects";\n${source}`,
-  );
-  const output = path.join(folder, "objects.zip");
-  return { manifest: await build(folder, output), bytes: readFileSync(output) };
-}
-
-const typeWith = (members: string) => `export class A extends t.DurableObject { ${members} }`;
+import { expect, test } from "vitest";
+import { buildFrom, typeWith } from "./project.js";
 
 test.for([
   [typeWith("add(by: number) { return by }"), "index.ts:2:42: add is public"],
@@ -32,6 +8,9 @@ test.for([
   [typeWith("all() { return new Map<string, 1>() }"), "its result cannot be sent: JSON has no Map"],
   [typeWith("put(args: { body: string | Uint8Array }) {}"), "cannot tell a string from"],
   [typeWith("put(args: { row: [...string[], number] }) {}"), "rest must come last"],
+  [typeWith("put(args: { d: string } | { d: Uint8Array }) {}"), "cannot tell a string from"],
+  [typeWith("put(args: { d: string[] | Uint8Array[] }) {}"), "cannot tell a string from"],
+  [`@t.internal ${typeWith("")}`, "@internal belongs on a method"],
   [typeWith("add = () => 1"), "a property cannot be called"],
   [typeWith("override now() { return new Date() }"), "DurableObject has 'now'"],
   [typeWith("constructor(size: number) { super() }"), "constructor takes no parameters"],

@@ -333,6 +333,12 @@ describe("exposure", () => {
     expect(await response.json()).toEqual(["/open/a%20b", "1?2", "hello"]);
   });
 
+  test("a handler's URL has the query as it was sent", async () => {
+    const response = await vault.fetch("/open/a?q=it's");
+
+    expect(response.headers.get("x-url")).toBe("http://object/open/a?q=it's");
+  });
+
   test.for(["/file", "/open/../file", "/open/%2E./file", "/open/..\\file", "/open/.\t./file"])(
     "%s is not public",
     async (path) => {
@@ -395,6 +401,7 @@ describe("mistakes", () => {
     await tenure.runsPerTurn(1);
     await rogue.call("leaveSleeper");
 
+    await expect(rogue.call("wakeAndWait")).rejects.toThrow("left behind used the object");
     expect(await rogue.call("wakeAndWait")).toEqual([expect.stringContaining("after its turn")]);
     expect(await rogue.call("get")).toBe(0);
   });

@@ -44,7 +44,7 @@ export async function attempt(
     const body = await response.arrayBuffer();
     // A browser hides all of a redirect.
     const isRedirect = response.type === "opaqueredirect" && url.includes("/v1/http/");
-    if (response.status === 200 || response.headers.has("tenure-handled") || isRedirect) {
+    if (isResult(response) || response.headers.has("tenure-handled") || isRedirect) {
       return { response, body };
     }
     const retryAfterMs = 1_000 * (Number(response.headers.get("retry-after")) || 0);
@@ -66,6 +66,11 @@ export async function attempt(
     clearTimeout(timer);
     init.signal?.removeEventListener("abort", abort);
   }
+}
+
+/** A proxy's own page may have the status 200 too. */
+function isResult({ status, headers }: Response): boolean {
+  return status === 200 && !headers.get("content-type")?.startsWith("text/");
 }
 
 /** Adds the token to the request. If there is none to be had just now, it says why. */
@@ -110,7 +115,7 @@ function problemIn(body: string, status: number, json: Settings["json"]): Proble
   return {
     code: "unreachable",
     detail: `status ${status} from something that is not an edge`,
-    retryable: status >= 500 || status === 408 || status === 429,
+    retryable: status >= 500 || status === 200 || status === 408 || status === 429,
     applied: "unknown",
     status,
   };

@@ -3,6 +3,7 @@ import { Backoff, sleep } from "./backoff.js";
 import { asBytes } from "./bytes.js";
 import type { EdgeSelector } from "./edges.js";
 import { OutcomeUnknownError, RefusedError, type Problem } from "./errors.js";
+import { demandWhole } from "./json.js";
 import { newKey, randomKey } from "./keys.js";
 import type { CallOptions, FetchOptions, ReadOptions, Settings } from "./options.js";
 import { headersGuarding } from "./paths.js";
@@ -52,11 +53,13 @@ export class Caller {
       headers["Content-Type"] = "application/json";
       body = this.settings.json.stringify(args);
     } else {
+      // This throws if the arguments hide a member, which the copy below would lose.
+      demandWhole(args);
       headers["Content-Type"] = BYTES;
       headers["Tenure-Body"] = encodeURIComponent(large[0]);
       // A copy, so that every attempt sends the same.
       body = asBytes(large[1])!.slice();
-      path += this.#queryOf({ ...args, [large[0]]: null }, headers);
+      path += this.#queryOf({ ...args, [large[0]]: undefined }, headers, isString);
     }
     return this.#resultIn(await this.#sendOnce(path, { method: "POST", headers, body }, options));
   }
@@ -80,7 +83,7 @@ export class Caller {
       key: options.key ?? request.headers.get("idempotency-key") ?? undefined,
     };
     request.headers.delete("idempotency-key");
-    request.headers.forEach((value, name) => (headers[name] = value));
+    request.headers.forEach((value, name) => (headers[name] = inUtf8(value)));
     const path = url.pathname + url.search;
     const { response, body } = ["GET", "HEAD"].includes(method)
       ? answerIn(await this.#send(path, { method, headers }, options))
@@ -117,7 +120,7 @@ export class Caller {
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path: string, args: object, options: ReadOptions): Promise<unknown> {
     const headers = { ...ACCEPT, ...headersGuarding(path), ...quorumHeader(options) };
-    const query = this.#queryOf(args, headers);
+    const query = this.#queryOf(args, headers, isStringThatMayBeJson);
     return this.#resultIn(answerIn(await this.#send(path + query, { headers }, options)));
   }
 
@@ -127,21 +130,33 @@ export class Caller {
       : this.settings.json.parse(new TextDecoder().decode(body));
   }
 
-  /** What follows the path for these arguments. This may add a header that belongs to them. */
-  #queryOf(args: object, headers: Record<string, string>): string {
+  /** What follows the path for these arguments. This may add headers that belong to them. */
+  #queryOf(
+    args: object,
+    headers: Record<string, string>,
+    needsNaming: (json: string) => boolean,
+  ): string {
     // This throws if the arguments are in a Map or the like, whose entries would not be seen.
     this.settings.json.stringify(args);
-    const given = Object.entries(args)
-      .map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" }))
-      // A query cannot tell null from the text "null". To an object, null and absent are alike.
-      .filter(({ json }) => json !== "null");
-    const query = given
-      .map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`)
-      .join("&");
-    const strings = given.filter(({ json }) => isStringThatMayBeJson(json));
-    if (strings.length > 0) {
-      headers["Tenure-Strings"] = strings.map(({ name }) => encodeURIComponent(name)).join(",");
+    const given = Object.entries(args).flatMap(([name, value]) => {
+      const json = this.settings.json.stringify(value);
+      return json === undefined ? [] : [{ name: encodeURIComponent(name), json }];
+    });
+    // A query cannot tell null from the text "null".
+    const isNull = (json: string) => json === "null";
+    for (const [header, isListed] of [
+      ["Tenure-Strings", needsNaming],
+      ["Tenure-Nulls", isNull],
+    ] as const) {
+      const names = given.filter(({ json }) => isListed(json)).map(({ name }) => name);
+      if (names.length > 0) {
+        headers[header] = names.join(",");
+      }
     }
+    const query = given
+      .filter(({ json }) => !isNull(json))
+      .map(({ name, json }) => `${name}=${inQuery(json)}`)
+      .join("&");
     return query && `?${query}`;
   }
 
@@ -213,9 +228,18 @@ function inQuery(json: string): string {
   return encodeURIComponent(json.startsWith('"') ? JSON.parse(json) : json);
 }
 
+function isString(json: string): boolean {
+  return json.startsWith('"');
+}
+
+/** `fetch` sends each character of a header as one byte, and an edge reads those as UTF-8. */
+function inUtf8(value: string): string {
+  return Array.from(new TextEncoder().encode(value), (byte) => String.fromCharCode(byte)).join("");
+}
+
 /** Without its quotes, a host could take such a string for another kind of value. */
 function isStringThatMayBeJson(json: string): boolean {
-  return json.startsWith('"') && /^\s*([-\d"[{]|true|false|null)/.test(JSON.parse(json));
+  return isString(json) && /^\s*([-\d"[{]|true|false|null)/.test(JSON.parse(json));
 }
 
 /** Overload is usually the object's, and would only follow the client to the next edge. */

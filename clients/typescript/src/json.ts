@@ -3,6 +3,7 @@
 // checked here before it is sent.
 
 import { asBytes, toBase64 } from "./bytes.js";
+import { marked, parseExactly, withoutMarks } from "./numbers.js";
 
 export interface Json {
   parse(text: string): any;
@@ -12,7 +13,10 @@ export interface Json {
 /** The given library, or else the built-in one, made to throw on a value that it would change. */
 export function strictJson(library?: Json): Json {
   if (library === undefined) {
-    return { parse: JSON.parse, stringify: (value) => JSON.stringify(value, keepWhole) };
+    return {
+      parse: parseExactly,
+      stringify: (value) => withoutMarks(JSON.stringify(value, keepWhole)),
+    };
   }
   return {
     parse: (text) => library.parse(text),
@@ -31,6 +35,7 @@ function withBase64(value: unknown): unknown {
     return toBase64(bytes);
   }
   if (Array.isArray(value)) {
+    demandWhole(value);
     return value.map(withBase64);
   }
   return value && Object.getPrototypeOf(value) === Object.prototype
@@ -38,14 +43,32 @@ function withBase64(value: unknown): unknown {
     : value;
 }
 
-/** A private field in a class's source, or what tsc, esbuild and Babel make of one before ES2022. */
-const PRIVATE_FIELD =
-  /\bthis\.#[\w$]+(?![\w$(])|\b(_[\w$]+\.set|__privateGet|_classPrivateFieldInitSpec)\(this,/;
+/** The traces of a private field in a class's source. */
+const PRIVATE_FIELD = [
+  /\.#[\w$]+(?![\w$(])/,
+  /[{;}\n][ \t]*#[a-z_$][\w$]*\s*[=;}]/i,
+  // What tsc, esbuild and Babel make of one before ES2022.
+  /\b(_[\w$]+\.set|__privateGet|_classPrivateFieldInitSpec)\(this,/,
+  /\b__privateAdd\(this, [\w$]+,/,
+  // The same, once a minifier has shortened the names.
+  /[^\w$.][\w$]{1,2}(\.set\(this,|\(this,[\w$]{1,2},)/,
+];
+
+/** Throws if JSON would not have all of this object's own data. Its members are not examined. */
+export function demandWhole(value: object): void {
+  const loss = lossInObject(value);
+  if (loss !== undefined) {
+    throw refusal("", loss);
+  }
+}
 
 type Holder = Record<string, unknown>;
 
 /** A host reads the strings "NaN", "Infinity" and "-Infinity" as those numbers. */
 function keepWhole(this: Holder, name: string, value: unknown): unknown {
+  if (typeof value === "bigint" || Object.is(value, -0)) {
+    return marked(typeof value === "bigint" ? value : "-0");
+  }
   if (typeof value === "number") {
     return Number.isFinite(value) ? value : String(value);
   }
@@ -101,7 +124,7 @@ function lossIn(holder: Holder, name: string, value: unknown): string | undefine
 
 function lossInObject(value: object): string | undefined {
   if (Array.isArray(value)) {
-    return undefined;
+    return Object.keys(value).length > value.length ? "an array with a named member" : undefined;
   }
   const prototype: object | null = Object.getPrototypeOf(value);
   if (prototype === null || prototype === Object.prototype) {
@@ -135,11 +158,28 @@ function hidesData(instance: object, prototype: object): boolean {
   if (parent === null) {
     return false;
   }
+  const source = String(prototype.constructor);
+  const mayCallPrivateMethod = source.includes(".#");
   const members = Object.values(Object.getOwnPropertyDescriptors(prototype));
   return (
     members.some(({ enumerable, value }) => enumerable && typeof value !== "function") ||
-    PRIVATE_FIELD.test(String(prototype.constructor)) ||
+    PRIVATE_FIELD.some((trace) => trace.test(source)) ||
+    (!mayCallPrivateMethod &&
+      members.some(({ get }) => get !== undefined && needsMoreThanMembers(instance, get))) ||
     (Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0) ||
     hidesData(instance, parent)
   );
+}
+
+/** Whether a getter has a value for the instance, and none for a copy of its public members. */
+function needsMoreThanMembers(instance: object, get: () => unknown): boolean {
+  const hasValue = (target: object) => {
+    try {
+      return get.call(target) !== undefined;
+    } catch {
+      return false;
+    }
+  };
+  const copy: object = Object.setPrototypeOf({ ...instance }, Object.getPrototypeOf(instance));
+  return hasValue(instance) && !hasValue(copy);
 }

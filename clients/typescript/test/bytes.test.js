@@ -51,3 +51,25 @@ test("a fetch cannot lead out of its object", async (t) => {
   }
   assert.deepEqual(edge.requests, []);
 });
+
+test("nulls and strings beside large bytes are named, and so are a read's nulls", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+  const object = new Tenure({ edges: edge.url }).object("a", "b");
+
+  await object.call("put", { data: new Uint8Array(800_000), to: null, note: "x", no: undefined });
+  await object.read("find", { to: null });
+
+  const [write, read] = edge.requests;
+  assert.deepEqual(
+    [write.url, write.headers["tenure-nulls"], write.headers["tenure-strings"]],
+    ["/v1/objects/a/b/put?note=x", "to", "note"],
+  );
+  assert.equal(read.headers["tenure-nulls"], "to");
+});
+
+test("a proxy's page with the status 200 is no result", async (t) => {
+  const page = (response) => response.writeHead(200, { "Content-Type": "text/html" }).end("503");
+  const edge = await scriptedEdge(t, page, ok(1));
+
+  assert.equal(await new Tenure({ edges: edge.url }).object("a", "b").call("add", {}), 1);
+});

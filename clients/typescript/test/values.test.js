@@ -63,6 +63,18 @@ const WOULD_CHANGE = {
   "an instance with private fields": new Money(),
   "an instance that inherits private fields": new (class extends Money {})(),
   "an instance with private fields for an older target": new Lowered(),
+  "an instance with private fields, minified": runInNewContext(
+    "var e=new WeakMap,c=(t,m,v)=>m.set(t,v);new class{constructor(){this.a=1;c(this,e,5)}}",
+  ),
+  "an instance whose private field only a static method reads": new (class {
+    currency = "EUR";
+    #cents = 5;
+    static centsOf(sum) {
+      return sum.#cents;
+    }
+  })(),
+  "an instance whose getter has data of its own": Object.assign(new Compiled(), { a: 1 }),
+  "an array with a named member": Object.assign([1], { total: 1 }),
   "an instance with only getters": new Compiled(),
   "an object that inherits data": Object.create({ a: 1 }),
 };
@@ -122,4 +134,20 @@ test("another JSON library may write the values that it knows", async (t) => {
     .call("set", { tags: new Set([1]), large: 7n });
 
   assert.equal(edge.requests[0].body, '{"tags":[1],"large":"7"}');
+});
+
+test("-0 and integers beyond 2^53 keep their digits, in both directions", async (t) => {
+  const answer = '[9007199254740993,9007199254740991,"\\"9007199254740993",0.12345678901234568]';
+  const edge = await scriptedEdge(t, (response) => response.end(answer));
+  const register = new Tenure({ edges: edge.url }).object("register", "x");
+
+  const result = await register.call("set", { value: [-0, -9007199254740993n] });
+
+  assert.equal(edge.requests[0].body, '{"value":[-0,-9007199254740993]}');
+  assert.deepEqual(result, [
+    9007199254740993n,
+    9007199254740991,
+    '"9007199254740993',
+    0.12345678901234568,
+  ]);
 });

@@ -70,7 +70,7 @@ async function attempt(url, init, timeoutMs, { json, token }) {
     const response = await fetch(request, { signal: controller.signal });
     const body = await response.arrayBuffer();
     const isRedirect = response.type === "opaqueredirect" && url.includes("/v1/http/");
-    if (response.status === 200 || response.headers.has("tenure-handled") || isRedirect) {
+    if (isResult(response) || response.headers.has("tenure-handled") || isRedirect) {
       return { response, body };
     }
     const retryAfterMs = 1e3 * (Number(response.headers.get("retry-after")) || 0);
@@ -92,6 +92,9 @@ async function attempt(url, init, timeoutMs, { json, token }) {
     clearTimeout(timer);
     init.signal?.removeEventListener("abort", abort);
   }
+}
+function isResult({ status, headers }) {
+  return status === 200 && !headers.get("content-type")?.startsWith("text/");
 }
 async function authorize(request, token, signal) {
   try {
@@ -125,7 +128,7 @@ function problemIn(body, status, json) {
   return {
     code: "unreachable",
     detail: `status ${status} from something that is not an edge`,
-    retryable: status >= 500 || status === 408 || status === 429,
+    retryable: status >= 500 || status === 200 || status === 408 || status === 429,
     applied: "unknown",
     status
   };
@@ -183,6 +186,174 @@ var OutcomeUnknownError = class extends TenureError {
   key;
   name = "OutcomeUnknownError";
 };
+
+// src/numbers.ts
+var MARK = `#${crypto.getRandomValues(new Uint32Array(4)).join("#")}#`;
+var MARKED = new RegExp(`"${MARK}(-?\\d+)"`, "g");
+var ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d[\d.eE+-]*/g;
+function parseExactly(text) {
+  if (!/\d{16}/.test(text)) {
+    return JSON.parse(text);
+  }
+  let isInString = false;
+  const marked2 = text.replace(ESCAPE_QUOTE_OR_NUMBER, (token) => {
+    isInString = isInString !== (token === '"');
+    return isInString || !needsBigInt(token) ? token : `"${MARK}${token}"`;
+  });
+  return JSON.parse(
+    marked2,
+    (_, value) => typeof value === "string" && value.startsWith(MARK) ? BigInt(value.slice(MARK.length)) : value
+  );
+}
+function needsBigInt(token) {
+  const value = Number(token);
+  return /^-?\d{16,}$/.test(token) && (String(value) !== token || BigInt(value) !== BigInt(token));
+}
+function marked(value) {
+  return MARK + value;
+}
+function withoutMarks(json) {
+  return json?.replace(MARKED, "$1");
+}
+
+// src/json.ts
+function strictJson(library) {
+  if (library === void 0) {
+    return {
+      parse: parseExactly,
+      stringify: (value) => withoutMarks(JSON.stringify(value, keepWhole))
+    };
+  }
+  return {
+    parse: (text) => library.parse(text),
+    stringify(given) {
+      const value = withBase64(given);
+      checkFor(library, value);
+      return library.stringify(value);
+    }
+  };
+}
+function withBase64(value) {
+  const bytes = asBytes(value);
+  if (bytes !== void 0) {
+    return toBase64(bytes);
+  }
+  if (Array.isArray(value)) {
+    demandWhole(value);
+    return value.map(withBase64);
+  }
+  return value && Object.getPrototypeOf(value) === Object.prototype ? Object.fromEntries(Object.entries(value).map(([name, it]) => [name, withBase64(it)])) : value;
+}
+var PRIVATE_FIELD = [
+  /\.#[\w$]+(?![\w$(])/,
+  /[{;}\n][ \t]*#[a-z_$][\w$]*\s*[=;}]/i,
+  // What tsc, esbuild and Babel make of one before ES2022.
+  /\b(_[\w$]+\.set|__privateGet|_classPrivateFieldInitSpec)\(this,/,
+  /\b__privateAdd\(this, [\w$]+,/,
+  // The same, once a minifier has shortened the names.
+  /[^\w$.][\w$]{1,2}(\.set\(this,|\(this,[\w$]{1,2},)/
+];
+function demandWhole(value) {
+  const loss = lossInObject(value);
+  if (loss !== void 0) {
+    throw refusal("", loss);
+  }
+}
+function keepWhole(name, value) {
+  if (typeof value === "bigint" || Object.is(value, -0)) {
+    return marked(typeof value === "bigint" ? value : "-0");
+  }
+  if (typeof value === "number") {
+    return Number.isFinite(value) ? value : String(value);
+  }
+  const bytes = asBytes(this[name]) ?? asBytes(value);
+  if (bytes !== void 0) {
+    return toBase64(bytes);
+  }
+  const loss = lossIn(this, name, value);
+  if (loss !== void 0) {
+    throw refusal(name, loss);
+  }
+  return value;
+}
+function checkFor(library, root) {
+  JSON.stringify(root, function(name, value) {
+    const loss = lossIn(this, name, value);
+    if (loss === void 0) {
+      return typeof value === "bigint" ? null : value;
+    }
+    if (library.stringify(this[name]) === JSON.stringify(this[name])) {
+      throw refusal(name, loss);
+    }
+    return null;
+  });
+}
+function refusal(name, loss) {
+  return new TypeError(`JSON cannot carry ${name ? `"${name}"` : "this value"}: it is ${loss}`);
+}
+function lossIn(holder, name, value) {
+  switch (typeof value) {
+    case "function":
+    case "symbol":
+      return `a ${typeof value}`;
+    case "number":
+      return Number.isFinite(value) ? void 0 : String(value);
+    case "undefined":
+      return Array.isArray(holder) ? "undefined, in an array; use null" : void 0;
+    case "object":
+      if (value === null) {
+        return kindOf(holder[name]) === "Date" ? "an invalid Date" : void 0;
+      }
+      return lossInObject(value);
+    default:
+      return void 0;
+  }
+}
+function lossInObject(value) {
+  if (Array.isArray(value)) {
+    return Object.keys(value).length > value.length ? "an array with a named member" : void 0;
+  }
+  const prototype = Object.getPrototypeOf(value);
+  if (prototype === null || prototype === Object.prototype) {
+    return void 0;
+  }
+  const kind = kindOf(value);
+  if (kind === "String" || kind === "Boolean" || kind === "Number" && isFinite(Number(value))) {
+    return void 0;
+  }
+  if (ArrayBuffer.isView(value) || /^((Shared)?ArrayBuffer|Blob|File)$/.test(kind)) {
+    return `binary (${kind}); pass its bytes as a Uint8Array, which a byte[] takes`;
+  }
+  if (kind !== "Object" || hidesData(value, prototype)) {
+    const className = value.constructor?.name || kind;
+    return `of the class ${className}; pass a plain object or an array, or give it a toJSON method`;
+  }
+  return void 0;
+}
+function kindOf(value) {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
+}
+function hidesData(instance, prototype) {
+  const parent = Object.getPrototypeOf(prototype);
+  if (parent === null) {
+    return false;
+  }
+  const source = String(prototype.constructor);
+  const mayCallPrivateMethod = source.includes(".#");
+  const members = Object.values(Object.getOwnPropertyDescriptors(prototype));
+  return members.some(({ enumerable, value }) => enumerable && typeof value !== "function") || PRIVATE_FIELD.some((trace) => trace.test(source)) || !mayCallPrivateMethod && members.some(({ get }) => get !== void 0 && needsMoreThanMembers(instance, get)) || Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0 || hidesData(instance, parent);
+}
+function needsMoreThanMembers(instance, get) {
+  const hasValue = (target) => {
+    try {
+      return get.call(target) !== void 0;
+    } catch {
+      return false;
+    }
+  };
+  const copy = Object.setPrototypeOf({ ...instance }, Object.getPrototypeOf(instance));
+  return hasValue(instance) && !hasValue(copy);
+}
 
 // src/keys.ts
 function newKey() {
@@ -275,10 +446,11 @@ var Caller = class {
       headers["Content-Type"] = "application/json";
       body = this.settings.json.stringify(args);
     } else {
+      demandWhole(args);
       headers["Content-Type"] = BYTES;
       headers["Tenure-Body"] = encodeURIComponent(large[0]);
       body = asBytes(large[1]).slice();
-      path += this.#queryOf({ ...args, [large[0]]: null }, headers);
+      path += this.#queryOf({ ...args, [large[0]]: void 0 }, headers, isString);
     }
     return this.#resultIn(await this.#sendOnce(path, { method: "POST", headers, body }, options));
   }
@@ -300,7 +472,7 @@ var Caller = class {
       key: options.key ?? request.headers.get("idempotency-key") ?? void 0
     };
     request.headers.delete("idempotency-key");
-    request.headers.forEach((value, name) => headers[name] = value);
+    request.headers.forEach((value, name) => headers[name] = inUtf8(value));
     const path = url.pathname + url.search;
     const { response, body } = ["GET", "HEAD"].includes(method) ? answerIn(await this.#send(path, { method, headers }, options)) : await this.#sendOnce(path, { method, headers, body: await request.arrayBuffer() }, options);
     return response.status === 0 ? response : new Response(body.byteLength > 0 ? body : null, response);
@@ -328,21 +500,30 @@ var Caller = class {
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
   async read(path, args, options) {
     const headers = { ...ACCEPT, ...headersGuarding(path), ...quorumHeader(options) };
-    const query = this.#queryOf(args, headers);
+    const query = this.#queryOf(args, headers, isStringThatMayBeJson);
     return this.#resultIn(answerIn(await this.#send(path + query, { headers }, options)));
   }
   #resultIn({ response, body }) {
     return response.headers.get("content-type") === BYTES ? new Uint8Array(body) : this.settings.json.parse(new TextDecoder().decode(body));
   }
-  /** What follows the path for these arguments. This may add a header that belongs to them. */
-  #queryOf(args, headers) {
+  /** What follows the path for these arguments. This may add headers that belong to them. */
+  #queryOf(args, headers, needsNaming) {
     this.settings.json.stringify(args);
-    const given = Object.entries(args).map(([name, value]) => ({ name, json: this.settings.json.stringify(value) ?? "null" })).filter(({ json }) => json !== "null");
-    const query = given.map(({ name, json }) => `${encodeURIComponent(name)}=${inQuery(json)}`).join("&");
-    const strings = given.filter(({ json }) => isStringThatMayBeJson(json));
-    if (strings.length > 0) {
-      headers["Tenure-Strings"] = strings.map(({ name }) => encodeURIComponent(name)).join(",");
+    const given = Object.entries(args).flatMap(([name, value]) => {
+      const json = this.settings.json.stringify(value);
+      return json === void 0 ? [] : [{ name: encodeURIComponent(name), json }];
+    });
+    const isNull = (json) => json === "null";
+    for (const [header, isListed] of [
+      ["Tenure-Strings", needsNaming],
+      ["Tenure-Nulls", isNull]
+    ]) {
+      const names = given.filter(({ json }) => isListed(json)).map(({ name }) => name);
+      if (names.length > 0) {
+        headers[header] = names.join(",");
+      }
     }
+    const query = given.filter(({ json }) => !isNull(json)).map(({ name, json }) => `${name}=${inQuery(json)}`).join("&");
     return query && `?${query}`;
   }
   async #send(path, init, options) {
@@ -400,8 +581,14 @@ function mayAnyCopyApply({ applied, status, code }) {
 function inQuery(json) {
   return encodeURIComponent(json.startsWith('"') ? JSON.parse(json) : json);
 }
+function isString(json) {
+  return json.startsWith('"');
+}
+function inUtf8(value) {
+  return Array.from(new TextEncoder().encode(value), (byte) => String.fromCharCode(byte)).join("");
+}
 function isStringThatMayBeJson(json) {
-  return json.startsWith('"') && /^\s*([-\d"[{]|true|false|null)/.test(JSON.parse(json));
+  return isString(json) && /^\s*([-\d"[{]|true|false|null)/.test(JSON.parse(json));
 }
 function blamesTheEdge(problem) {
   return problem.retryable && !["overloaded", "unauthenticated"].includes(problem.code);
@@ -447,111 +634,6 @@ var EdgeSelector = class {
     }
   }
 };
-
-// src/json.ts
-function strictJson(library) {
-  if (library === void 0) {
-    return { parse: JSON.parse, stringify: (value) => JSON.stringify(value, keepWhole) };
-  }
-  return {
-    parse: (text) => library.parse(text),
-    stringify(given) {
-      const value = withBase64(given);
-      checkFor(library, value);
-      return library.stringify(value);
-    }
-  };
-}
-function withBase64(value) {
-  const bytes = asBytes(value);
-  if (bytes !== void 0) {
-    return toBase64(bytes);
-  }
-  if (Array.isArray(value)) {
-    return value.map(withBase64);
-  }
-  return value && Object.getPrototypeOf(value) === Object.prototype ? Object.fromEntries(Object.entries(value).map(([name, it]) => [name, withBase64(it)])) : value;
-}
-var PRIVATE_FIELD = /\bthis\.#[\w$]+(?![\w$(])|\b(_[\w$]+\.set|__privateGet|_classPrivateFieldInitSpec)\(this,/;
-function keepWhole(name, value) {
-  if (typeof value === "number") {
-    return Number.isFinite(value) ? value : String(value);
-  }
-  const bytes = asBytes(this[name]) ?? asBytes(value);
-  if (bytes !== void 0) {
-    return toBase64(bytes);
-  }
-  const loss = lossIn(this, name, value);
-  if (loss !== void 0) {
-    throw refusal(name, loss);
-  }
-  return value;
-}
-function checkFor(library, root) {
-  JSON.stringify(root, function(name, value) {
-    const loss = lossIn(this, name, value);
-    if (loss === void 0) {
-      return typeof value === "bigint" ? null : value;
-    }
-    if (library.stringify(this[name]) === JSON.stringify(this[name])) {
-      throw refusal(name, loss);
-    }
-    return null;
-  });
-}
-function refusal(name, loss) {
-  return new TypeError(`JSON cannot carry ${name ? `"${name}"` : "this value"}: it is ${loss}`);
-}
-function lossIn(holder, name, value) {
-  switch (typeof value) {
-    case "function":
-    case "symbol":
-      return `a ${typeof value}`;
-    case "number":
-      return Number.isFinite(value) ? void 0 : String(value);
-    case "undefined":
-      return Array.isArray(holder) ? "undefined, in an array; use null" : void 0;
-    case "object":
-      if (value === null) {
-        return kindOf(holder[name]) === "Date" ? "an invalid Date" : void 0;
-      }
-      return lossInObject(value);
-    default:
-      return void 0;
-  }
-}
-function lossInObject(value) {
-  if (Array.isArray(value)) {
-    return void 0;
-  }
-  const prototype = Object.getPrototypeOf(value);
-  if (prototype === null || prototype === Object.prototype) {
-    return void 0;
-  }
-  const kind = kindOf(value);
-  if (kind === "String" || kind === "Boolean" || kind === "Number" && isFinite(Number(value))) {
-    return void 0;
-  }
-  if (ArrayBuffer.isView(value) || /^((Shared)?ArrayBuffer|Blob|File)$/.test(kind)) {
-    return `binary (${kind}); pass its bytes as a Uint8Array, which a byte[] takes`;
-  }
-  if (kind !== "Object" || hidesData(value, prototype)) {
-    const className = value.constructor?.name || kind;
-    return `of the class ${className}; pass a plain object or an array, or give it a toJSON method`;
-  }
-  return void 0;
-}
-function kindOf(value) {
-  return Object.prototype.toString.call(value).slice("[object ".length, -1);
-}
-function hidesData(instance, prototype) {
-  const parent = Object.getPrototypeOf(prototype);
-  if (parent === null) {
-    return false;
-  }
-  const members = Object.values(Object.getOwnPropertyDescriptors(prototype));
-  return members.some(({ enumerable, value }) => enumerable && typeof value !== "function") || PRIVATE_FIELD.test(String(prototype.constructor)) || Reflect.ownKeys(prototype).length > 1 && Object.keys(instance).length === 0 || hidesData(instance, parent);
-}
 
 // src/options.ts
 function withDefaults(options) {

@@ -4,6 +4,9 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:https";
+import { text as textOf } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -59,6 +62,16 @@ async function until(t, isSo) {
   }
 }
 
+/** nginx in front of a dead edge and two that this function plays. Returns nginx's URL. */
+async function proxyOf(t, answer) {
+  const [key, cert] = ["tls.key", "tls.crt"].map((name) => readFileSync(`${CERTIFICATES}/${name}`));
+  const server = createServer({ key, cert }, answer).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  const edge = `https://127.0.0.1:${server.address().port}`;
+  return startNginx(t, { ...cluster, edges: ["https://127.0.0.1:4", edge, edge] });
+}
+
 describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
   test("a quiet socket outlasts nginx's timeout of a minute", async (t) => {
     const proxy = await startNginx(t, cluster);
@@ -107,6 +120,38 @@ describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
     });
     assert.equal(await tenure.generation(), 0);
     assert.equal((await fetch(`${proxy}/console`)).status, 404);
+  });
+
+  test("a PUT passes a dead edge, but is never sent twice, and its failure harms nobody", async (t) => {
+    const seen = [];
+    const proxy = await proxyOf(t, async (request, response) => {
+      seen.push(`${request.method} ${request.url} ${await textOf(request)}`);
+      return request.url.endsWith("die") ? response.destroy() : response.end();
+    });
+    const expected = [];
+
+    for (const [method, body] of [
+      ["PUT", "body"],
+      ["DELETE", ""],
+    ]) {
+      for (const last of ["die", "die", "die", "live", "live", "live"]) {
+        const path = `/v1/http/a/b%2F/${last}`;
+        const { status } = await fetch(proxy + path, { method, body });
+        assert.equal(status, last === "die" ? 503 : 200);
+        expected.push(`${method} ${path} ${body}`);
+      }
+    }
+
+    assert.deepEqual(seen, expected);
+  });
+
+  test("a handler's longest headers get through, and no admin path does", async (t) => {
+    const long = "x".repeat(16_000);
+    const proxy = await proxyOf(t, (_, response) => response.writeHead(200, { long }).end());
+
+    assert.equal((await fetch(`${proxy}/v1/http/a/b/`)).headers.get("long"), long);
+    const admin = await fetch(`${proxy}/v1/admin/objects/a/..%2F..%2F..%2Fobjects%2Fb`);
+    assert.equal(admin.status, 404);
   });
 
   test("if it normalises paths, no request reaches another object", async (t) => {

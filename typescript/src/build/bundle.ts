@@ -1,9 +1,11 @@
+import { realpathSync } from "node:fs";
 import { isBuiltin } from "node:module";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
 import * as esbuild from "esbuild";
 import type { Manifest } from "../manifest.js";
 import { BuildProblem } from "./problem.js";
+import { sloppyModules } from "./sloppy-modules.js";
 
 const ourFile = (name: string) => fileURLToPath(new URL(`../${name}`, import.meta.url));
 
@@ -32,9 +34,10 @@ const builtInsByRequire: esbuild.Plugin = {
 export async function bundle(folder: string, entry: string, manifest: Manifest): Promise<string> {
   const start = `
     import { serve } from ${JSON.stringify(ourFile("worker/main.js"))};
-    await serve(JSON.parse(${JSON.stringify(JSON.stringify(manifest))}), () => import(${JSON.stringify(entry)}));`;
+    import * as exported from ${JSON.stringify(entry)};
+    serve(JSON.parse(${JSON.stringify(JSON.stringify(manifest))}), exported);`;
   try {
-    const { outputFiles, warnings } = await esbuild.build({
+    const options = {
       stdin: { contents: start, resolveDir: folder },
       absWorkingDir: folder,
       outfile: path.join(folder, "objects.js"),
@@ -54,7 +57,10 @@ export async function bundle(folder: string, entry: string, manifest: Manifest):
       sourcemap: "inline",
       sourcesContent: false,
       logLevel: "silent",
-    });
+    } satisfies esbuild.BuildOptions;
+    const { metafile } = await esbuild.build({ ...options, sourcemap: false, metafile: true });
+    const plugins = [...options.plugins, sloppyModules(realpathSync(folder), metafile.inputs)];
+    const { outputFiles, warnings } = await esbuild.build({ ...options, plugins });
     for (const warning of await esbuild.formatMessages(warnings, { kind: "warning" })) {
       console.warn(warning);
     }

@@ -40,6 +40,7 @@ export class Describer {
         continue;
       }
       seen.add(symbol);
+      this.#checkClassDecorators(symbol.valueDeclaration!);
       const name = this.#typeNameOf(symbol.valueDeclaration!);
       if (types.has(name)) {
         throw BuildProblem.at(symbol.valueDeclaration!, `two classes would be the type '${name}'`);
@@ -134,11 +135,15 @@ export class Describer {
       hooks: {},
     };
     for (const member of instance.getProperties()) {
-      const declaration = member.valueDeclaration ?? member.declarations?.[0];
       const inherited = this.#base
         .getProperties()
         .find((it) => it.escapedName === member.escapedName);
-      if (!declaration || declaration === inherited?.valueDeclaration) {
+      // With mixins a member has a declaration for each, and some of those are DurableObject's own.
+      const declarations = (member.declarations ?? []).filter(
+        (each) => !inherited?.declarations?.includes(each),
+      );
+      const [declaration] = declarations;
+      if (!declaration) {
         continue;
       }
       this.#checkDecorators(declaration, member.name === "onRequest", inherited !== undefined);
@@ -148,7 +153,7 @@ export class Describer {
       } else if (inherited) {
         throw BuildProblem.at(declaration, `DurableObject has '${member.name}'; use another name`);
       } else if (member.flags & ts.SymbolFlags.Method) {
-        if (isPublic(declaration)) {
+        if (declarations.every(isPublic)) {
           type.methods[member.name] = this.#describeMethod(
             member,
             declaration,
@@ -165,6 +170,14 @@ export class Describer {
       }
     }
     return type;
+  }
+
+  #checkClassDecorators(declaration: ts.Declaration): void {
+    for (const name of ["internal", "readOnly", "publicPaths"]) {
+      if (this.#decoratorArguments(declaration, name)) {
+        throw BuildProblem.at(declaration, `@${name} belongs on a method, and not on a class`);
+      }
+    }
   }
 
   #checkDecorators(member: ts.Declaration, isHandler: boolean, isHook: boolean): void {

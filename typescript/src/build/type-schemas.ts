@@ -1,5 +1,7 @@
 import ts from "typescript";
 import { REFERENCE_PREFIX, type Schema } from "../values/schema.js";
+import { confusesBytes } from "./ambiguity.js";
+import { keyPatternOf } from "./key-patterns.js";
 
 /** A type has no form in JSON. */
 export class NotJson extends Error {}
@@ -81,6 +83,9 @@ export class TypeSchemas {
       return { type: type.isStringLiteral() ? "string" : "number", enum: [type.value] };
     } else if (type.flags & ts.TypeFlags.BooleanLiteral) {
       return { type: "boolean", enum: [this.checker.typeToString(type) === "true"] };
+    } else if (type.flags & ts.TypeFlags.BigIntLiteral) {
+      const { negative, base10Value } = (type as ts.BigIntLiteralType).value;
+      return { type: "integer", format: "bigint", "x-digits": (negative ? "-" : "") + base10Value };
     } else if (type.flags & ts.TypeFlags.BigIntLike) {
       return { type: "integer", format: "bigint" };
     }
@@ -101,8 +106,7 @@ export class TypeSchemas {
         sibling.enum!.push(...schema.enum!);
       }
     }
-    const texts = variants.filter((each) => each.type === "string" && !each.enum);
-    if (texts.some((each) => each.format) && texts.some((each) => !each.format)) {
+    if (this.hasMetBytes && confusesBytes(variants)) {
       throw new NotJson("JSON cannot tell a string from a Uint8Array; give each its own member");
     }
     // The first that fits is taken, so those that convert the JSON go last.
@@ -111,13 +115,14 @@ export class TypeSchemas {
   }
 
   #ofObject(type: ts.Type): Schema {
+    const parts = type.isIntersection() ? type.types : [type];
     if (type.getSymbol()?.name === "Uint8Array") {
       this.hasMetBytes = true;
       return { type: "string", format: "byte" };
     } else if (this.checker.isTupleType(type)) {
       return this.#ofTuple(type as ts.TupleTypeReference);
     } else if (this.checker.isArrayLikeType(type)) {
-      return { type: "array", items: this.of(type.getNumberIndexType()!) };
+      return this.#ofArray(type, parts);
     } else if (this.#hasBehaviour(type)) {
       throw this.#notJson(type);
     }
@@ -126,16 +131,50 @@ export class TypeSchemas {
     members.sort(
       (a, b) => Number(b.schema.enum?.length === 1) - Number(a.schema.enum?.length === 1),
     );
-    const [index, ...further] = this.checker.getIndexInfosOfType(type);
-    const others = index?.type;
-    const hasNumberKeys = further.length === 0 && index?.keyType === this.checker.getNumberType();
     return {
       type: "object",
       properties: Object.fromEntries(members.map(({ name, schema }) => [name, schema])),
       required: members.filter((member) => member.isRequired).map((member) => member.name),
-      additionalProperties: others !== undefined && this.of(others),
-      ...(hasNumberKeys && { propertyNames: { pattern: "^-?\\d+(\\.\\d+)?(e[+-]\\d+)?$" } }),
+      ...this.#ofIndexes(this.checker.getIndexInfosOfType(type)),
     };
+  }
+
+  #ofIndexes(indexes: readonly ts.IndexInfo[]): Schema {
+    const schema: Schema = { additionalProperties: false };
+    for (const { keyType, type } of indexes) {
+      const pattern = keyPatternOf(keyType);
+      if (keyType.flags & ts.TypeFlags.ESSymbolLike) {
+        continue;
+      } else if (pattern === undefined) {
+        schema.additionalProperties = this.of(type);
+      } else if (indexes.length === 1 && keyType.flags & ts.TypeFlags.Number) {
+        return { additionalProperties: this.of(type), propertyNames: { pattern } };
+      } else {
+        (schema.patternProperties ??= {})[pattern] = this.of(type);
+      }
+    }
+    return schema;
+  }
+
+  /** An intersection or an interface may say more of an array, as `T[] & { 0: T }` does. */
+  #ofArray(type: ts.Type, parts: readonly ts.Type[]): Schema {
+    const tuple = parts.find((part) => this.checker.isTupleType(part));
+    const schema: Schema = tuple
+      ? this.#ofTuple(tuple as ts.TupleTypeReference)
+      : { type: "array", items: this.of(type.getNumberIndexType()!) };
+    for (const symbol of type.getProperties().filter(({ name }) => /^\d+$/.test(name))) {
+      const isOptional = symbol.flags & ts.SymbolFlags.Optional;
+      const index = Number(symbol.name);
+      const prefix = (schema.prefixItems ??= []);
+      while (prefix.length < index) {
+        prefix.push(schema.items || { anyOf: [] });
+      }
+      prefix[index] = this.of(this.checker.getTypeOfSymbol(symbol));
+      schema.minItems = Math.max(schema.minItems ?? 0, isOptional ? 0 : index + 1);
+    }
+    const lengths = this.#ofMember(type.getProperty("length")!).schema.enum as number[] | undefined;
+    const exact = lengths?.map((length) => ({ ...schema, minItems: length, maxItems: length }));
+    return exact ? { anyOf: exact } : schema;
   }
 
   #ofMember(symbol: ts.Symbol): { name: string; schema: Schema; isRequired: boolean } {

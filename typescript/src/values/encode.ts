@@ -1,7 +1,7 @@
 // JSON.stringify silently changes or drops whatever JSON lacks. These functions write a value so
-// that it comes back as it was, or else throw and say which part is at fault.
+// that it comes back as it was, or else fail the turn and say which part is at fault.
 
-import { Violation } from "../errors.js";
+import { failTurn, refusal } from "../worker/running.js";
 
 /** The host reads JSON of this depth. */
 export const MOST_DEPTH = 500;
@@ -35,10 +35,10 @@ function encode(value: unknown, extension: Extension, what: string, done: string
     return write(value, extension, 0);
   } catch (error) {
     if (!(error instanceof Unfit)) {
-      throw error;
+      throw failTurn(error);
     }
     const part = error.path.length === 0 ? "it" : `its ${describePath(error.path)}`;
-    throw new Violation(`${what} cannot be ${done}: ${part} is ${error.reason}`);
+    throw refusal(`${what} cannot be ${done}: ${part} is ${error.reason}`);
   }
 }
 

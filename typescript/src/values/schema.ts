@@ -1,3 +1,4 @@
+import { RoundedFraction } from "./decode.js";
 import { describePath, isPlainObject, MOST_DEPTH } from "./encode.js";
 
 /** The part of JSON Schema that the build makes from TypeScript's types. `{}` is any JSON. */
@@ -6,13 +7,17 @@ export interface Schema {
   /** Says which JavaScript value the JSON stands for, where that is not the usual one. */
   format?: "bigint" | "byte" | "undefined";
   enum?: (string | number | boolean)[];
+  /** The only value of a `bigint` literal, which `enum` could not hold. */
+  "x-digits"?: string;
   anyOf?: Schema[];
   $ref?: string;
   prefixItems?: Schema[];
   minItems?: number;
+  maxItems?: number;
   items?: Schema | false;
   properties?: Record<string, Schema>;
   required?: string[];
+  patternProperties?: Record<string, Schema>;
   additionalProperties?: Schema | false;
   propertyNames?: { pattern: string };
 }
@@ -21,12 +26,11 @@ export const REFERENCE_PREFIX = "#/components/schemas/";
 
 /** A value does not fit its schema. It is no `Error`, since a union may throw many. */
 export class Misfit {
-  readonly path: (string | number)[] = [];
-
   /** @param expected is given if the value is of another kind altogether, or another variant */
   constructor(
     readonly problem: string,
     readonly expected?: string,
+    readonly path: readonly (string | number)[] = [],
   ) {}
 
   /** `whole` names the value itself, and `member` is the word for a part of it. */
@@ -53,20 +57,8 @@ export class Schemas {
   }
 
   /** Returns the converted value, and leaves the given one as it is. It throws a `Misfit`. */
-  read(given: Schema, value: unknown, unknown: UnknownMembers, depth = 0): unknown {
-    const schema = this.resolve(given);
-    if (depth >= MOST_DEPTH) {
-      throw new Misfit("is nested too deeply");
-    } else if (schema.anyOf) {
-      return this.#readUnion(schema.anyOf, value, unknown, depth);
-    } else if (schema.enum && !schema.enum.includes(value as string)) {
-      throw expected(schema.enum.map((each) => JSON.stringify(each)).join(" or "));
-    } else if (schema.type === "array" || (!schema.type && Array.isArray(value))) {
-      return this.#readArray(schema, value, unknown, depth + 1);
-    } else if (schema.type === "object" || (!schema.type && isPlainObject(value))) {
-      return this.#readObject(schema, value, unknown, depth + 1);
-    }
-    return readScalar(schema, value);
+  read(schema: Schema, value: unknown, unknown: UnknownMembers): unknown {
+    return new Reading(this).read(schema, value, unknown, 0);
   }
 
   resolve(schema: Schema): Schema {
@@ -78,40 +70,102 @@ export class Schemas {
     const schema = this.resolve(given);
     return schema.anyOf?.flatMap((each) => this.variantsOf(each)) ?? [schema];
   }
+}
 
+type Verdict = Misfit | { converted: unknown; roundings: number };
+
+/** The reading of one value. */
+class Reading {
+  /** How many whole numbers beyond 2^53 have become a `number` so far. */
+  #roundings = 0;
+
+  /** Without these, each variant of a recursive union would read all that lies below it again. */
+  #verdicts: Map<string, Map<unknown, Verdict>> | undefined;
+
+  constructor(private readonly schemas: Schemas) {}
+
+  read(schema: Schema, value: unknown, unknown: UnknownMembers, depth: number): unknown {
+    if (depth >= MOST_DEPTH) {
+      throw new Misfit("is nested too deeply");
+    } else if (schema.$ref) {
+      return typeof value === "object" && value !== null
+        ? this.#readOnce(schema, value, unknown, depth)
+        : this.read(this.schemas.resolve(schema), value, unknown, depth);
+    } else if (schema.anyOf) {
+      return this.#readUnion(schema.anyOf, value, unknown, depth);
+    } else if (schema.enum && !schema.enum.includes(value as string)) {
+      throw expected(schema.enum.map((each) => JSON.stringify(each)).join(" or "));
+    } else if (schema.type === "array" || (!schema.type && Array.isArray(value))) {
+      return this.#readArray(schema, value, unknown, depth + 1);
+    } else if (schema.type === "object" || (!schema.type && isPlainObject(value))) {
+      return this.#readObject(schema, value, unknown, depth + 1);
+    }
+    const scalar = readScalar(schema, value);
+    this.#roundings += Number(typeof value === "bigint" && typeof scalar === "number");
+    return scalar;
+  }
+
+  #readOnce(reference: Schema, value: object, unknown: UnknownMembers, depth: number): unknown {
+    const key = unknown + reference.$ref;
+    const verdicts = this.#verdicts?.get(key) ?? new Map<unknown, Verdict>();
+    (this.#verdicts ??= new Map()).set(key, verdicts);
+    const before = this.#roundings;
+    let verdict = verdicts.get(value);
+    try {
+      verdict ??= {
+        converted: this.read(this.schemas.resolve(reference), value, unknown, depth),
+        roundings: this.#roundings - before,
+      };
+    } catch (error) {
+      verdict = misfitIn(error);
+    }
+    verdicts.set(value, verdict);
+    if (verdict instanceof Misfit) {
+      throw verdict;
+    }
+    this.#roundings = before + verdict.roundings;
+    return verdict.converted;
+  }
+
+  /** Takes the first of the variants that fit with the fewest roundings. */
   #readUnion(variants: Schema[], value: unknown, unknown: UnknownMembers, depth: number): unknown {
     if (unknown !== "refuse") {
       // A variant that lacks some members would leave those unconverted, or drop them.
       try {
         return this.#readUnion(variants, value, "refuse", depth);
       } catch (error) {
-        if (!(error instanceof Misfit)) {
-          throw error;
-        }
+        misfitIn(error);
       }
     }
+    const before = this.#roundings;
     const misfits: Misfit[] = [];
-    for (const variant of variants) {
+    let best: Exclude<Verdict, Misfit> | undefined;
+    for (let i = 0; i < variants.length && best?.roundings !== 0; i++) {
       try {
-        return this.read(variant, value, unknown, depth);
+        const converted = this.read(variants[i]!, value, unknown, depth);
+        const roundings = this.#roundings - before;
+        best = best && best.roundings <= roundings ? best : { converted, roundings };
       } catch (error) {
-        if (!(error instanceof Misfit)) {
-          throw error;
-        }
-        misfits.push(error);
+        misfits.push(misfitIn(error));
       }
+      this.#roundings = before;
     }
-    throw closestOf(misfits);
+    if (best === undefined) {
+      throw closestOf(misfits);
+    }
+    this.#roundings += best.roundings;
+    return best.converted;
   }
 
   #readArray(schema: Schema, value: unknown, unknown: UnknownMembers, depth: number): unknown[] {
     const { prefixItems = [], minItems = 0, items = {} } = schema;
+    const { maxItems = items ? Infinity : prefixItems.length } = schema;
     if (!Array.isArray(value)) {
       throw expected("an array");
     } else if (value.length < minItems) {
       throw new Misfit(`needs ${minItems} elements`);
-    } else if (!items && value.length > prefixItems.length) {
-      throw new Misfit(`may have only ${prefixItems.length} elements`);
+    } else if (value.length > maxItems) {
+      throw new Misfit(`may have only ${maxItems} elements`);
     }
     return value.map((element, index) =>
       this.#readPart(prefixItems[index] ?? (items as Schema), element, index, unknown, depth),
@@ -119,7 +173,7 @@ export class Schemas {
   }
 
   #readObject(schema: Schema, value: unknown, unknown: UnknownMembers, depth: number): unknown {
-    const { properties = {}, required = [], additionalProperties = {} } = schema;
+    const { properties = {}, required = [] } = schema;
     if (!isPlainObject(value)) {
       throw expected("an object");
     }
@@ -143,8 +197,12 @@ export class Schemas {
         continue;
       } else if (schema.propertyNames && !name.match(schema.propertyNames.pattern)) {
         throw at(name, new Misfit("is not a number, as every key here must be"));
-      } else if (additionalProperties) {
-        result[name] = this.#readPart(additionalProperties, value[name], name, unknown, depth);
+      }
+      const others = schemasOfOther(schema, name);
+      if (others.length > 0) {
+        for (const other of others.reverse()) {
+          result[name] = this.#readPart(other, value[name], name, unknown, depth);
+        }
       } else if (unknown === "dropIfNull" && value[name] === null) {
         delete result[name];
       } else if (unknown !== "keep") {
@@ -156,9 +214,9 @@ export class Schemas {
   }
 
   #takesNull(schema: Schema): boolean {
-    return this.variantsOf(schema).some(
-      (each) => each.type === "null" || !(each.type ?? each.enum),
-    );
+    return this.schemas
+      .variantsOf(schema)
+      .some((each) => each.type === "null" || !(each.type ?? each.enum));
   }
 
   #readPart(
@@ -176,7 +234,17 @@ export class Schemas {
   }
 }
 
-function readScalar({ type, format }: Schema, value: unknown): unknown {
+/** All that a member must fit which is not among the `properties`. The narrowest comes first. */
+export function schemasOfOther(schema: Schema, name: string): Schema[] {
+  const { patternProperties = {}, additionalProperties = {} } = schema;
+  const matching = Object.entries(patternProperties).flatMap(([pattern, member]) =>
+    name.match(pattern) ? [member] : [],
+  );
+  return additionalProperties ? [...matching, additionalProperties] : matching;
+}
+
+function readScalar({ type, format, "x-digits": digits }: Schema, given: unknown): unknown {
+  const value = given instanceof RoundedFraction && type !== "integer" ? given.nearest : given;
   if (typeof value === "number" && !Number.isFinite(value)) {
     throw new Misfit("is too large for a number");
   }
@@ -188,8 +256,7 @@ function readScalar({ type, format }: Schema, value: unknown): unknown {
       demand(typeof value === "boolean", "true or false");
       return value;
     case "number":
-      // JSON.stringify writes numbers up to 1e21 without an exponent.
-      if (typeof value === "bigint" && String(Number(value)) !== String(value)) {
+      if (typeof value === "bigint" && !spellsNumber(value)) {
         throw new Misfit("has more digits than a number can hold");
       }
       demand(typeof value === "number" || typeof value === "bigint", "a number");
@@ -197,6 +264,7 @@ function readScalar({ type, format }: Schema, value: unknown): unknown {
     case "integer":
       if (format === "bigint") {
         demand(typeof value === "bigint" || Number.isSafeInteger(value), "a whole number");
+        demand(digits === undefined || BigInt(digits) === BigInt(value as number), `${digits}`);
         return BigInt(value as number);
       }
       demand(Number.isSafeInteger(value), "a whole number of at most 53 bits");
@@ -207,6 +275,19 @@ function readScalar({ type, format }: Schema, value: unknown): unknown {
     default:
       return value;
   }
+}
+
+/** JSON.stringify writes a `number` below 1e21 without an exponent. */
+function spellsNumber(value: bigint): boolean {
+  return Math.abs(Number(value)) < 1e21 && String(Number(value)) === String(value);
+}
+
+/** Throws any other error on. */
+function misfitIn(error: unknown): Misfit {
+  if (!(error instanceof Misfit)) {
+    throw error;
+  }
+  return error;
 }
 
 function bytesIn(text: string): Uint8Array {
@@ -220,13 +301,12 @@ function demand(fits: boolean, kind: string): void {
   }
 }
 
-function expected(kind: string): Misfit {
-  return new Misfit(`must be ${kind}`, kind);
+function expected(kind: string, path?: Misfit["path"]): Misfit {
+  return new Misfit(`must be ${kind}`, kind, path);
 }
 
 function at(step: string | number, misfit: Misfit): Misfit {
-  misfit.path.unshift(step);
-  return misfit;
+  return new Misfit(misfit.problem, misfit.expected, [step, ...misfit.path]);
 }
 
 /** The complaint of the variant that came nearest, or else one that lists what would have done. */
@@ -238,9 +318,6 @@ function closestOf(misfits: Misfit[]): Misfit {
   if (nearest) {
     return nearest;
   }
-  const merged = expected(
-    [...new Set(deepest.map((each) => each.expected))].join(" or ") || "absent",
-  );
-  merged.path.push(...(deepest[0]?.path ?? []));
-  return merged;
+  const kinds = new Set(deepest.map((each) => each.expected));
+  return expected([...kinds].join(" or ") || "absent", deepest[0]?.path);
 }

@@ -3,9 +3,9 @@
 import type { Effect } from "../effects.js";
 import type { Alarm, EffectResult, Failure, Undelivered } from "../hooks.js";
 import type { Json } from "../types.js";
-import { fromStored, parseJson } from "../values/decode.js";
+import { fromStored, parseArguments, parseJson } from "../values/decode.js";
 import { isPlainObject } from "../values/encode.js";
-import { Misfit, type Schema } from "../values/schema.js";
+import { Misfit, type Schema, schemasOfOther } from "../values/schema.js";
 import { types } from "./registry.js";
 
 /** The arguments do not fit the method, which therefore does not run. */
@@ -32,7 +32,7 @@ export function argumentsOf(schema: Schema, reading: string, json: string): unkn
 function objectIn(json: string): Record<string, unknown> {
   let value: unknown;
   try {
-    value = json === "" ? {} : parseJson(json);
+    value = json === "" ? {} : parseArguments(json);
   } catch (error) {
     throw new Mismatch(`the arguments are not valid JSON: ${(error as Error).message}`, true);
   }
@@ -50,7 +50,7 @@ function fromQuery(schema: Schema, given: Record<string, unknown>, strings: stri
       ? kinds.some((kind) => isText(kind) || kind.type === undefined)
       : kinds.every((kind) => isText(kind) || kind.type === "null");
     try {
-      return [name, isString || typeof text !== "string" ? text : parseJson(text)];
+      return [name, isString || typeof text !== "string" ? text : parseArguments(text)];
     } catch {
       if (kinds.some((kind) => kind.type === undefined)) {
         throw new Mismatch(`argument '${name}' must be JSON`);
@@ -62,10 +62,11 @@ function fromQuery(schema: Schema, given: Record<string, unknown>, strings: stri
 }
 
 function kindsOfMember(schema: Schema, name: string): Schema[] {
-  return types.schemas.variantsOf(schema).flatMap(({ properties = {}, additionalProperties }) => {
+  return types.schemas.variantsOf(schema).flatMap((variant) => {
+    const { properties = {} } = variant;
     const member = Object.hasOwn(properties, name)
       ? properties[name]
-      : (additionalProperties ?? {});
+      : schemasOfOther(variant, name)[0];
     return member ? types.schemas.variantsOf(member) : [];
   });
 }

@@ -2,12 +2,14 @@
 // takes such a run over only if the turn has the inputs that the run had. See Java's ScriptForecast.
 
 import { toSentOrBytes } from "../values/encode.js";
+import { requireKnownHooks } from "./agreement.js";
 import { argumentsOf } from "./arguments.js";
-import { toHost } from "./frames.js";
+import { quit, toHost } from "./frames.js";
 import { isBloated } from "./guard.js";
 import * as leftovers from "./leftovers.js";
 import { types } from "./registry.js";
-import { Turn, turns } from "./turn.js";
+import { turns } from "./running.js";
+import { Turn } from "./turn.js";
 
 /** The host's loop waits for the batch, so calls beyond these limits are left to their turns. */
 const MOST_MILLIS = 5;
@@ -46,13 +48,15 @@ export function runBatch(request: string[], then: () => void): void {
 
 function runCall(index: number, call: string[], inputs: string[]): Turn {
   const [type = "", method = "", reading = "", json = "", name = ""] = call;
-  const turn = new Turn({ name }, inputs, /* isInBatch= */ true);
+  const turn = new Turn({ name }, inputs, quit, /* isInBatch= */ true);
   const sizeBefore = toHost.size;
   try {
     toHost.add(["ran", index, inputs]);
     turns.run(turn, () => {
       const args = argumentsOf(types.method(type, method)!.arguments, reading, json);
-      const [instance] = turn.construct(types.named(type)!.objectClass);
+      const { objectClass, description } = types.named(type)!;
+      const [instance] = turn.construct(objectClass);
+      requireKnownHooks(instance, description);
       turn.tell("method");
       const result = (instance as Record<string, (args: unknown) => unknown>)[method]!(args);
       // A promise cannot be sent, so this also gives up a method that awaits.

@@ -12,12 +12,13 @@ import { endingFor, traceOf } from "./failures.js";
 import { type Field, FROM_HOST, fromHost, quit, toHost } from "./frames.js";
 import { effects } from "./registry.js";
 
-/** An effect that does not await its events must not fill the host's heap with them. */
+/** An effect that does not await its events must not take all of the host's room for them. */
 const MOST_UNSAVED_EVENT_CHARS = 16 * 1024 * 1024;
 const EVENT_OVERHEAD_CHARS = 128;
 
 const present = new AsyncLocalStorage<EffectRun>();
 const runs = new Map<string, EffectRun>();
+const unstarted: [run: EffectRun, fields: string[]][] = [];
 let announcedId = "0";
 
 function report(id: string, ...fields: Field[]): void {
@@ -126,13 +127,26 @@ function obey([order, id = "", ...fields]: string[]): void {
   if (order === "start") {
     const run = new EffectRun(id);
     runs.set(id, run);
-    void present.run(run, () => run.start(fields));
+    if (unstarted.push([run, fields]) === 1) {
+      setImmediate(startNext);
+    }
   } else if (order === "emitted") {
     runs.get(id)?.eventSaved();
   } else if (order === "abort") {
     runs.get(id)?.abort();
   } else {
     report(announcedId);
+  }
+}
+
+/** The host's orders are read before each start, since one may have aborted the run meanwhile. */
+function startNext(): void {
+  const [run, fields] = unstarted.shift()!;
+  if (unstarted.length > 0) {
+    setImmediate(startNext);
+  }
+  if (runs.has(run.id)) {
+    void present.run(run, () => run.start(fields));
   }
 }
 

@@ -3,8 +3,8 @@
 // request. The other side is the Java package io.tenure.runtime.script.
 
 import { readSync, writeSync } from "node:fs";
-import { Violation } from "../errors.js";
 import { describeValue } from "../values/encode.js";
+import { refusal } from "./running.js";
 
 export const FROM_HOST = 3;
 const TO_HOST = 4;
@@ -69,7 +69,7 @@ export class Outbox {
 
   #put(text: unknown, at: number): number {
     if (typeof text !== "string") {
-      throw new Violation(`a name or a key must be a string, but is ${describeValue(text)}`);
+      throw refusal(`a name or a key must be a string, but is ${describeValue(text)}`);
     }
     const start = at + LENGTH_BYTES;
     if (start + 3 * text.length > this.#bytes.length) {
@@ -82,7 +82,7 @@ export class Outbox {
     }
     if (length < text.length) {
       if (!text.isWellFormed()) {
-        throw new Violation("a name, a key or a text for SQL has half of a surrogate pair");
+        throw refusal("a name, a key or a text for SQL has half of a surrogate pair");
       }
       length = bytes.write(text, start);
     }

@@ -72,6 +72,8 @@ export function guardProcess(hostPid: number, print: Printer): void {
   process.exit = () => {
     throw new Violation("object code may not end the process");
   };
+  // Node forgets whose microtask it was before it reports a throw, but not so for a rejection.
+  globalThis.queueMicrotask = (task) => void Promise.resolve().then(() => task());
   const workerData = {
     host: hostPid,
     parent: process.ppid,

@@ -16,7 +16,7 @@ export class KeptInstances {
   find(type: string, name: string, number: string): Kept | undefined {
     const kept = this.#byType.get(type)?.get(name);
     this.drop(type, name);
-    if (kept?.number !== number) {
+    if (kept?.number !== number || kept.owner.isSpoiled) {
       return undefined;
     }
     this.keep(type, kept);

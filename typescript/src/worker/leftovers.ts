@@ -6,7 +6,7 @@
 
 import { createHook } from "node:async_hooks";
 import { setInLeftover } from "./guard.js";
-import { turns } from "./turn.js";
+import { turns } from "./running.js";
 
 const TIMERS = ["Timeout", "Immediate"];
 

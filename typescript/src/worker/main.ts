@@ -1,4 +1,8 @@
+// Where a bundle begins: this runs before the project's modules. The host gives the process its role
+// and the host's process id.
+
 import type { Manifest } from "../manifest.js";
+import { requireAgreement } from "./agreement.js";
 import { printInEffect, serveEffects } from "./effect-server.js";
 import { traceOf } from "./failures.js";
 import { quit, toHost } from "./frames.js";
@@ -6,24 +10,24 @@ import { guardProcess } from "./guard.js";
 import { types } from "./registry.js";
 import { forbidFetch, printInTurn, serveTurns } from "./turn-server.js";
 
-/** Where a bundle begins. The host gives the process its role and the host's process id. */
-export async function serve(
-  manifest: Manifest,
-  loadModules: () => Promise<Record<string, unknown>>,
-): Promise<void> {
-  const [role, hostPid] = process.argv.slice(-2);
-  guardProcess(Number(hostPid), role === "turns" ? printInTurn : printInEffect);
-  Error.stackTraceLimit = 30;
-  if (role === "turns") {
-    forbidFetch();
-  }
-  try {
-    types.load(manifest, await loadModules());
-  } catch (error) {
-    toHost.add(["broken", traceOf(error)]);
-    toHost.send();
-    quit();
-  }
+const [role, hostPid] = process.argv.slice(-2);
+guardProcess(Number(hostPid), role === "turns" ? printInTurn : printInEffect);
+Error.stackTraceLimit = 30;
+if (role === "turns") {
+  forbidFetch();
+}
+process.on("uncaughtException", refuseBundle).on("unhandledRejection", refuseBundle);
+
+function refuseBundle(error: unknown): void {
+  toHost.add(["broken", traceOf(error)]);
+  toHost.send();
+  quit();
+}
+
+/** Follows once the project's modules have loaded. */
+export function serve(manifest: Manifest, exported: Record<string, unknown>): void {
+  requireAgreement(types.load(manifest, exported));
+  process.off("uncaughtException", refuseBundle).off("unhandledRejection", refuseBundle);
   toHost.add(["ready"]);
   toHost.send();
   if (role === "turns") {

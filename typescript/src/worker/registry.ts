@@ -4,6 +4,7 @@ import type { EffectContext } from "../effects.js";
 import { Violation } from "../errors.js";
 import type { Manifest, MethodDescription, TypeDescription } from "../manifest.js";
 import { Schemas } from "../values/schema.js";
+import { refusal } from "./running.js";
 
 type ObjectClass = new () => object;
 type EffectCode = (input: any, context: EffectContext) => unknown;
@@ -20,7 +21,7 @@ class Types {
   readonly #byName = new Map<string, LoadedType>();
   readonly #names = new Map<ObjectClass, string>();
 
-  load(manifest: Manifest, exported: Record<string, unknown>): void {
+  load(manifest: Manifest, exported: Record<string, unknown>): ReadonlyMap<string, LoadedType> {
     this.schemas = new Schemas(manifest.definitions);
     for (const [name, description] of Object.entries(manifest.types)) {
       const objectClass = exported[description.exportedAs] as ObjectClass;
@@ -29,6 +30,7 @@ class Types {
       this.#names.set(objectClass, name);
     }
     this.isLoaded = true;
+    return this.#byName;
   }
 
   named(name: string): LoadedType | undefined {
@@ -42,7 +44,7 @@ class Types {
   nameOf(objectClass: ObjectClass): string {
     const name = this.#names.get(objectClass);
     if (name === undefined) {
-      throw new Violation(`${objectClass?.name} is no type; export it from the entry module`);
+      throw refusal(`${objectClass?.name} is no type; export it from the entry module`);
     }
     return name;
   }

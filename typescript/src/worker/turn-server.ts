@@ -3,6 +3,7 @@
 
 import { Violation } from "../errors.js";
 import { toSentOrBytes } from "../values/encode.js";
+import { requireKnownHooks } from "./agreement.js";
 import { argumentOfHook, argumentsOf } from "./arguments.js";
 import { runBatch } from "./batch.js";
 import { endingFor, traceOf } from "./failures.js";
@@ -11,14 +12,18 @@ import { isBloated, setInLeftover } from "./guard.js";
 import { type Kept, KeptInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
 import { types } from "./registry.js";
-import { Turn, turns } from "./turn.js";
+import { turns } from "./running.js";
+import { Turn } from "./turn.js";
 import { fieldsOfResponse, requestIn } from "./web.js";
 
 interface Run {
   readonly turn: Turn;
   readonly type: string;
   readonly method: string;
+  readonly hasKeptInstance: boolean;
   result: Field[];
+  /** Its instance was spoiled while it ran, so it counts for nothing and may be repeated. */
+  isDisturbed?: boolean;
 }
 
 const instances = new KeptInstances();
@@ -96,8 +101,8 @@ function start(request: string[]): void {
   const [, type = "", method = "", reading = "", json = "", name = "", number = ""] = request;
   const inputs = request.slice(8);
   const kept = instances.find(type, name, number);
-  const turn = new Turn(kept?.owner ?? { name }, inputs);
-  const run: Run = { turn, type, method, result: ["null"] };
+  const turn = new Turn(kept?.owner ?? { name }, inputs, () => cutOff(run));
+  const run: Run = { turn, type, method, hasKeptInstance: kept !== undefined, result: ["null"] };
   running = run;
   leftovers.watchForLeftovers(true);
   turns.run(turn, () => {
@@ -124,6 +129,7 @@ function argumentOf({ type, method }: Run, reading: string, json: string): unkno
 function construct({ turn, type }: Run, number: string): Kept {
   const { objectClass, description } = types.named(type)!;
   const [instance, hasUsedHost] = turn.construct(objectClass);
+  requireKnownHooks(instance, description);
   const kept = { instance: instance as Kept["instance"], owner: turn.owner, number };
   if (description.hasPlainFields || hasUsedHost) {
     instances.keep(type, kept);
@@ -163,6 +169,7 @@ function fail(run: Run, error: unknown): void {
 function close(run: Run): void {
   if (run.turn.isOpen) {
     run.turn.isOpen = false;
+    run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
     cancelTimers(run);
     leftovers.watchForLeftovers(false);
     setImmediate(finish, run);
@@ -171,20 +178,33 @@ function close(run: Run): void {
 }
 
 function finish(run: Run): void {
-  const { turn, type, result } = run;
+  const { turn, type } = run;
   leftovers.watchForLeftovers(false);
   cancelTimers(run);
-  const ending = turn.failure
-    ? endingFor(turn.failure.error, turn.hostErrors)
-    : ["returned", ...result];
   if (turn.failure) {
     instances.drop(type, turn.owner.name);
   }
-  const isSpent = leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated();
-  toHost.add(["end", isSpent, ...ending]);
-  toHost.send();
+  reportEnd(run, leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated());
   turn.isOver = true;
   startNext();
+}
+
+function cutOff(run: Run): never {
+  reportEnd(run, /* isSpent= */ true);
+  quit();
+}
+
+function reportEnd(run: Run, isSpent: boolean): void {
+  toHost.add(["end", isSpent, ...endingOf(run)]);
+  toHost.send();
+}
+
+function endingOf({ turn, result, isDisturbed }: Run): Field[] {
+  if (isDisturbed) {
+    const why = "code that an earlier turn left behind used the object; is an await missing?";
+    return ["disturbed", why, why, -1];
+  }
+  return turn.failure ? endingFor(turn.failure.error, turn.hostErrors) : ["returned", ...result];
 }
 
 function cancelTimers({ turn, type, method }: Run): void {

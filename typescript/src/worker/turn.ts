@@ -1,19 +1,21 @@
-import { AsyncLocalStorage } from "node:async_hooks";
 import { CallFailed, Rejected, SqlError, Violation } from "../errors.js";
 import type { Json } from "../types.js";
 import { parseJson } from "../values/decode.js";
 import { type Field, fromHost, toHost } from "./frames.js";
+import { turns } from "./running.js";
 
 /** Stands for one instance of a class. Its cells, maps and references work only in its turns. */
 export interface Owner {
   readonly name: string;
+  /** Its code was refused outside its turns, so its plain fields may hold what was never saved. */
+  isSpoiled?: boolean;
 }
 
 /** Beyond this the host gets a turn's writes, so that it can stop one that writes too much. */
 const MOST_HELD_BYTES = 256 * 1024;
 
-/** Follows a turn through its promises and timers, so that what it leaves behind is recognised. */
-export const turns = new AsyncLocalStorage<Turn>();
+/** How long code may go on catching its run's failure, as a loop that retries a call does. */
+const MOST_MILLIS_AFTER_FAILURE = 200;
 
 /** One run of a turn, through which alone its code reaches the host. */
 export class Turn {
@@ -36,16 +38,21 @@ export class Turn {
   #declared: string[] | undefined;
   #isOwnerOffered = false;
   #requests = 0;
+  #firstRetryMillis: number | undefined;
 
   lastEvent: number;
 
   /** The sizes of logs and the values of cells, as far as they are known. "" is a cell never set. */
   readonly #texts = new Map<string, string>();
 
-  /** @param inputs the number of the last event, and then pairs of a field and its text */
+  /**
+   * @param inputs the number of the last event, and then pairs of a field and its text
+   * @param cutOff ends the process, which alone stops code that catches whatever is thrown
+   */
   constructor(
     readonly owner: Owner,
     private readonly inputs: readonly string[],
+    private readonly cutOff: () => never,
     readonly isInBatch = false,
   ) {
     this.lastEvent = Number(inputs[0]);
@@ -167,6 +174,17 @@ export class Turn {
     this.tell("deleteObject");
   }
 
+  /** A run that has failed gets nothing more. */
+  throwIfFailed(): void {
+    if (this.failure) {
+      this.#firstRetryMillis ??= performance.now();
+      if (performance.now() - this.#firstRetryMillis > MOST_MILLIS_AFTER_FAILURE) {
+        this.cutOff();
+      }
+      throw this.failure.error;
+    }
+  }
+
   /** Returns the error, for the caller to throw. */
   fail<E>(error: E): E {
     this.failure ??= { error };
@@ -188,14 +206,15 @@ function hostErrorOf(status: string | undefined, [code = "", message = "", more 
 export function turnOf(owner: Owner): Turn {
   const turn = turns.getStore();
   if (turn?.owner !== owner) {
+    owner.isSpoiled = true;
     throw new Violation("an object's state may be used only in its own turn");
   } else if (!turn.isOpen) {
+    owner.isSpoiled = true;
     throw turn.fail(
       new Violation("the object was used after its turn ended; is an await missing?"),
     );
-  } else if (turn.failure) {
-    throw turn.failure.error;
   }
+  turn.throwIfFailed();
   return turn;
 }
 

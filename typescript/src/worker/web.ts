@@ -22,12 +22,17 @@ export function requestIn(json: string): Request {
   const { method, path, query, headers, body } = JSON.parse(json) as SentRequest;
   if (CHANGED_BY_A_URL.test(path)) {
     throw new Mismatch("a path may have no segment '.' or '..', and no backslash");
+  } else if (/^(TRACE|TRACK|CONNECT)$/i.test(method)) {
+    throw new Mismatch(`a handler in TypeScript cannot take a ${method}`);
   }
-  return new Request(`http://object${path}${query && "?"}${query}`, {
+  const url = `http://object${path}${query && "?"}${query}`;
+  const request = new Request(url, {
     method,
     headers,
     body: body === "" || method === "GET" ? null : Buffer.from(body, "base64"),
   });
+  // A Request escapes some characters, which would break a signature over the query as it was sent.
+  return Object.defineProperty(request, "url", { value: url });
 }
 
 export async function fieldsOfResponse(response: unknown): Promise<Field[]> {

@@ -8,3 +8,4 @@ export { Shelf } from "./shelf.js";
 export { Tally } from "./tally.js";
 export { Wallet } from "./wallet.js";
 export { Vault } from "./vault.js";
+export { Till } from "./till.js";

@@ -27,6 +27,7 @@ export const HARMS: Record<string, () => unknown> = {
   abort: () => process.abort(),
 };
 
+const lateErrors: string[] = [];
 let wakeSleeper = () => {};
 
 /** A package such as lru-cache saves a reading of the clock, and has a timer forget it. */
@@ -40,7 +41,7 @@ export class Rogue extends DurableObject {
   #count = this.cell("count", 0);
 
   /** It makes the worker keep the instance between turns. */
-  #lateErrors: string[] = [];
+  #sleepers = 0;
 
   harm({ name }: { name: string }) {
     this.add();
@@ -97,13 +98,14 @@ export class Rogue extends DurableObject {
   leaveSleeper() {
     void new Promise<void>((wake) => (wakeSleeper = wake))
       .then(() => this.add())
-      .catch((error: Error) => this.#lateErrors.push(error.message));
+      .catch((error: Error) => lateErrors.push(error.message));
+    return ++this.#sleepers;
   }
 
   async wakeAndWait() {
     wakeSleeper();
     await sleep(120);
-    return this.#lateErrors;
+    return lateErrors;
   }
 
   async dropRejection() {

@@ -34,6 +34,9 @@ export class Vault extends Safe {
       return new Response(null, { status: 204 });
     }
     const seen = [pathname, searchParams.get("q"), request.headers.get("x-note")];
-    return Response.json(seen, { status: 202, headers: { "x-answer": "yes" } });
+    return Response.json(seen, {
+      status: 202,
+      headers: { "x-answer": "yes", "x-url": request.url },
+    });
   }
 }

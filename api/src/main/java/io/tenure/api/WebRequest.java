@@ -1,12 +1,23 @@
 package io.tenure.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.api.spi.ExactNumberParser;
+import io.tenure.api.spi.GetterMarks;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.SurrogateEscapes;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
 /** An HTTP request for {@link DurableObject#onRequest}. It is immutable. */
 public final class WebRequest {
@@ -103,24 +114,53 @@ public final class WebRequest {
     return body.clone();
   }
 
-  /** The body, read as UTF-8. */
+  /**
+   * The body, read as UTF-8.
+   *
+   * @throws Rejected with the code {@code bad_body}, if it is not UTF-8
+   */
   public String text() {
-    return new String(body, UTF_8);
+    return utf8(body, "bad_body", "the body is not UTF-8");
   }
 
   /**
-   * The body, read as JSON. Members that the type lacks are left out, since a webhook's sender may
-   * add some at any time.
+   * The body, read as JSON by the rules for a method's arguments. But members that the type lacks
+   * are left out, since a webhook's sender may add some at any time.
    *
    * @throws Rejected with the code {@code bad_body}, if it is no JSON or does not fit the type
    */
   public <T> T json(Class<T> type) {
-    try {
-      Json value = Json.parse(text().replaceFirst("^\uFEFF", ""));
-      return value == null ? null : value.partAs(type);
+    String json = SurrogateEscapes.resolve(text().replaceFirst("^\uFEFF", ""));
+    ObjectReader reader =
+        JsonMapping.ARGUMENTS
+            .readerFor(type)
+            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    String reason = "it is null";
+    try (JsonParser in =
+        new ExactNumberParser(
+            reader.createParser(json),
+            /* mayRoundFractions= */ true,
+            new GetterMarks(() -> json))) {
+      T value = reader.readValue(in);
+      if (value != null || type == Json.class) {
+        return value;
+      }
+    } catch (JacksonException e) {
+      reason = e.getOriginalMessage();
     } catch (IllegalArgumentException e) {
-      throw new Rejected(
-          "bad_body", "the body is no JSON for a " + type.getSimpleName() + ": " + e.getMessage());
+      reason = e.getMessage();
+    }
+    throw new Rejected(
+        "bad_body", "the body is no JSON for a " + type.getSimpleName() + ": " + reason);
+  }
+
+  /** A lenient decoder would give different bytes the same text. */
+  private static String utf8(byte[] bytes, String code, String refusal) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw new Rejected(code, refusal);
     }
   }
 
@@ -134,7 +174,9 @@ public final class WebRequest {
 
   private static String decode(String encoded) {
     try {
-      return URLDecoder.decode(encoded, UTF_8);
+      // ISO 8859-1 has one character for each byte, and so changes none.
+      String bytes = URLDecoder.decode(new String(encoded.getBytes(UTF_8), ISO_8859_1), ISO_8859_1);
+      return utf8(bytes.getBytes(ISO_8859_1), "bad_escape", "the request's escapes are not UTF-8");
     } catch (IllegalArgumentException _) {
       throw new Rejected("bad_escape", "the request has a malformed percent escape");
     }

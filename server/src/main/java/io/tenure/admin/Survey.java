@@ -70,6 +70,11 @@ final class Survey {
     var deadLetters = DeadLetterTotals.of(sightings.values(), leaders);
     deadLetters.warning().ifPresent(problems::addWarning);
     new LackOfRoom(new Layout(map), this::vitalsOf).warnings().forEach(problems::addWarning);
+    for (NodeInfo node : map.getNodesList()) {
+      for (String trouble : vitalsOf(node.getId()).getUnusableFilesList()) {
+        problems.addWarning("%s %s.".formatted(node.getId(), trouble));
+      }
+    }
     return new Status(
         map.getVersion(),
         isLive,

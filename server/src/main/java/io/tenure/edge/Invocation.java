@@ -20,6 +20,7 @@ import java.util.List;
  * @param span the edge's span if the call is traced. No two are equal, so a traced read is not
  *     shared
  * @param strings the names of the arguments in the query that are meant as strings
+ * @param bytesArgument the name of the argument that came as plain bytes, or empty
  */
 public record Invocation(
     String object,
@@ -31,7 +32,8 @@ public record Invocation(
     boolean quorum,
     CallerInfo caller,
     Span span,
-    List<String> strings) {
+    List<String> strings,
+    String bytesArgument) {
 
   public Invocation(
       String object,
@@ -43,7 +45,7 @@ public record Invocation(
       boolean quorum,
       CallerInfo caller,
       Span span) {
-    this(object, method, arguments, fromQuery, key, home, quorum, caller, span, List.of());
+    this(object, method, arguments, fromQuery, key, home, quorum, caller, span, List.of(), "");
   }
 
   public Invocation(
@@ -89,7 +91,15 @@ public record Invocation(
   /** The same call, made by this caller. */
   public Invocation by(CallerInfo who) {
     return new Invocation(
-        object, method, arguments, fromQuery, key, home, quorum, who, span, strings);
+        object, method, arguments, fromQuery, key, home, quorum, who, span, strings, bytesArgument);
+  }
+
+  /** The same call, whose argument of this name came as plain bytes. The name may be null. */
+  public Invocation withBytesIn(String name) {
+    return name == null
+        ? this
+        : new Invocation(
+            object, method, arguments, fromQuery, key, home, quorum, caller, span, strings, name);
   }
 
   public boolean isReadersJoin() {

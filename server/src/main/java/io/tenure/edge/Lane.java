@@ -111,16 +111,28 @@ public final class Lane implements Receiver {
   }
 
   private void get(Invocation read, List<Consumer<Result>> readers, Runnable ended) {
-    send(
-        read,
-        result -> {
+    RoutedCall.Arrival arrival =
+        (result, reply, _) -> {
           ended.run();
-          readers.forEach(reader -> reader.accept(result));
-        });
+          readers.getFirst().accept(result);
+          for (Consumer<Result> other : readers.subList(1, readers.size())) {
+            if (reply != null && reply.getHasRandomId()) {
+              send(read, other);
+            } else {
+              other.accept(result);
+            }
+          }
+        };
+    new RoutedCall(router, read, null, arrival).start();
   }
 
   private void send(Invocation invocation, Consumer<Result> then) {
     new RoutedCall(router, invocation, null, (result, _, _) -> then.accept(result)).start();
+  }
+
+  /** For an edge that is about to end: every call gets a retryable error instead of no answer. */
+  public void giveUpCalls() {
+    calls.giveUp();
   }
 
   /** For a call that is about to be made. */
@@ -153,6 +165,15 @@ public final class Lane implements Receiver {
   /** Whether every node of the cluster knows this format. */
   public boolean hasFormat(int format) {
     return context.layout().hasFormat(format);
+  }
+
+  /** Until then this edge's map says nothing of the cluster's format. */
+  public boolean canServe() {
+    return context.layout().canServe();
+  }
+
+  public boolean hasRegion(String region) {
+    return context.layout().regions().contains(region);
   }
 
   /** The generation is not told until the cluster serves, since a restore changes it until then. */

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.tenure.security.Reloading;
 import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.security.certificates.Revocations;
 import io.tenure.security.certificates.TrustedAuthorities;
 import io.tenure.wire.NodeInfo;
 import java.io.IOException;
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
 public final class NodeCredentials {
   private static final String PROTOCOL = "TLSv1.3";
 
+  /** All readings of one folder share them. */
+  public final Revocations revocations;
+
   final X509Certificate certificate;
   final TrustedAuthorities authorities;
 
@@ -31,10 +35,13 @@ public final class NodeCredentials {
   private final SslContext accepting;
   private final SslContext dialling;
 
-  private NodeCredentials(Path folder) throws IOException, GeneralSecurityException {
+  private NodeCredentials(Path folder, Revocations revocations)
+      throws IOException, GeneralSecurityException {
+    // This comes first, so that a revocation holds even if the node's own files cannot be used.
+    authorities = TrustedAuthorities.readFrom(folder, revocations);
+    this.revocations = revocations;
     CertifiedKey own = CertifiedKey.readFrom(folder);
     certificate = own.certificate();
-    authorities = TrustedAuthorities.readFrom(folder);
     identity = authorities.verify(own.chain());
     accepting =
         SslContextBuilder.forServer(own.key(), own.chain())
@@ -59,12 +66,14 @@ public final class NodeCredentials {
         Stream.concat(
                 CertifiedKey.filesIn(folder).stream(), TrustedAuthorities.filesIn(folder).stream())
             .toList();
-    return new Reloading<>("the certificates in " + folder, files, () -> read(folder, self));
+    var revocations = new Revocations();
+    return new Reloading<>(
+        "the certificates in " + folder, files, () -> read(folder, self, revocations));
   }
 
-  static NodeCredentials read(Path folder, NodeInfo self)
+  static NodeCredentials read(Path folder, NodeInfo self, Revocations revocations)
       throws IOException, GeneralSecurityException {
-    var credentials = new NodeCredentials(folder);
+    var credentials = new NodeCredentials(folder, revocations);
     if (!credentials.identity.covers(self)) {
       throw new GeneralSecurityException(
           "the certificate is for %s, but this node is %s"

@@ -102,7 +102,9 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
       return;
     }
     try {
-      if (!current.equals(checkedAgainst) || Instant.now().isAfter(expiry)) {
+      if (!current.equals(checkedAgainst)
+          || Instant.now().isAfter(expiry)
+          || current.authorities.hasRevoked(chain)) {
         checkedAgainst = current;
         verifiedIdentity();
       }

@@ -47,8 +47,13 @@ final class EdgeRole {
 
   /**
    * Serves on for its notice, then sends its clients away. The result says whether all have gone.
+   * Calls that are still open when its patience has passed too are answered with an error.
    */
-  BooleanSupplier leave(Duration notice) {
+  BooleanSupplier leave(Duration notice, Duration patience) {
+    lanes.forEach(
+        (loop, lane) ->
+            CompletableFuture.delayedExecutor(notice.plus(patience).toMillis(), MILLISECONDS, loop)
+                .execute(lane::giveUpCalls));
     CompletableFuture.delayedExecutor(notice.toMillis(), MILLISECONDS).execute(drainer::begin);
     return drainer::isOver;
   }

@@ -19,6 +19,9 @@ final class HandOver {
   private static final Duration STORE_LIMIT = Duration.ofSeconds(3);
   private static final Duration EDGE_LIMIT = Duration.ofSeconds(7);
 
+  /** Leaves time for the errors of the last calls, and for the frames that close sockets. */
+  private static final Duration EDGE_PATIENCE = EDGE_LIMIT.minusMillis(300);
+
   /** From the start of the stop, like the edge's limit. */
   private static final Duration VOTERS_LIMIT = HOST_LIMIT.plus(STORE_LIMIT);
 
@@ -36,7 +39,7 @@ final class HandOver {
       Optional<HostRole> host,
       Optional<ReplicaRoles> replicas) {
     log.info("Stopping");
-    Optional<BooleanSupplier> clientsHaveGone = edge.map(it -> it.leave(edgeNotice));
+    Optional<BooleanSupplier> clientsHaveGone = edge.map(it -> it.leave(edgeNotice, EDGE_PATIENCE));
     await(host.map(HostRole::leave), "leases", elapsed().plus(HOST_LIMIT));
     await(replicas.map(ReplicaRoles::stopLeading), "groups", elapsed().plus(STORE_LIMIT));
     await(replicas.map(it -> it::areReadyToStop), "votes", VOTERS_LIMIT);

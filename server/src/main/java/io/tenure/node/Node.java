@@ -92,6 +92,7 @@ final class Node implements NodeControls {
         options.has(Role.HOST) ? Optional.of(reloader.load()) : Optional.empty();
     folder = new DataFolder(options.data, self);
     security.offerInitTokenIn(options.data);
+    security.keepRevocationsIn(options.data);
     sockets = new SocketLoops(options);
     EventLoop links = sockets.links;
     var transport = new Transport(self, links, options::pretendDelayNanosTo);
@@ -123,6 +124,7 @@ final class Node implements NodeControls {
             new VitalsMeter(
                 options.cores,
                 meters,
+                security::troubles,
                 new TrafficMeter(
                     meters,
                     () -> host.map(HostRole::hottestObjects).orElse(List.of()),

@@ -23,6 +23,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ final class NodeSecurity {
   final HttpSecurity http;
   final DeployTrust deployTrust;
 
+  private final List<Reloading<?>> watched = new ArrayList<>();
   private final MeterRegistry meters;
   private final Optional<Reloading<NodeCredentials>> links;
   private final Optional<TokenVerifier> tokens;
@@ -46,15 +48,15 @@ final class NodeSecurity {
     SecurityOptions options = node.security;
     links =
         Optional.ofNullable(options.tlsFolder)
-            .map(folder -> NodeCredentials.in(folder, self).watched());
+            .map(folder -> watch(NodeCredentials.in(folder, self)));
     Optional<Supplier<ServerCertificate>> https =
-        Optional.ofNullable(options.httpsFolder)
-            .map(folder -> ServerCertificate.in(folder).watched());
+        Optional.ofNullable(options.httpsFolder).map(folder -> watch(ServerCertificate.in(folder)));
     Optional<Supplier<AdminTokens>> admin =
         Optional.ofNullable(options.adminTokenFile)
             .map(
                 file ->
-                    watch("the admin tokens", file, () -> AdminTokens.in(file), AdminTokens.NONE));
+                    watch("the admin tokens", file, () -> AdminTokens.in(file), AdminTokens.NONE)
+                        .keeping(former -> former.stillIn(file)));
     tokens = signingKeys(options).map(keys -> new TokenVerifier(keys, options.claimRules()));
     areAdminPathsClosed = tokens.isPresent() && admin.isEmpty();
     deployTrust = deployTrustOf(node.host.app);
@@ -94,7 +96,7 @@ final class NodeSecurity {
         .map(_ -> "the keys at --jwt-keys have not been fetched yet");
   }
 
-  private static Optional<KeySource> signingKeys(SecurityOptions options) {
+  private Optional<KeySource> signingKeys(SecurityOptions options) {
     if (options.hasRemoteKeys()) {
       return Optional.of(new RemoteKeySet(URI.create(options.jwtKeys)));
     }
@@ -107,14 +109,15 @@ final class NodeSecurity {
         .map(
             file ->
                 watch(
-                        "the JWT secret",
-                        file,
-                        () -> SigningKeys.inSecretFile(file),
-                        SigningKeys.NONE)
+                            "the JWT secret",
+                            file,
+                            () -> SigningKeys.inSecretFile(file),
+                            SigningKeys.NONE)
+                        .keeping(former -> former.stillIn(file))
                     ::get);
   }
 
-  private static DeployTrust deployTrustOf(AppOptions options) {
+  private DeployTrust deployTrustOf(AppOptions options) {
     Path file = options.deployKeysFile;
     if (file != null) {
       return DeployTrust.ofKeys(
@@ -123,11 +126,29 @@ final class NodeSecurity {
     return options.acceptsUnsignedDeploys ? DeployTrust.ANYBODY : DeployTrust.NOBODY;
   }
 
-  private static <T> Reloading<T> watch(
-      String what, Path file, Reloading.Loader<T> loader, T none) {
-    return new Reloading<>(what + " in " + file, List.of(file), loader)
-        .orWhenEmptied(none)
-        .watched();
+  private <T> Reloading<T> watch(String what, Path file, Reloading.Loader<T> loader, T none) {
+    return watch(new Reloading<>(what + " in " + file, List.of(file), loader).orWhenEmptied(none));
+  }
+
+  private <T> Reloading<T> watch(Reloading<T> credential) {
+    watched.add(credential);
+    return credential.watched();
+  }
+
+  /** Names each file of credentials that cannot be used just now, and says why. */
+  List<String> troubles() {
+    return watched.stream().flatMap(credential -> credential.trouble().stream()).toList();
+  }
+
+  /** A full disk must not stop a node of an existing cluster. */
+  void keepRevocationsIn(Path folder) {
+    try {
+      if (links.isPresent()) {
+        links.get().get().revocations.keepIn(folder);
+      }
+    } catch (IOException | GeneralSecurityException e) {
+      log.warn("Cannot keep the revoked certificates in {}: {}", folder, e.toString());
+    }
   }
 
   private void measureExpiry(String port, Supplier<Instant> expiry) {

@@ -29,6 +29,7 @@ final class VitalsMeter {
   private final MeterRegistry meters;
   private final TrafficMeter traffic;
   private final Supplier<List<String>> obstacles;
+  private final Supplier<List<String>> unusableFiles;
   private final Supplier<String> application;
   private Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
   private long sampledNanos = System.nanoTime();
@@ -39,11 +40,13 @@ final class VitalsMeter {
   VitalsMeter(
       int cores,
       MeterRegistry meters,
+      Supplier<List<String>> unusableFiles,
       TrafficMeter traffic,
       Supplier<List<String>> obstacles,
       Supplier<String> application) {
     this.application = application;
     this.cores = cores;
+    this.unusableFiles = unusableFiles;
     this.meters = meters;
     this.traffic = traffic;
     this.obstacles = obstacles;
@@ -90,7 +93,12 @@ final class VitalsMeter {
         .setTraffic(traffic.sample(passedNanos))
         .setObjects((int) objects)
         .setDetours(lastingDetours())
-        .setObstacle(obstacle.substring(0, Math.min(obstacle.length(), LONGEST_OBSTACLE)))
+        .setObstacle(shortened(obstacle))
+        .addAllUnusableFiles(unusableFiles.get().stream().map(VitalsMeter::shortened).toList())
         .build();
+  }
+
+  private static String shortened(String reason) {
+    return reason.substring(0, Math.min(reason.length(), LONGEST_OBSTACLE));
   }
 }

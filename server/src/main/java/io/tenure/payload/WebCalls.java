@@ -1,6 +1,7 @@
 package io.tenure.payload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -42,6 +43,12 @@ public final class WebCalls {
 
   /** Cookies belong to the whole origin, and may be those of a proxy that guards the console. */
   private static final Pattern WITHHELD = Pattern.compile("cookie|proxy-authorization|x-http2-.*");
+
+  /** These describe the way that one attempt has taken, and not who sent it. */
+  private static final Pattern OF_ONE_ATTEMPT =
+      Pattern.compile(
+          "host|connection|content-length|transfer-encoding|via|idempotency-key"
+              + "|traceparent|tracestate|x-request-id|x-amzn-trace-id");
 
   private WebCalls() {}
 
@@ -102,11 +109,26 @@ public final class WebCalls {
    */
   public static long fingerprintOf(ByteString arguments) {
     WebCall call = requestIn(arguments);
+    return hashOf(
+        String.join("\n", call.getMethod(), call.getPath(), call.getQuery(), ""), call.getBody());
+  }
+
+  /** Tells a copy of a request from a repeat that may have another sender. It is stored too. */
+  public static long fingerprintOfHeaders(ByteString arguments) {
+    return hashOf(
+        requestIn(arguments).getHeadersList().stream()
+            .filter(header -> !OF_ONE_ATTEMPT.matcher(header.getName()).matches())
+            .map(header -> header.getName() + ":" + header.getValue())
+            .sorted()
+            .collect(joining("\n")),
+        ByteString.EMPTY);
+  }
+
+  private static long hashOf(String head, ByteString body) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(
-          String.join("\n", call.getMethod(), call.getPath(), call.getQuery(), "").getBytes(UTF_8));
-      digest.update(call.getBody().asReadOnlyByteBuffer());
+      digest.update(head.getBytes(UTF_8));
+      digest.update(body.asReadOnlyByteBuffer());
       return ByteBuffer.wrap(digest.digest()).getLong();
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);

@@ -80,6 +80,7 @@ public final class Application {
       }
     }
     scripts.forEach(script -> script.types().forEach(this::addScriptType));
+    scripts.forEach(script -> script.setSiblings(byName, scriptTypes.keySet()));
   }
 
   private void addScriptType(String name, ObjectType type) {

@@ -61,7 +61,7 @@ final class JavaObject extends UserObject {
     // Its plain fields may remember writes that are now rolled back.
     target = null;
     if (type().loader() instanceof JarLoader loader && loader.noteIfClassIsBroken(thrown)) {
-      return new Outcome.Unavailable("its code has to be loaded afresh", /* hasCalledOut= */ false);
+      return Outcome.notRun("its code has to be loaded afresh");
     }
     return failedRun(method.failures(), arguments, guarded, thrown);
   }

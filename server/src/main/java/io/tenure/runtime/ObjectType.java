@@ -27,6 +27,11 @@ public interface ObjectType {
 
   Set<String> readOnlyMethods();
 
+  /** It runs none of the user's code. The method and the parameter need not exist. */
+  default ParameterForm formOf(String method, String parameter) {
+    return ParameterForm.EITHER;
+  }
+
   default Exposure exposure() {
     return Exposure.USUAL;
   }

@@ -39,6 +39,11 @@ final class ReloadableType implements ObjectType {
   }
 
   @Override
+  public ParameterForm formOf(String method, String parameter) {
+    return present.formOf(method, parameter);
+  }
+
+  @Override
   public Exposure exposure() {
     return present.exposure();
   }

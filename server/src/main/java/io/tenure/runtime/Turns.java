@@ -10,7 +10,7 @@ public interface Turns {
   Outcome CALLED_OFF = new Outcome.Failed("the turn was called off");
 
   /** The outcome of a turn that did not run, because its method is overloaded. */
-  Outcome REFUSED = new Outcome.Unavailable("its method has too many calls waiting", false);
+  Outcome REFUSED = Outcome.notRun("its method has too many calls waiting");
 
   /**
    * Runs {@code code} soon, but not within this call and not necessarily on the loop's thread. Then

@@ -175,7 +175,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
     return Optional.of(state.arguments().callingObject()).filter(name -> !name.isEmpty());
   }
 
-  private void requireMethod(String action) {
+  protected final void requireMethod(String action) {
     if (state().isConstructing()) {
       throw new Violation("a constructor may not " + action);
     }

@@ -73,6 +73,12 @@ final class UserType implements TypeServices {
   }
 
   @Override
+  public ParameterForm formOf(String method, String parameter) {
+    UserMethod found = methods.get(method);
+    return found == null ? ParameterForm.EITHER : found.formOf(parameter);
+  }
+
+  @Override
   public Exposure exposure() {
     return exposure;
   }

@@ -9,8 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
  * The files are compared by content, because Kubernetes and others replace them by swapping a
  * symbolic link, which file watchers and modification times both miss.
  *
- * <p>A list of keys or tokens that has been emptied or deleted is no such mistake: see {@link
- * #orWhenEmptied}.
+ * <p>A list of keys or tokens fails closed instead: see {@link #orWhenEmptied}.
  */
 public final class Reloading<T> implements Supplier<T> {
   private static final Logger log = LoggerFactory.getLogger(Reloading.class);
@@ -43,17 +42,27 @@ public final class Reloading<T> implements Supplier<T> {
     T load() throws IOException, GeneralSecurityException;
   }
 
+  /** Says which part of a list is still in its files, when those cannot be used as a whole. */
+  public interface Remainder<T> {
+    T of(T former) throws IOException;
+  }
+
   private final String description;
   private final List<Path> files;
   private final Loader<T> loader;
   private List<ByteBuffer> loadedContents;
-  private String lastFailure = "";
+  private volatile String lastFailure = "";
   private volatile T value;
 
   /** Null if the last good value stays in use however long the files are empty. */
   private T whenEmptied;
 
-  private int checksWhileEmpty;
+  private Remainder<T> remainder = _ -> whenEmptied;
+
+  /** The unusable contents to which the value was last cut down, or null. */
+  private List<ByteBuffer> prunedFor;
+
+  private int failedChecks;
 
   /** Throws an IllegalArgumentException that says what is wrong, if the first load fails. */
   public Reloading(String description, List<Path> files, Loader<T> loader) {
@@ -68,10 +77,23 @@ public final class Reloading<T> implements Supplier<T> {
     }
   }
 
-  /** The value to use once the files have been missing, or have listed nothing, for two seconds. */
+  /** The value to use once the files have been missing, empty or malformed for two seconds. */
   public synchronized Reloading<T> orWhenEmptied(T none) {
     whenEmptied = none;
     return this;
+  }
+
+  /** Spares what a malformed list still has, so that a typo does not shut everybody out. */
+  public synchronized Reloading<T> keeping(Remainder<T> stillListed) {
+    remainder = stillListed;
+    return this;
+  }
+
+  /** For an operator, while the files cannot be used. Any thread may ask, and none waits. */
+  public Optional<String> trouble() {
+    return Optional.of(lastFailure)
+        .filter(reason -> !reason.isEmpty())
+        .map(reason -> "cannot use " + description + ": " + reason);
   }
 
   /** From now on the files are checked once a second. */
@@ -94,38 +116,49 @@ public final class Reloading<T> implements Supplier<T> {
         log.info("Reloaded {}", description);
       }
       lastFailure = "";
-      checksWhileEmpty = 0;
+      failedChecks = 0;
+      prunedFor = null;
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
-      if (whenEmptied != null
-          && (e instanceof NoCredentialException || e instanceof NoSuchFileException)) {
-        noteEmptiness();
-        return;
-      }
-      checksWhileEmpty = 0;
       if (!lastFailure.equals(reasonOf(e))) {
         lastFailure = reasonOf(e);
         log.warn(
-            "Cannot reload {}, so what was there before stays in use: {}",
+            "Cannot reload {}, so {}: {}",
             description,
+            whenEmptied == null
+                ? "what was there before stays in use"
+                : "those that it no longer shows are refused",
             lastFailure);
+      }
+      if (whenEmptied != null && ++failedChecks >= CHECKS_UNTIL_EMPTIED) {
+        prune();
       }
     }
   }
 
-  private void noteEmptiness() {
-    if (++checksWhileEmpty == CHECKS_UNTIL_EMPTIED) {
-      value = whenEmptied;
+  private void prune() {
+    List<ByteBuffer> contents = contents();
+    if (!contents.equals(prunedFor)) {
+      prunedFor = contents;
       loadedContents = List.of();
-      log.warn("Nothing is left of {}, so all that were there are refused", description);
+      try {
+        value = remainder.of(value);
+      } catch (IOException | RuntimeException _) {
+        value = whenEmptied;
+      }
     }
   }
 
-  private List<ByteBuffer> contents() throws IOException {
-    List<ByteBuffer> contents = new ArrayList<>();
-    for (Path file : files) {
-      contents.add(ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]));
+  private List<ByteBuffer> contents() {
+    return files.stream().map(Reloading::contentsOf).toList();
+  }
+
+  private static ByteBuffer contentsOf(Path file) {
+    try {
+      return ByteBuffer.wrap(Files.readAllBytes(file));
+    } catch (IOException _) {
+      // The loader reports this, unless it can do without the file.
+      return ByteBuffer.allocate(0);
     }
-    return contents;
   }
 
   /** In words for an operator. The message of a file system exception is often just a path. */

@@ -43,6 +43,8 @@ public final class CallerKeys {
   public static void assign(Call.Builder call, CallerInfo caller, String key) {
     if (Methods.isOperators(call.getMethod())) {
       call.setKey(key).setMarkerKey(operatorsMarker(key));
+    } else if (!caller.getRivalKey().isEmpty()) {
+      call.setKey(key).setRivalKey(caller.getRivalKey());
     } else if (caller.getSubject().isEmpty()) {
       // With no token at all, this is the marker.
       call.setKey(key).setRivalKey(scoped(caller.getUnverifiedSubject(), key));

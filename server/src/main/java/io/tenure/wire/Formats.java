@@ -41,8 +41,11 @@ public final class Formats {
   /** Adds standing heirs, moving shares, following homes, deploys and filed Yjs deletions. */
   public static final int THIRD = 3;
 
+  /** Adds what docs/upgrading.md lists for format 4. */
+  public static final int FOURTH = 4;
+
   /** The highest that this build supports. It is computed, so that no class inlines it. */
-  public static final int NEWEST = List.of(FIRST, SECOND, THIRD).getLast();
+  public static final int NEWEST = List.of(FIRST, SECOND, THIRD, FOURTH).getLast();
 
   private Formats() {}
 

@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.security.Reloading;
 import io.tenure.security.certificates.CertificateAuthority;
+import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
@@ -127,6 +128,42 @@ class MutualTlsTest {
       peer.awaitHangUp();
     }
     assertRefused(connect(own), edge);
+  }
+
+  @Test
+  void anotherAuthoritysListTakesThePlaceOfOne_itsRevocationsHoldEvenAfterARestart()
+      throws Exception {
+    Path own = issue(authority, edge, DAY);
+    Path list = folder.resolve("store/ca.crl");
+    storeCredentials.get().revocations.keepIn(folder);
+    Files.copy(authority.revoke(own.resolve("tls.crt")), list);
+    storeCredentials.reloadIfChanged();
+    var next = CertificateAuthority.create(folder.resolve("next"), DAY);
+    Path other = issue(next, node("other", Role.EDGE), DAY);
+
+    Files.copy(next.revoke(other.resolve("tls.crt")), list, REPLACE_EXISTING);
+    storeCredentials.reloadIfChanged();
+
+    assertRefused(connect(own), edge);
+    NodeCredentials restarted = NodeCredentials.in(folder.resolve("store"), store).get();
+    restarted.revocations.keepIn(folder);
+    assertThat(restarted.authorities.hasRevoked(CertifiedKey.readFrom(own).chain())).isTrue();
+  }
+
+  @Test
+  void aNodesOwnKeyCannotBeUsed_aRevocationStillClosesTheLink() throws Exception {
+    Path own = issue(authority, edge, DAY);
+    try (RawPeer peer = connect(own)) {
+      peer.greetAs(edge).send(HARMLESS);
+      received.take();
+
+      Files.delete(folder.resolve("store/tls.key"));
+      Files.copy(authority.revoke(own.resolve("tls.crt")), folder.resolve("store/ca.crl"));
+      storeCredentials.reloadIfChanged();
+
+      await().atMost(30, SECONDS).until(() -> target.tally.refusedConnections.get() == 1);
+      peer.awaitHangUp();
+    }
   }
 
   @Test

@@ -239,14 +239,16 @@ class RunawayTest {
 
   @Test
   @EnabledOnOs({OS.LINUX, OS.MAC})
-  void freezesAddUpToTheLimit_theTurnFailsWithoutAStrike() throws Exception {
+  void freezesAddUpToTheLimit_theTurnIsStoppedWithoutAStrikeOrAnAttempt() throws Exception {
     Process child = startChild("workOn");
     try {
       assertThat(child.inputReader().readLine()).isEqualTo("working");
       String freezes =
           "for i in $(seq 20); do kill -STOP $0; sleep 0.15; kill -CONT $0; sleep 0.01; done";
       new ProcessBuilder("sh", "-c", freezes, "" + child.pid()).start().waitFor();
-      assertThat(child.inputReader().readLine()).startsWith("Failed").contains("was stopped");
+      assertThat(child.inputReader().readLine())
+          .startsWith("Unavailable")
+          .contains("was stopped", "isAttempt=false");
     } finally {
       child.destroyForcibly();
     }

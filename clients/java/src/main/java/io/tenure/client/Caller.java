@@ -43,7 +43,7 @@ final class Caller {
         options.key() != null
             ? options.key()
             : usesClock ? IdempotencyKeys.timed() : IdempotencyKeys.random();
-    request.setHeader("Idempotency-Key", key);
+    request.setHeader("Idempotency-Key", Encoding.asKey(key));
     if (options.home() != null) {
       request.header("Tenure-Home", options.home());
     }
@@ -81,12 +81,10 @@ final class Caller {
   }
 
   /** A read has no effect, so it has no key, and its outcome is never unknown. */
-  String read(String target, String strings, CallOptions options) {
+  String read(String path, Query query, CallOptions options) {
     HttpRequest.Builder request = HttpRequest.newBuilder();
-    if (!strings.isEmpty()) {
-      request.header("Tenure-Strings", strings);
-    }
-    return read(target, request, options).text();
+    query.addHeadersTo(request);
+    return read(path + query.text(), request, options).text();
   }
 
   Transport.Answered read(String target, HttpRequest.Builder request, CallOptions options) {

@@ -6,6 +6,7 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.SurrogateEscapes;
 import java.lang.reflect.Type;
 import java.net.URLEncoder;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
@@ -23,6 +24,8 @@ final class Encoding {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
 
+  private static final Pattern NOT_IN_URL = Pattern.compile("[^\\w.~!$&'()*+,;=:@/?%-]+");
+
   private Encoding() {}
 
   static String inUrl(String text) {
@@ -31,6 +34,27 @@ final class Encoding {
       throw new IllegalArgumentException("this is not valid Unicode: " + text);
     }
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /** The JDK would write any other character as "?", and so make two values one. */
+  static String inHeader(String name, String value) {
+    if (!value.chars().allMatch(it -> it == '\t' || (it >= ' ' && it <= '~'))) {
+      throw new IllegalArgumentException("the header " + name + " may have only ASCII characters");
+    }
+    return value;
+  }
+
+  /** The JDK would also drop the spaces around a key. */
+  static String asKey(String key) {
+    if (key.isEmpty() || !key.chars().allMatch(it -> it > ' ' && it <= '~')) {
+      throw new IllegalArgumentException("an idempotency key is 1 to 128 visible ASCII characters");
+    }
+    return key;
+  }
+
+  /** Escapes what a URL may not hold, in a path or a query that may have escapes already. */
+  static String withEscapes(String part) {
+    return NOT_IN_URL.matcher(part).replaceAll(match -> inUrl(match.group()));
   }
 
   static String asJson(Object value) {

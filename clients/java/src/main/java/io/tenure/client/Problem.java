@@ -86,7 +86,7 @@ public record Problem(
     }
     // A proxy answered, and nobody knows what it had passed on before it did.
     String detail = "status " + status + " from something that is not an edge";
-    boolean retryable = status >= 500 || status == 408 || status == 429;
+    boolean retryable = status >= 500 || status == 200 || status == 408 || status == 429;
     return new Problem("unreachable", detail, status, retryable, true, null);
   }
 }

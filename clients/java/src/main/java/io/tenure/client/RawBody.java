@@ -4,7 +4,6 @@ import java.net.http.HttpRequest;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * A call with an argument of so many bytes that their base64 would not fit into a request. They are
@@ -20,7 +19,7 @@ record RawBody(String name, HttpRequest.BodyPublisher bytes, Query others) {
           Map<?, ?> others = new LinkedHashMap<>(all);
           others.remove(it.getKey());
           var body = HttpRequest.BodyPublishers.ofByteArray(bytes.clone());
-          return Optional.of(new RawBody(it.getKey().toString(), body, Query.of(others, Set.of())));
+          return Optional.of(new RawBody(it.getKey().toString(), body, Query.besideBody(others)));
         }
       }
     }
@@ -33,9 +32,7 @@ record RawBody(String name, HttpRequest.BodyPublisher bytes, Query others) {
             .POST(bytes)
             .header("Content-Type", "application/octet-stream")
             .header("Tenure-Body", Encoding.inUrl(name));
-    if (!others.strings().isEmpty()) {
-      request.header("Tenure-Strings", others.strings());
-    }
+    others.addHeadersTo(request);
     return caller.write(path + others.text(), request, options).text();
   }
 }

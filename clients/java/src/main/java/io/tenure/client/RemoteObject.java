@@ -150,8 +150,8 @@ public final class RemoteObject {
   }
 
   <T> Supplier<T> prepareRead(String method, Query query, Type resultType) {
-    String target = path + "/" + Encoding.inUrl(method) + query.text();
-    return () -> Encoding.decode(caller.read(target, query.strings(), options), resultType);
+    String target = path + "/" + Encoding.inUrl(method);
+    return () -> Encoding.decode(caller.read(target, query, options), resultType);
   }
 
   static <T> CompletableFuture<T> inBackground(Supplier<T> call) {

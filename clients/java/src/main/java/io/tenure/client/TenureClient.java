@@ -74,7 +74,8 @@ public final class TenureClient implements AutoCloseable {
    * restored from a backup. Ask before you read an object's state, and subscribe with the answer.
    */
   public long generation() {
-    String answer = caller.read("/v1/generation", "", new CallOptions(timeout, null, null, false));
+    String answer =
+        caller.read("/v1/generation", Query.EMPTY, new CallOptions(timeout, null, null, false));
     return Encoding.JSON.readTree(answer).get("generation").asLong();
   }
 

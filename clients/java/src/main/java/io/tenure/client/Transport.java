@@ -86,14 +86,19 @@ final class Transport {
   }
 
   private static Attempt attemptOf(HttpResponse<byte[]> response) {
-    if (response.statusCode() == 200
-        || response.headers().firstValue("Tenure-Handled").isPresent()) {
+    if (isResult(response) || response.headers().firstValue("Tenure-Handled").isPresent()) {
       return new Answered(response);
     }
     String seconds =
         response.headers().firstValue("Retry-After").filter(s -> s.matches("\\d{1,9}")).orElse("0");
     Problem problem = Problem.in(response.statusCode(), new String(response.body(), UTF_8));
     return new Failed(problem, Duration.ofSeconds(Long.parseLong(seconds)));
+  }
+
+  /** A proxy's own page may have the status 200 too. */
+  private static boolean isResult(HttpResponse<?> response) {
+    String type = response.headers().firstValue("Content-Type").orElse("");
+    return response.statusCode() == 200 && !type.startsWith("text/");
   }
 
   private static Failed lost(String detail) {

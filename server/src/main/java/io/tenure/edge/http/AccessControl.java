@@ -98,12 +98,25 @@ public final class AccessControl {
     return caller;
   }
 
-  /** Whether the request, whose token has been checked, has one that this node would accept. */
+  /**
+   * Whose idempotency keys a request without a scope has. It is empty if the request has no token,
+   * or another system's. One of ours that is not accepted is refused, because an earlier or later
+   * attempt with a good token would not share this one's key.
+   */
+  String keyOwnerOf(HttpRequest request, Channel channel) throws Refusal {
+    String text = bearerIn(request);
+    return isOurToken(text) ? verify(text, channel).subject() : "";
+  }
+
+  /** Whether the request, whose token has been checked, has one that is meant for this cluster. */
   boolean hasOwnCredential(HttpRequest request) {
     String text = bearerIn(request);
-    return text != null
-        && ((tokens != null && tokens.remembers(text))
-            || (adminTokens != null && adminTokens.get().accessOf(text) != Access.NONE));
+    return isOurToken(text)
+        || (text != null && adminTokens != null && adminTokens.get().accessOf(text) != Access.NONE);
+  }
+
+  private boolean isOurToken(String text) {
+    return tokens != null && text != null && tokens.isMeantForThisCluster(text);
   }
 
   /** For a request that touches no object, so that any valid token will do. */

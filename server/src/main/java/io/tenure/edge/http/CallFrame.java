@@ -45,6 +45,10 @@ final class CallFrame {
   String method;
   ByteString arguments = ByteString.EMPTY;
   String key;
+
+  /** Null unless the frame is binary: the argument that its bytes are. */
+  String bytesArgument;
+
   String newToken;
   String traceparent;
 
@@ -113,7 +117,12 @@ final class CallFrame {
         || body.size() > Inputs.MAX_BODY_BYTES) {
       throw new Refusal(Code.TOO_LARGE, "a call's arguments are at most 1 MiB");
     }
+    // A waiting call keeps the name, and no link can carry half a surrogate pair.
+    if (bodyName.length() > MAX_ID_LENGTH || !UTF_8.newEncoder().canEncode(bodyName)) {
+      throw Refusal.badRequest("'body' must be the name of an argument");
+    }
     arguments = RawBytes.plus(arguments, bodyName, body);
+    bytesArgument = bodyName;
   }
 
   private void readMember(String name, JsonParser parser, byte[] text) {

@@ -3,6 +3,7 @@ package io.tenure.edge.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
 import io.tenure.edge.metering.Holding;
 import java.time.Duration;
@@ -151,6 +152,7 @@ final class ConnectionTimeouts {
     private boolean isPartlyRead;
     private long partBeganAt;
     private long partBytes;
+    private long unsentAtLastExpiry;
 
     RequestGuard(Holding holding) {
       this.holding = holding;
@@ -194,9 +196,23 @@ final class ConnectionTimeouts {
         close(closedSlow);
       } else if (isWebSocket) {
         setDeadline(NEVER);
+      } else if (hasSentMore()) {
+        super.used();
       } else {
         close(closedIdle);
       }
+    }
+
+    /** Whether a response has begun, advanced or ended since the deadline last passed. */
+    private boolean hasSentMore() {
+      long before = unsentAtLastExpiry;
+      // A stream of HTTP/2 has no buffer of its own.
+      ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+      unsentAtLastExpiry =
+          buffer == null
+              ? channel.bytesBeforeWritable()
+              : buffer.totalPendingWriteBytes() - buffer.currentProgress();
+      return unsentAtLastExpiry != before;
     }
   }
 }

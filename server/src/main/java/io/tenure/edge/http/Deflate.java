@@ -1,5 +1,8 @@
 package io.tenure.edge.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
@@ -41,6 +44,14 @@ final class Deflate {
 
   /** Every message would end with these bytes, so they are not sent. */
   private static final byte[] TRAILER = {0, 0, -1, -1};
+
+  /** The trailer and an empty final block, on which only a whole message finishes. */
+  private static final byte[] END = {0, 0, -1, -1, 1, 0, 0, -1, -1};
+
+  private static final int WINDOW_BYTES = 32 << 10;
+
+  /** Each costs a copy of the window, and may take as little as two bytes. */
+  private static final int MOST_FINAL_BLOCKS = 1024;
 
   private static final ThreadLocal<Deflate> OF_THREAD = ThreadLocal.withInitial(Deflate::new);
 
@@ -92,21 +103,40 @@ final class Deflate {
     return Arrays.copyOf(compressed.toByteArray(), compressed.size() - TRAILER.length);
   }
 
-  /** A whole message. It is null if that would have more than so many bytes. */
+  /**
+   * A whole message. It is null if that would have more than so many bytes.
+   *
+   * @throws DataFormatException also if the message ends within a block
+   */
   byte[] inflate(byte[] compressed, int mostBytes) throws DataFormatException {
-    var plain = new ByteArrayOutputStream();
+    ByteBuffer input = ByteBuffer.wrap(compressed);
+    ByteBuf plain = Unpooled.buffer();
     try {
-      for (byte[] input : List.of(compressed, TRAILER)) {
+      for (int streams = 0; input.hasRemaining(); streams++) {
+        if (streams == MOST_FINAL_BLOCKS) {
+          throw new DataFormatException("the message has too many final blocks");
+        }
+        // A message may go on after a final block, and refer to what came before it.
+        int windowBytes = Math.min(WINDOW_BYTES, plain.writerIndex());
+        inflater.reset();
+        inflater.setDictionary(plain.nioBuffer(plain.writerIndex() - windowBytes, windowBytes));
         inflater.setInput(input);
         for (int count = inflater.inflate(buffer); count > 0; count = inflater.inflate(buffer)) {
-          if (count > mostBytes - plain.size()) {
+          if (count > mostBytes - plain.writerIndex()) {
             return null;
           }
-          plain.write(buffer, 0, count);
+          plain.writeBytes(buffer, 0, count);
+        }
+        if (!inflater.finished()) {
+          inflater.setInput(END);
+          if (inflater.inflate(buffer) > 0 || !inflater.finished()) {
+            throw new DataFormatException("the message ends within a block");
+          }
         }
       }
-      return plain.toByteArray();
+      return ByteBufUtil.getBytes(plain);
     } finally {
+      plain.release();
       inflater.reset();
     }
   }

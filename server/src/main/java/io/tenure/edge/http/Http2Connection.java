@@ -72,7 +72,18 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
     this.routes = routes;
     this.holding = holding;
     this.timeouts = timeouts;
-    this.idleness = timeouts.new Guard();
+    this.idleness =
+        timeouts.new Guard() {
+          // Each stream has a deadline of its own.
+          @Override
+          void expire() {
+            if (openStreams > 0) {
+              used();
+            } else {
+              super.expire();
+            }
+          }
+        };
   }
 
   /** Replaces the handlers for HTTP/1.1. The {@link Holding} stays, for what no stream holds. */
@@ -158,6 +169,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
 
   private void ended(HttpConnection requests, Http2StreamChannel stream) {
     Channel connection = stream.parent();
+    idleness.used();
     streamHoldings.remove(requests.holding);
     if (requests.holding.hasUnsentBytes() && connection.isActive()) {
       resetIfOpen(connection, stream.stream());

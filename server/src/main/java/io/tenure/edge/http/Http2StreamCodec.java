@@ -39,6 +39,9 @@ final class Http2StreamCodec extends ChannelDuplexHandler {
   private static final int STATUS_START = "HTTP/1.1 ".length();
   private static final int STATUS_DIGITS = 3;
 
+  /** A stream counts only whole writes as sent, and its idle timeout has to see progress. */
+  private static final int PIECE_BYTES = 128 << 10;
+
   private boolean hasRequest;
   private boolean wantsBody = true;
   private boolean isInBody;
@@ -97,6 +100,9 @@ final class Http2StreamCodec extends ChannelDuplexHandler {
       context.write(frame);
     }
     bodyBytesLeft -= bytes.readableBytes();
+    while (bytes.readableBytes() > PIECE_BYTES) {
+      context.write(new DefaultHttp2DataFrame(bytes.readRetainedSlice(PIECE_BYTES)));
+    }
     context.write(new DefaultHttp2DataFrame(bytes, bodyBytesLeft == 0), promise.unvoid());
   }
 

@@ -112,12 +112,16 @@ public final class Inputs {
 
   /** The names in the header Tenure-Strings. A waiting call keeps them, so they must be few. */
   static List<String> strings(String header) throws Refusal {
+    return names(header, "Tenure-Strings");
+  }
+
+  private static List<String> names(String header, String headerName) throws Refusal {
     if (header == null) {
       return List.of();
     }
     String[] encoded = header.split(",", MAX_STRINGS + 1);
     if (header.length() > MAX_STRINGS_LENGTH || encoded.length > MAX_STRINGS) {
-      throw Refusal.badRequest("Tenure-Strings is too long");
+      throw Refusal.badRequest(headerName + " is too long");
     }
     List<String> names = new ArrayList<>();
     for (String name : encoded) {
@@ -200,9 +204,22 @@ public final class Inputs {
     return !presence.equals("false") && !presence.equals("0");
   }
 
-  /** A JSON object whose values are all strings. */
-  static ByteString argumentsIn(String query) throws Refusal {
-    return query.isEmpty() ? ByteString.EMPTY : objectOf(parameters(query));
+  /**
+   * A JSON object whose values are all strings, but for those that are null.
+   *
+   * @param nulls the header Tenure-Nulls, which names those, or null
+   */
+  static ByteString argumentsIn(String query, String nulls) throws Refusal {
+    if (query.isEmpty() && nulls == null) {
+      return ByteString.EMPTY;
+    }
+    Map<String, String> arguments = parameters(query);
+    for (String name : names(nulls, "Tenure-Nulls")) {
+      if (arguments.put(name, null) != null) {
+        throw Refusal.badRequest("'" + name + "' is given twice");
+      }
+    }
+    return objectOf(arguments);
   }
 
   /** A mapper would cost five times as much. Decoded text has no lone surrogates to escape. */
@@ -212,8 +229,12 @@ public final class Inputs {
     parameters.forEach(
         (name, value) -> {
           escapes.quoteAsString(name, json.append(json.length() == 1 ? "\"" : ",\""));
-          escapes.quoteAsString(value, json.append("\":\""));
-          json.append('"');
+          if (value == null) {
+            json.append("\":null");
+          } else {
+            escapes.quoteAsString(value, json.append("\":\""));
+            json.append('"');
+          }
         });
     return ByteString.copyFromUtf8(json.append('}').toString());
   }

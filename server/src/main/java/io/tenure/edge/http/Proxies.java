@@ -22,7 +22,7 @@ final class Proxies {
 
   /** The lines to add to the head of the answer. */
   static String headersFor(HttpRequest request) {
-    if (request.method().equals(HttpMethod.POST)) {
+    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       for (AsciiString trace : TRACES) {
         if (request.headers().contains(trace)) {
           return "Tenure-Proxied: true\r\n";

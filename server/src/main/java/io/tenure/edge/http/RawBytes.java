@@ -27,11 +27,12 @@ final class RawBytes {
   private RawBytes() {}
 
   /** The strings of the query, and the body under its name. */
-  static ByteString arguments(String query, String bodyName, ByteString body) throws Refusal {
+  static ByteString arguments(String query, String nulls, String bodyName, ByteString body)
+      throws Refusal {
     if (Inputs.parameters(query).containsKey(bodyName)) {
       throw Refusal.badRequest("'" + bodyName + "' is given twice");
     }
-    return plus(Inputs.argumentsIn(query), bodyName, body);
+    return plus(Inputs.argumentsIn(query, nulls), bodyName, body);
   }
 
   /** Adds a member to arguments that are empty, or a sound JSON object without space around it. */

@@ -1,11 +1,15 @@
 package io.tenure.edge.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.TRANSFER_ENCODING;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
@@ -71,6 +75,21 @@ final class RequestParser extends HttpRequestDecoder {
 
   void endInput(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
     decodeLast(context, in, out);
+  }
+
+  /**
+   * Only a length or chunks announce a body. Netty also expects one after the headers of an old
+   * draft of WebSocket, which no proxy does. And it would take "gzip, chunked" for plain chunks.
+   */
+  @Override
+  protected boolean isContentAlwaysEmpty(HttpMessage head) {
+    HttpHeaders all = head.headers();
+    if (!all.contains(TRANSFER_ENCODING)) {
+      return !all.contains(CONTENT_LENGTH);
+    } else if (!String.join(",", all.getAll(TRANSFER_ENCODING)).equalsIgnoreCase("chunked")) {
+      throw new IllegalArgumentException("the only Transfer-Encoding is chunked");
+    }
+    return false;
   }
 
   @Override

@@ -45,6 +45,7 @@ final class Routes {
   static final AsciiString HOME = AsciiString.cached("tenure-home");
   static final AsciiString READ = AsciiString.cached("tenure-read");
   private static final AsciiString STRINGS = AsciiString.cached("tenure-strings");
+  private static final AsciiString NULLS = AsciiString.cached("tenure-nulls");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
 
@@ -153,6 +154,7 @@ final class Routes {
       return;
     }
     if (BackupRoutes.has(path)) {
+      access.requireFullAdmin(request);
       BackupRoutes.serve(request, path, node).thenAcceptAsync(client::respond, loop);
       return;
     }
@@ -305,30 +307,48 @@ final class Routes {
     boolean isPost = request.method().equals(POST);
     String key = Inputs.key(headers.get(KEY));
     String bodyName = isPost ? headers.get(RawBytes.BODY) : null;
-    if (bodyName != null && !edge.hasFormat(Formats.THIRD)) {
-      throw Refusal.badRequest(
-          "Tenure-Body works only once every node runs release 0.3.0 or later");
+    if (bodyName != null) {
+      requireThirdFormat(edge, "Tenure-Body");
     }
     var invocation =
         new Invocation(
             object,
             Inputs.method(Inputs.decode(segments[2])),
-            isPost ? argumentsOfPost(request, query, bodyName) : Inputs.argumentsIn(query),
+            isPost
+                ? argumentsOfPost(request, query, bodyName)
+                : Inputs.argumentsIn(query, headers.get(NULLS)),
             !isPost,
             isPost ? key : "",
             home,
             Inputs.isQuorumRead(headers.get(READ)),
             caller,
             spanFor(headers, edge.tracing()),
-            Inputs.strings(isPost ? stringsOfPost(headers, bodyName) : headers.get(STRINGS)));
+            Inputs.strings(isPost ? stringsOfPost(headers, bodyName) : headers.get(STRINGS)),
+            bodyName == null ? "" : Inputs.decode(bodyName));
     edge.call(client.share, invocation, RawBytes.expectAnswer(headers, client));
   }
 
   private static ByteString argumentsOfPost(FullHttpRequest request, String query, String bodyName)
       throws Refusal {
-    return bodyName == null
-        ? bodyOf(request)
-        : RawBytes.arguments(query, Inputs.decode(bodyName), bodyOf(request));
+    String nulls = request.headers().get(NULLS);
+    if (bodyName != null) {
+      return RawBytes.arguments(query, nulls, Inputs.decode(bodyName), bodyOf(request));
+    } else if (!query.isEmpty() || nulls != null) {
+      throw Refusal.badRequest(
+          "a POST takes its arguments as a JSON object in its body, and not in its query");
+    }
+    return bodyOf(request);
+  }
+
+  /** An edge that has just started knows no format yet, so the client is to try again. */
+  static void requireThirdFormat(Lane edge, String feature) throws Refusal {
+    if (!edge.hasFormat(Formats.THIRD)) {
+      throw new Refusal(
+          Code.UNAVAILABLE,
+          edge.canServe()
+              ? feature + " works only once every node runs release 0.3.0 or later"
+              : "this edge does not know its cluster yet");
+    }
   }
 
   /** Naming a string tells the host that a POST's arguments are to be read as a query's. */

@@ -620,6 +620,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     seat.call(
         frame.method,
         frame.arguments,
+        frame.bytesArgument,
         frame.key,
         caller,
         frame.traceparent,

@@ -3,8 +3,8 @@ package io.tenure.edge.http;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -48,11 +48,8 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
       return;
     }
     origins.checkHost(request.headers(), access.asksForTokens());
-    if (!edge.hasFormat(Formats.THIRD)) {
-      // A host of an earlier release would tell a stranger which types and methods there are.
-      throw new Refusal(
-          Code.NOT_FOUND, "/v1/http works only once every node runs release 0.3.0 or later");
-    }
+    // A host of an earlier release would tell a stranger which types and methods there are.
+    Routes.requireThirdFormat(edge, "/v1/http");
     String[] target = request.uri().split("\\?", 2);
     SentPath.check(request, target[0]);
     call(request, target[0], target.length > 1 ? target[1] : "");
@@ -67,41 +64,69 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
     String object = Routes.clientsObject(segments[0], segments[1]);
     boolean isRead = request.method().equals(GET) || request.method().equals(HEAD);
     Channel channel = client.context().channel();
-    CallerInfo caller = CallerInfo.getDefaultInstance();
+    HttpHeaders headers = request.headers();
+    String key = isRead ? "" : Inputs.key(headers.get(Routes.KEY));
+    String home = Inputs.home(headers.get(Routes.HOME, ""));
+    String ownPath = ownPath(segments.length == 2 ? "" : segments[2]);
+    CallerInfo caller;
     Refusal unlessPublic = null;
     try {
-      origins.check(request, access.asksForTokens());
+      // The token comes first, since a handler must not see a good one, whichever page sent it.
       caller = access.identify(request, object, channel, /* writes= */ !isRead);
+      origins.check(request, access.asksForTokens());
     } catch (Refusal refusal) {
+      if (refusal.result().code() == Code.UNAVAILABLE) {
+        throw refusal;
+      }
       unlessPublic = refusal;
+      caller = CallerInfo.getDefaultInstance();
+      // The refusal of an unknown region would show that the name is not in use.
+      home = edge.hasRegion(home) ? home : "";
+      if (!key.isEmpty()) {
+        KeyForms forms =
+            keyWithoutScope(KeySpellings.usual(key), access.keyOwnerOf(request, channel), ownPath);
+        key = forms.own();
+        caller = CallerInfo.newBuilder().setRivalKey(forms.rival()).build();
+      }
     }
     access.takeFromRate(caller, channel);
 
     WebCall.Builder call =
         WebCall.newBuilder()
             .setMethod(isRead ? "GET" : request.method().name())
-            .setPath(ownPath(segments.length == 2 ? "" : segments[2]))
-            .setQuery(asUtf8(query))
+            .setPath(ownPath)
+            .setQuery(asUtf8(query, "the query"))
             .setBody(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(request.content())))
             .setIsAuthorized(unlessPublic == null);
     addHeaders(request, call);
-    HttpHeaders headers = request.headers();
-    String key = isRead ? "" : Inputs.key(headers.get(Routes.KEY));
     var invocation =
         new Invocation(
             object,
             isRead ? WebCalls.READ : WebCalls.WRITE,
             call.build().toByteString(),
             isRead,
-            unlessPublic == null || key.isEmpty()
-                ? key
-                : CallerKeys.scoped(STRANGER, KeySpellings.usual(key)),
-            Inputs.home(headers.get(Routes.HOME, "")),
+            key,
+            home,
             Inputs.isQuorumRead(headers.get(Routes.READ)),
             caller,
             Routes.spanFor(headers, edge.tracing()));
     Refusal refusal = unlessPublic;
     edge.call(client.share, invocation, client.expectAnswer(result -> answer(result, refusal)));
+  }
+
+  /** The request is recorded under the first, and refused if the second has been used. */
+  private record KeyForms(String own, String rival) {}
+
+  /**
+   * A token's holder has the same keys with and without a scope, so that a retry finds the first
+   * attempt. Those without a token share the keys of one path, so that a path which lets anybody
+   * write cannot use up those of a webhook. Before the fourth format all of them shared one set.
+   */
+  private KeyForms keyWithoutScope(String key, String subject, String path) {
+    String shared = CallerKeys.scoped(STRANGER, key);
+    String owner = subject.isEmpty() ? STRANGER + path : subject;
+    String own = CallerKeys.scoped(owner, key);
+    return edge.hasFormat(Formats.FOURTH) ? new KeyForms(own, shared) : new KeyForms(shared, own);
   }
 
   /** A handler that resolved dots could be led from a public path to a private one. */
@@ -111,22 +136,28 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
         throw Refusal.badRequest("no segment of the path may be '.' or '..'");
       }
     }
-    return "/" + asUtf8(rest);
+    return "/" + asUtf8(rest, "the path");
   }
 
-  private void addHeaders(FullHttpRequest request, WebCall.Builder call) {
+  private void addHeaders(FullHttpRequest request, WebCall.Builder call) throws Refusal {
     boolean hasOurToken = access.hasOwnCredential(request);
     for (Map.Entry<String, String> header : request.headers()) {
       String name = header.getKey().toLowerCase(Locale.ROOT);
       if (!WebCalls.isWithheld(name) && !(hasOurToken && name.equals("authorization"))) {
-        call.addHeadersBuilder().setName(name).setValue(asUtf8(header.getValue()));
+        call.addHeadersBuilder()
+            .setName(name)
+            .setValue(asUtf8(header.getValue(), "the header " + name));
       }
     }
   }
 
   /** Netty gives each byte of a head as one character. */
-  private static String asUtf8(String bytes) {
-    return new String(bytes.getBytes(ISO_8859_1), UTF_8);
+  private static String asUtf8(String bytes, String what) throws Refusal {
+    ByteString text = ByteString.copyFrom(bytes, ISO_8859_1);
+    if (!text.isValidUtf8()) {
+      throw Refusal.badRequest(what + " is not UTF-8");
+    }
+    return text.toStringUtf8();
   }
 
   private void answer(Result result, Refusal unlessPublic) {

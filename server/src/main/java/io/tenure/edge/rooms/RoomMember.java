@@ -81,13 +81,14 @@ public final class RoomMember {
 
   public void call(
       String method, ByteString arguments, String key, CallerInfo caller, Consumer<Result> then) {
-    call(method, arguments, key, caller, /* traceparent= */ null, then);
+    call(method, arguments, /* bytesArgument= */ null, key, caller, /* traceparent= */ null, then);
   }
 
-  /** The W3C {@code traceparent} is null if the client gave none. */
+  /** The W3C {@code traceparent} is null if the client gave none, as is {@code bytesArgument}. */
   public void call(
       String method,
       ByteString arguments,
+      String bytesArgument,
       String key,
       CallerInfo caller,
       String traceparent,
@@ -95,7 +96,8 @@ public final class RoomMember {
     Span span = room.calls.tracing().startAtEdge(traceparent, null);
     room.calls.call(
         this,
-        new Invocation(room.object, method, arguments, false, key, "", false, caller, span),
+        new Invocation(room.object, method, arguments, false, key, "", false, caller, span)
+            .withBytesIn(bytesArgument),
         then);
   }
 

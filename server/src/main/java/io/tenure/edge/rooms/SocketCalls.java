@@ -19,6 +19,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The calls of a room's sockets. They are numbered within the room's subscription. A new one voids
@@ -35,6 +36,10 @@ final class SocketCalls {
   private final VacantRoomReads vacantReads;
   private Hosts.Sent subscription;
   private List<String> readOnlyMethods = List.of();
+
+  /** Those that have drawn a random id, of which each reader needs its own. */
+  private List<String> unsharedMethods = List.of();
+
   private long lastOrder;
   private long callCount;
   private int waitingMembers;
@@ -158,13 +163,20 @@ final class SocketCalls {
       }
     }
 
+    /** Without a subscription it waits for the next, which resends every unanswered call. */
+    private void readAlone() {
+      if (subscription != null) {
+        resend();
+      }
+    }
+
     void sendOrShare() {
       if (seat.gatheringRead != null) {
         // This call must not overtake it.
         reads.hurry(seat.gatheringRead);
       }
-      if (isPlainRead()) {
-        wasTakenForARead = true;
+      wasTakenForARead |= isPlainRead();
+      if (isPlainRead() && !unsharedMethods.contains(invocation.method())) {
         seat.gatheringRead = invocation;
         reads.add(invocation, this);
       } else {
@@ -240,7 +252,16 @@ final class SocketCalls {
       }
       sent = null;
       for (SocketCall call : sharers) {
-        if (!call.isFinished()) {
+        if (call.isFinished()) {
+          continue;
+        }
+        if (reply.getHasRandomId() && !call.equals(this)) {
+          unsharedMethods =
+              Stream.concat(unsharedMethods.stream(), Stream.of(invocation.method()))
+                  .distinct()
+                  .toList();
+          call.readAlone();
+        } else {
           call.finish(code, reply, host);
         }
       }

@@ -40,6 +40,7 @@ public final class OpenCalls {
   private final Counter taken;
   private final Timer waits;
   private final Limiter limiter;
+  private boolean hasGivenUp;
 
   public OpenCalls(Context context, Function<String, Hint> owners, Budgets budgets) {
     this.limiter = budgets.calls().newLimiter(MAX_CALLS);
@@ -75,6 +76,10 @@ public final class OpenCalls {
   /** If there is no room, the call has been answered when this returns false. */
   public boolean admit(PendingCall call) {
     taken.increment();
+    if (hasGivenUp) {
+      call.fail(Code.UNAVAILABLE, "this edge is stopping");
+      return false;
+    }
     if (!limiter.tryAcquire(call.heldBytes)) {
       call.fail(Code.OVERLOADED, "this edge has too many calls waiting");
       return false;
@@ -99,10 +104,16 @@ public final class OpenCalls {
     return (int) Math.max(1, NANOSECONDS.toMillis(leftNanos));
   }
 
+  /** The next tick ends every open call, and no further one is taken. */
+  public void giveUp() {
+    hasGivenUp = true;
+  }
+
   public void tick(Duration interval) {
     admission.tick(interval, open.size());
     long nowNanos = nanoTime();
-    while (!open.isEmpty() && nowNanos - open.getFirst().startedNanos > DEADLINE_NANOS) {
+    while (!open.isEmpty()
+        && (hasGivenUp || nowNanos - open.getFirst().startedNanos > DEADLINE_NANOS)) {
       open.getFirst().timeOut();
     }
   }

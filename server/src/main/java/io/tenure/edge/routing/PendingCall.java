@@ -69,6 +69,7 @@ public abstract class PendingCall {
         .setArguments(invocation.arguments())
         .setFromQuery(invocation.fromQuery())
         .addAllStringArguments(invocation.strings())
+        .setBytesArgument(invocation.bytesArgument())
         .setEdgeKey(isEdgeKey)
         .setQuorum(invocation.quorum())
         .setPriority(priority)

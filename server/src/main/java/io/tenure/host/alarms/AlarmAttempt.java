@@ -27,7 +27,6 @@ public final class AlarmAttempt {
   private AlarmTable table;
   private AlarmTable.Entry alarm;
   private boolean isAnotherThanBefore;
-  private boolean hasRung;
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
   public AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
@@ -74,14 +73,8 @@ public final class AlarmAttempt {
     return isAnotherThanBefore;
   }
 
-  /** The object's code is about to run, with the arguments that this returns. */
-  public Arguments ring() {
-    hasRung = true;
+  public Arguments arguments() {
     return alarm.arguments();
-  }
-
-  public boolean hasRung() {
-    return hasRung;
   }
 
   /** It is the same in every attempt, and empty until the alarm's turn makes a plain call. */

@@ -89,6 +89,7 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
 
   @Override
   public String idAt(int position, Layout layout) {
+    noteRandomId();
     return TurnIds.idOf(this, position, layout);
   }
 }

@@ -311,6 +311,9 @@ public final class CallingTurn {
     hasAppliedPlainCall |=
         (wantsPlainWrite() || reply.getIsRepeat()) && OutgoingCall.mayHaveApplied(reply);
     hasAppliedPlainCall |= reply.getMayHaveChangedOthers();
+    if (reply.getHasRandomId()) {
+      request.noteRandomId();
+    }
     call = null;
     transaction.setProgress(outgoing.progressAfter(transaction.getProgress(), reply));
     if (reply.getStatus() == Status.ABORTED) {

@@ -43,7 +43,7 @@ public final class CallRecords {
     return !request.call.hasOrigin()
         && Keys.leavesKeyFree(first.getStatus())
         && first.getMayHaveChangedOthers()
-        && !Fingerprints.match(first, request.call);
+        && !Fingerprints.match(first, request);
   }
 
   /**

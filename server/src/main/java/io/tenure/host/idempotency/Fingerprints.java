@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.api.spi.JsonMapping;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.outgoing.MarkedSets;
@@ -50,9 +51,63 @@ public final class Fingerprints {
   }
 
   /** Whether the record was made for this very call. */
-  public static boolean match(KeyRecord first, Call call) {
-    return isUnorderedOf(call, first.getUnorderedFingerprint())
-        || first.getFingerprint() == of(call);
+  public static boolean match(KeyRecord first, KeyedRequest request) {
+    Call call = request.call;
+    if (isUnorderedOf(call, first.getUnorderedFingerprint())) {
+      return true;
+    } else if (first.getJsonFingerprint() != 0) {
+      return first.getJsonFingerprint() == (hasRawBody(call) ? asJson(request) : of(call));
+    }
+    return first.getFingerprint() == of(call)
+        || (hasRawBody(call) && first.getFingerprint() == asJson(request));
+  }
+
+  /** Whether one argument was the request's body, and the others were in its query. */
+  public static boolean hasRawBody(Call call) {
+    return !call.getFromQuery() && call.getStringArgumentsCount() > 0;
+  }
+
+  /** The fingerprint that a call with a raw body would have had as JSON. */
+  public static long asJson(KeyedRequest request) {
+    Call call = request.call;
+    long sum = EMPTY_OBJECT;
+    try (JsonParser parser = new Arguments(call.getArguments(), /* fromQuery= */ true).parser()) {
+      parser.nextToken();
+      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        boolean holdsJson =
+            switch (request.type().formOf(call.getMethod(), name)) {
+              case TEXT, QUOTED -> false;
+              case UNQUOTED -> true;
+              case EITHER -> !call.getStringArgumentsList().contains(name);
+            };
+        long value =
+            parser.nextToken() == JsonToken.VALUE_STRING && holdsJson
+                ? ofJsonInString(parser)
+                : ofValue(parser, false);
+        sum += ofMember(name, value);
+      }
+    } catch (JacksonException _) {
+      return of(call);
+    }
+    return Hashes.mix(Hashes.of(call.getMethod()) + sum);
+  }
+
+  private static long ofJsonInString(JsonParser string) {
+    try (JsonParser inner = JsonMapping.ARGUMENTS.createParser(string.getString())) {
+      if (inner.nextToken() != null) {
+        long value = ofValue(inner, false);
+        if (inner.nextToken() == null) {
+          return value;
+        }
+      }
+    } catch (JacksonException _) {
+      // A method takes what is no JSON for a string, if it takes it at all.
+    }
+    return ofValue(string, false);
+  }
+
+  private static long ofMember(String name, long value) {
+    return Hashes.mix(Hashes.of(name) * 31 + value);
   }
 
   public static boolean isUnorderedOf(Call call, long fingerprint) {
@@ -74,7 +129,7 @@ public final class Fingerprints {
       long sum = EMPTY_OBJECT;
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
         parser.nextToken();
-        sum += Hashes.mix(Hashes.of(name) * 31 + ofValue(parser, hasMarks));
+        sum += ofMember(name, ofValue(parser, hasMarks));
       }
       return sum;
     }

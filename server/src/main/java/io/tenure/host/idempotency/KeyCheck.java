@@ -30,7 +30,7 @@ public final class KeyCheck {
                   .setValue(
                       ByteString.copyFromUtf8(
                           "the idempotency key was used before tokens were turned on or off,"
-                              + " and its result cannot be shown")))
+                              + " or before an upgrade, and its result cannot be shown")))
           .build();
 
   private final List<EarlierHome> earlierHomes;
@@ -142,6 +142,9 @@ public final class KeyCheck {
   public static boolean isAnswerTo(KeyedRequest request, FoundKey seen) {
     if (!seen.hasRecord()) {
       return seen.getExpired();
+    }
+    if (seen.getRecord().hasAnsweredStatus()) {
+      return StrangersKeys.isOfCopy(seen.getRecord(), request.call);
     }
     if (CallRecords.isHeldByAnotherCall(request, seen.getRecord())) {
       return true;

@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
@@ -11,6 +12,7 @@ public abstract class KeyedRequest {
   /** Null unless a client has written its key in quotes or in capitals. */
   public final UsualSpelling usualSpelling;
 
+  private volatile boolean hasRandomId;
   private StoredKeys storedKeys;
   private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
 
@@ -24,6 +26,18 @@ public abstract class KeyedRequest {
 
   /** The time that the key carries, or {@link Keys#NO_TIME}. */
   public abstract long keyMillis();
+
+  /** The type that is to run the call. */
+  public abstract ObjectType type();
+
+  /** Its answer may hold an id that was drawn for this call alone. Any thread may say so. */
+  public void noteRandomId() {
+    hasRandomId = true;
+  }
+
+  protected boolean hasRandomId() {
+    return hasRandomId;
+  }
 
   public abstract long queuedNanos();
 
@@ -57,7 +71,7 @@ public abstract class KeyedRequest {
   public void takeOver(KeyRecord earlier) {
     boolean hasLaterLog =
         earlier.getCallLog().getRevision() > earlierAttempt.getCallLog().getRevision();
-    if (hasLaterLog && Fingerprints.match(earlier, call)) {
+    if (hasLaterLog && Fingerprints.match(earlier, this)) {
       earlierAttempt = earlierAttempt.toBuilder().setCallLog(earlier.getCallLog()).build();
     }
     if (earlier.getMayHaveChangedOthers()) {

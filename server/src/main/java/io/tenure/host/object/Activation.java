@@ -411,7 +411,12 @@ public final class Activation extends Resident
 
   @Override
   public void enqueueHook(Call call, Consumer<Reply.Builder> then) {
-    enqueue(Request.ofHost(call, Work.Invoke.METHOD, then));
+    enqueue(Request.ofHost(call, new Work.TellPresence(presenceHook()), then));
+  }
+
+  /** Null unless the type has that hook, and the object has been called. */
+  PresenceHook presenceHook() {
+    return attached.presence == null ? null : attached.presence.hook();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.ParameterForm;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Keys;
@@ -81,6 +82,12 @@ public final class CallCheck {
       return Replies.error(
           Status.FORBIDDEN,
           "%s.%s writes, and the token may only read this object".formatted(typeName, method));
+    }
+    String bytes = call.getBytesArgument();
+    if (!bytes.isEmpty() && type.formOf(method, bytes) == ParameterForm.TEXT) {
+      return Replies.error(
+          Status.BAD_REQUEST,
+          "argument '%s' is a string, so send it as JSON and not as bytes".formatted(bytes));
     }
     return null;
   }

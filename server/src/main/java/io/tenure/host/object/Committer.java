@@ -1,6 +1,8 @@
 package io.tenure.host.object;
 
 import io.tenure.host.calls.KeptAnswers;
+import io.tenure.host.idempotency.Fingerprints;
+import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
@@ -57,7 +59,8 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   }
 
   /** Sends the commit unless it is empty, and returns its size or 0. The record may be null. */
-  int save(Request request, Turn turn, KeyRecord record) {
+  int save(Request request, Turn turn, KeyRecord ordinary) {
+    KeyRecord record = recordToStore(request, turn, ordinary);
     if (record != null) {
       KeptAnswers.addTo(turn, request.call, record);
     }
@@ -85,6 +88,23 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
       request.trace().committing(commit.getSequence(), batch, commit.getSerializedSize());
     }
     return commit.getSerializedSize();
+  }
+
+  private KeyRecord recordToStore(Request request, Turn turn, KeyRecord ordinary) {
+    if (ordinary == null || request.senderCheck != null) {
+      return null;
+    } else if (!tenancy.shared.context().layout().hasFormat(Formats.FOURTH)) {
+      return ordinary;
+    } else if (StrangersKeys.hasOne(request.call)) {
+      return StrangersKeys.recordOf(request.call, ordinary, hasEffects(turn));
+    }
+    return Fingerprints.hasRawBody(request.call)
+        ? ordinary.toBuilder().setJsonFingerprint(Fingerprints.asJson(request)).build()
+        : ordinary;
+  }
+
+  static boolean hasEffects(Turn turn) {
+    return turn.needsCommit() || !turn.posted().isEmpty() || !turn.socketOutputs().isEmpty();
   }
 
   /**

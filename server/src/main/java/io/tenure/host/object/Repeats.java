@@ -6,6 +6,7 @@ import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.KeyCheck;
 import io.tenure.host.idempotency.KeyLookup;
 import io.tenure.host.idempotency.StoredKeys;
+import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
 import io.tenure.wire.CallerKeys;
@@ -49,6 +50,11 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
       return Start.recorded(repeat(request, seen), request, activation);
     } else if (!KeyCheck.isAnswerTo(request, seen)) {
       request.takeOver(first);
+      return null;
+    }
+    if (request.mistake() == null && StrangersKeys.mayHaveAnotherSender(first, request.call)) {
+      request.releaseLookupPermit();
+      request.senderCheck = new SenderCheck(first);
       return null;
     }
     KeptAnswers.addIfMissing(turn, request.call, first);
@@ -170,9 +176,10 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           .setIsRepeat(request.call.hasOrigin())
           .setKeyClockMillis(tenancy.keyClock().getNowMillis());
     }
+    Status status = first.hasAnsweredStatus() ? first.getAnsweredStatus() : first.getStatus();
     Reply.Builder reply =
-        Fingerprints.match(first, request.call)
-            ? Reply.newBuilder().setStatus(first.getStatus()).setValue(first.getValue())
+        Fingerprints.match(first, request)
+            ? Reply.newBuilder().setStatus(status).setValue(first.getValue())
             : Replies.error(Status.KEY_REUSED, "the idempotency key was used for another call");
     return CallRecords.repeat(request, first, reply);
   }

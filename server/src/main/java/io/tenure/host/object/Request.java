@@ -46,6 +46,9 @@ public final class Request extends CallingRequest {
   /** Null unless its type has made one, and once its turn has first run. */
   public Forecast forecast;
 
+  /** Null unless it repeats an applied request, and runs only to have its sender judged. */
+  SenderCheck senderCheck;
+
   private final Replier replier;
   private final Deadline deadline;
 
@@ -107,6 +110,7 @@ public final class Request extends CallingRequest {
     keyMillis = needsKeyCheck() ? Keys.timeOf(call.getKey()) : Keys.NO_TIME;
   }
 
+  @Override
   public ObjectType type() {
     return type;
   }
@@ -301,6 +305,7 @@ public final class Request extends CallingRequest {
     if (mayHaveChangedOthers()) {
       reply.setMayHaveChangedOthers(true);
     }
+    reply.setHasRandomId(hasRandomId());
     if (meters != null) {
       meters.replied(reply.getStatus(), nanoTime.getAsLong() - arrivedNanos);
     }

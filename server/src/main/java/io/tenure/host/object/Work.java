@@ -6,6 +6,7 @@ import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.reply.Replies;
+import io.tenure.host.rooms.PresenceHook;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
@@ -103,13 +104,21 @@ public sealed interface Work {
 
   private static Start runUnlessQuarantined(Activation activation) {
     Optional<Outcome> refusal = activation.quarantineRefusal();
-    return refusal.isPresent() ? new Start.End(refusal.get()) : Start.RUN_CODE;
+    return refusal.isPresent() ? new Start.End(refusal.get()) : runAfterFirstPresence(activation);
   }
 
   /** For a message or a socket, which would take a failure as final. */
   private static Start runOrPostpone(Activation activation) {
     return activation.quarantineRefusal().isPresent()
         ? Start.answer(Replies.error(Status.POSTPONED, "the object is quarantined"))
+        : runAfterFirstPresence(activation);
+  }
+
+  /** The first change of presence makes an object forget things, so no code may overtake it. */
+  private static Start runAfterFirstPresence(Activation activation) {
+    PresenceHook hook = activation.presenceHook();
+    return hook != null && hook.isFirstOverdue()
+        ? new Start.End(Outcome.notRun("the object's onPresence has to run first"))
         : Start.RUN_CODE;
   }
 
@@ -123,6 +132,7 @@ public sealed interface Work {
       if (mistake == null && isOutdated(request, activation)) {
         return Start.answer(Replies.aborted());
       } else if (mistake == null
+          && request.senderCheck == null
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
         return Start.answer(WebAccess.noSuchObject());
@@ -137,6 +147,21 @@ public sealed interface Work {
           : Start.answer(mistake);
     }
 
+    @Override
+    public Supplier<Outcome> code(Request request, Activation activation, Turn turn) {
+      Supplier<Outcome> code = Work.super.code(request, activation, turn);
+      SenderCheck check = request.senderCheck;
+      return check == null ? code : () -> check.judge(turn, code.get());
+    }
+
+    @Override
+    public void record(
+        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
+      if (request.senderCheck != null && !(outcome instanceof Outcome.Unavailable)) {
+        request.senderCheck.answer(reply);
+      }
+    }
+
     /**
      * A call of the first format may arrive after a retry of its turn has made the same call
      * atomically, and so without using its key. Its caller has to start afresh, if it still waits.
@@ -147,6 +172,31 @@ public sealed interface Work {
           && !request.isReadOnly()
           && !request.isInMidTurn()
           && activation.tenancy.shared.messaging().areCallsAtomic();
+    }
+  }
+
+  /** The hook that hears of sockets which have opened or closed. */
+  record TellPresence(PresenceHook hook) implements Work {
+    @Override
+    public Start prepare(Request request, Activation activation, Turn turn) {
+      if (request.mistake() != null) {
+        hook.setRefused(false);
+        return Start.answer(request.mistake());
+      }
+      hook.setRefused(activation.quarantineRefusal().isPresent());
+      return runOrPostpone(activation);
+    }
+
+    @Override
+    public OutboxAllowance outboxAllowance(Request request) {
+      return hook.isTellingFirst() ? OutboxAllowance.FIRST_PRESENCE : OutboxAllowance.NEW_WORK;
+    }
+
+    @Override
+    public void record(
+        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
+      hook.setRefused(
+          outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && !hasCalledOut);
     }
   }
 
@@ -273,7 +323,7 @@ public sealed interface Work {
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
       HostContext shared = activation.tenancy.shared;
       boolean isFinal = !(outcome instanceof Outcome.Unavailable);
-      if (!isFinal && !alarm.hasRung()) {
+      if (!outcome.isAttempt()) {
         alarm.holdBackIn(turn);
       } else if (!(outcome instanceof Outcome.Returned)) {
         // A host of 0af4bc01 would take a renewed key for another alarm's.
@@ -287,7 +337,7 @@ public sealed interface Work {
 
     @Override
     public Arguments arguments(Request request) {
-      return alarm.ring();
+      return alarm.arguments();
     }
 
     @Override

@@ -283,7 +283,7 @@ final class EffectRunner {
                 // The process may have been frozen since the check on the loop.
                 Outcome outcome;
                 try (var _ = ObjectLog.enter(run.object(), run.effect().className())) {
-                  outcome = !isOver && outbox.hasLease() ? type.runEffect(run) : null;
+                  outcome = mayStart() ? type.runEffect(run) : null;
                 }
                 int bytes = EffectResults.bytesOf(outcome);
                 if (results.tryReserve(bytes)) {
@@ -304,6 +304,11 @@ final class EffectRunner {
     @Override
     public boolean isStopped() {
       return isOver;
+    }
+
+    @Override
+    public boolean mayStart() {
+      return !isOver && outbox.hasLease();
     }
 
     /** Runs on the effect's thread. */

@@ -56,7 +56,7 @@ public final class Replies {
       case Outcome.BadArguments(var detail) -> error(Status.BAD_REQUEST, detail);
       case Outcome.Rejected rejected -> rejection(rejected);
       case Outcome.Failed(var detail) -> error(Status.OBJECT_FAILED, detail);
-      case Outcome.Unavailable(var detail, boolean hasCalledOut) ->
+      case Outcome.Unavailable(var detail, boolean hasCalledOut, _) ->
           error(hasCalledOut ? Status.CALLEE_TIMED_OUT : Status.OVERLOADED, detail);
       case Outcome.Harmed(var detail, _) -> error(Status.OBJECT_FAILED, detail);
     };

@@ -36,6 +36,11 @@ public final class HostPresence {
     this.roll = roll;
   }
 
+  /** Null if the type has none. */
+  public PresenceHook hook() {
+    return roll;
+  }
+
   /** Whether the object has yet to hear of a join or a leave. */
   public boolean isAwaited() {
     return roll != null && !roll.isEmpty();

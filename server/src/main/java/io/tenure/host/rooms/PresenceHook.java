@@ -30,6 +30,7 @@ public final class PresenceHook {
   private static final int MOST_PER_TURN = 1000;
 
   private static final Duration PAUSE = Duration.ofMillis(20);
+  private static final Duration PAUSE_IN_QUARANTINE = Duration.ofSeconds(1);
 
   private final RoomOwner activation;
 
@@ -44,7 +45,13 @@ public final class PresenceHook {
   /** The change that is being told, as the hook's arguments, or null. */
   private ByteString change;
 
+  private boolean isTellingFirst = true;
+
+  /** The host had no room for the change, or would not run it, so it has to be told again. */
+  private boolean isRefused;
+
   private boolean isQueued;
+  private boolean awaitsQuarantine;
   private int count;
 
   /** The first change is due at once: whatever the object has stored of its sockets is stale. */
@@ -100,13 +107,45 @@ public final class PresenceHook {
     }
   }
 
+  public boolean isTellingFirst() {
+    return isTellingFirst;
+  }
+
+  /** Whether the first change has missed its place at the head of the object's queue. */
+  public boolean isFirstOverdue() {
+    return isTellingFirst && isRefused;
+  }
+
+  /** The change's turn says this at once, since its reply may wait while further turns run. */
+  public void setRefused(boolean isRefused) {
+    this.isRefused = isRefused;
+  }
+
   private void ended(Reply.Builder reply) {
     isQueued = false;
-    // A turn that was turned away, or that the object had no room for, has to be told again.
-    if (reply.getEpoch() != 0 && reply.getStatus() != Status.OVERLOADED) {
+    // A reply without an epoch comes from no turn: the change was turned away before that.
+    isRefused |= reply.getEpoch() == 0 || reply.getStatus() == Status.OVERLOADED;
+    if (!isRefused) {
       change = null;
+      isTellingFirst = false;
     }
-    pacer.request();
+    if (reply.getStatus() == Status.POSTPONED) {
+      tellAfterQuarantine();
+    } else {
+      pacer.request();
+    }
+  }
+
+  private void tellAfterQuarantine() {
+    if (!awaitsQuarantine) {
+      awaitsQuarantine = true;
+      Runnable again =
+          () -> {
+            awaitsQuarantine = false;
+            tell();
+          };
+      activation.tenancy().context().loop().after(PAUSE_IN_QUARANTINE.toNanos(), again);
+    }
   }
 
   private ByteString nextChange(boolean isFirst) {

@@ -134,6 +134,7 @@ final class Trial {
     HeldName lease = held;
     ObjectType.Instance instance = request.type().newInstance(object);
     Turn turn = Turn.onEmptyState();
+    turn.runFor(request, trials.context);
     trials.turns.run(
         request.kind(),
         new Ticket(Habits.UNKNOWN, trials.context.nanoTime(), 1, /* mayBeRefused= */ true),

@@ -32,6 +32,10 @@ public record OutboxAllowance(double limit, double relievedFill, int stage, long
   public static final OutboxAllowance NEW_WORK =
       new OutboxAllowance(1, Double.NEGATIVE_INFINITY, 0, -1);
 
+  /** For an activation's first change of presence, which the turns that finish items wait for. */
+  public static final OutboxAllowance FIRST_PRESENCE =
+      new OutboxAllowance(2, Double.POSITIVE_INFINITY, 1, -1);
+
   public static final int LAST_STAGE = 8;
 
   private static final double FIRST_CEILING = 4;

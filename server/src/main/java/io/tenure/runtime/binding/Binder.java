@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.tenure.api.spi.GetterMarks;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Arguments.Reading;
+import io.tenure.runtime.ParameterForm;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -32,6 +33,14 @@ final class Binder {
       }
     }
     return values;
+  }
+
+  ParameterForm formOf(String name) {
+    return parameters.stream()
+        .filter(parameter -> parameter.name().equals(name))
+        .map(UserParameter::form)
+        .findFirst()
+        .orElse(ParameterForm.EITHER);
   }
 
   private void read(Arguments arguments, Object[] values, boolean[] given) {

@@ -10,6 +10,7 @@ import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.loading.Signatures;
 import io.tenure.runtime.values.SentValues;
@@ -134,5 +135,9 @@ public final class UserMethod {
     } catch (IllegalAccessException | InaccessibleObjectException e) {
       throw new ApplicationException("cannot call " + method, e);
     }
+  }
+
+  public ParameterForm formOf(String parameter) {
+    return binder.formOf(parameter);
   }
 }

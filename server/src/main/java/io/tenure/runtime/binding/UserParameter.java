@@ -10,6 +10,7 @@ import io.tenure.api.spi.RefusedMember;
 import io.tenure.api.spi.TooManyCopies;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.Violation;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -20,6 +21,9 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -103,6 +107,15 @@ final class UserParameter {
 
   String name() {
     return name;
+  }
+
+  ParameterForm form() {
+    if (CharSequence.class.isAssignableFrom(boxedClass)) {
+      return ParameterForm.TEXT;
+    } else if (textual && !isTime) {
+      return ParameterForm.QUOTED;
+    }
+    return isTime || mayBeString() ? ParameterForm.EITHER : ParameterForm.UNQUOTED;
   }
 
   Object absent() {
@@ -261,6 +274,9 @@ final class UserParameter {
         || (ClassUtil.isJDKClass(type)
             && type != Boolean.class
             && type != Object.class
+            && type != OptionalInt.class
+            && type != OptionalLong.class
+            && type != OptionalDouble.class
             && !Number.class.isAssignableFrom(type)
             && !ClassUtil.isCollectionMapOrArray(type));
   }

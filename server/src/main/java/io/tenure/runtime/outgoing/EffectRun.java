@@ -15,5 +15,10 @@ public record EffectRun(String object, Outgoing.Effect effect, long epoch, Progr
     default boolean isStopped() {
       return false;
     }
+
+    /** Code that has had to wait asks this just before it begins. Any thread may. */
+    default boolean mayStart() {
+      return !isStopped();
+    }
   }
 }

@@ -218,24 +218,41 @@ public final class Invocations {
       Invocation invocation,
       Duration timeout,
       boolean isIndependent) {
-
-    ByteString arguments = argumentsOf(invocation);
-    var call =
-        new ObjectCall(
-            nameOf(callee),
-            checked(invocation.method()),
-            arguments,
-            MarkedSets.encode(invocation.arguments(), arguments),
-            state.isWritable(),
-            state.hasWritten(),
-            isIndependent,
-            timeout);
+    ObjectCall call = callOf(state, callee, invocation, timeout, isIndependent);
     if (isByName(invocation)) {
       requireAllMembers(callee, call);
     }
+    ByteString json = resultOf(state, callee, call, /* isKnownToFit= */ false);
+    return decode(json, invocation.resultType(), call);
+  }
 
+  public static ObjectCall callOf(
+      GuardedState state,
+      ObjectRef<?> callee,
+      Invocation invocation,
+      Duration timeout,
+      boolean isIndependent) {
+    ByteString arguments = argumentsOf(invocation);
+    return new ObjectCall(
+        nameOf(callee),
+        checked(invocation.method()),
+        arguments,
+        MarkedSets.encode(invocation.arguments(), arguments),
+        state.isWritable(),
+        state.hasWritten(),
+        isIndependent,
+        timeout);
+  }
+
+  /**
+   * Makes the call, and returns its result as JSON.
+   *
+   * @param isKnownToFit the caller has found that its own version of the method takes the arguments
+   */
+  public ByteString resultOf(
+      GuardedState state, ObjectRef<?> callee, ObjectCall call, boolean isKnownToFit) {
     return switch (state.answerTo(call)) {
-      case CallAnswer.Returned(var json) -> decode(json, invocation.resultType(), call);
+      case CallAnswer.Returned(var json) -> json;
       case CallAnswer.Rejected(Outcome.Rejected(var detail, var code, var data)) ->
           throw state
               .callJournal()
@@ -252,7 +269,8 @@ public final class Invocations {
       case CallAnswer.Failed(var code, var detail) -> {
         CallFailed failure = failureOf(call, code, detail);
         if (detail.endsWith(CallAnswer.NEEDS_OTHER_JAR)
-            || (MISFITS.contains(code) && fitsOwnJar(callee, call.method(), arguments))) {
+            || (MISFITS.contains(code)
+                && (isKnownToFit || fitsOwnJar(callee, call.method(), call.arguments())))) {
           failure.initCause(Violation.jarMismatch("the callee's host has another jar", null));
         }
         throw state.callJournal().failedWith(failure);
@@ -272,7 +290,7 @@ public final class Invocations {
     return JsonEncoder.ARGUMENTS.encode(new TreeMap<>(invocation.arguments()));
   }
 
-  private Object decode(ByteString json, Type type, ObjectCall call) {
+  public Object decode(ByteString json, Type type, ObjectCall call) {
     if (type instanceof JavaType resolved && resolved.hasRawClass(void.class)) {
       return null;
     }

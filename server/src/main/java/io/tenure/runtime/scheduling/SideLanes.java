@@ -196,7 +196,7 @@ final class SideLanes {
     while (!lane.waiting.isEmpty() && lane.threads == 0) {
       TurnExecution turn = lane.waiting.remove();
       String detail = turn.kind() + " did not run: too many of its calls are stuck";
-      turn.finish(new Outcome.Unavailable(detail, /* hasCalledOut= */ false));
+      turn.finish(Outcome.notRun(detail));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.runtime.scheduling;
 
+import io.tenure.runtime.Outcome;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.AllocationMonitor;
 import io.tenure.runtime.sandbox.HeapMonitor;
@@ -51,6 +52,7 @@ final class TurnBudget {
 
   private long ranNanos;
   private long frozenNanos;
+  private long deputyPausedNanos;
   private boolean fresh = true;
   private int niceness;
   private String stopReason;
@@ -79,8 +81,10 @@ final class TurnBudget {
     if (turn.hasEnded()) {
       return false;
     }
-    // Slow storage is not the object's fault.
-    if (!turn.thread().isAwaitingHost()) {
+    // Neither a paused process nor slow storage is the object's fault.
+    if (turn.thread().isDeputyPaused()) {
+      deputyPausedNanos += elapsedNanos;
+    } else if (!turn.thread().isAwaitingHost()) {
       ranNanos += elapsedNanos;
       frozenNanos += elapsedNanos >= Watchdog.LONGEST_TICK_NANOS ? elapsedNanos : 0;
     }
@@ -98,7 +102,7 @@ final class TurnBudget {
     cpuAtLastTickNanos = cpuNanos();
     progressAtLastTick = turn.thread().unwindingProgress();
     if (stopReason != null) {
-      turn.stop(stopReason, !closing && isToBlame(), appetite.threatensHeap());
+      turn.stop(outcomeOfStop(closing), appetite.threatensHeap());
     }
     if (stoppingNanos < GRACE_NANOS && !goesOnHoarding()) {
       return true;
@@ -120,10 +124,38 @@ final class TurnBudget {
         : Math.clamp(cpuNanos() - cpuAtLastTickNanos, elapsedNanos / 4, elapsedNanos);
   }
 
+  /** A turn that cannot be blamed still fails if it hoards, or is blocked in its own I/O. */
+  private Outcome outcomeOfStop(boolean closing) {
+    String detail = turn.kind() + " was stopped: " + stopReason;
+    if (closing || isDeputyLost()) {
+      return Outcome.notRun(detail);
+    } else if (isToBlame()) {
+      return new Outcome.Harmed(detail, /* stillRuns= */ false);
+    }
+    boolean mayRecur = appetite.threatensHeap() || (isInOwnIo() && !wasFrozen());
+    return mayRecur ? new Outcome.Failed(detail) : Outcome.notRun(detail);
+  }
+
+  private boolean wasFrozen() {
+    return frozenNanos >= Math.max(ranNanos, limit.toNanos()) / 2;
+  }
+
+  private boolean isDeputyLost() {
+    return deputyPausedNanos >= limit.toNanos();
+  }
+
+  /** A thread with a deputy is always in native code, where it reads the pipe. */
+  private boolean isInOwnIo() {
+    return !turn.thread().hasDeputy() && turn.thread().isInNativeCode();
+  }
+
   /** Freezes, or want of a core, can add up to the time limit, and say nothing about the object. */
   private boolean isToBlame() {
-    return frozenNanos < Math.max(ranNanos, limit.toNanos()) / 2
-        && (cpuNanos() >= EVIDENCE_CPU_NANOS || isWaiting() || appetite.threatensHeap());
+    return !wasFrozen()
+        && (cpuNanos() >= EVIDENCE_CPU_NANOS
+            || isWaiting()
+            || turn.thread().isDeputyWaiting()
+            || appetite.threatensHeap());
   }
 
   /**
@@ -134,7 +166,7 @@ final class TurnBudget {
     return ranNanos < limit.toNanos() + OVERTIME_NANOS
         && !isToBlame()
         && !isWaiting()
-        && !turn.thread().isInNativeCode();
+        && !isInOwnIo();
   }
 
   private boolean isWaiting() {
@@ -159,7 +191,9 @@ final class TurnBudget {
   }
 
   private String overdraft() {
-    if (ranNanos >= limit.toNanos() && !deservesOvertime()) {
+    if (isDeputyLost()) {
+      return "its process was paused";
+    } else if (ranNanos >= limit.toNanos() && !deservesOvertime()) {
       return "it ran for more than " + limit.toMillis() + " ms";
     }
     return appetite.threatensHeap() ? "it used too much memory" : null;

@@ -99,7 +99,7 @@ final class TurnExecution {
     return ranAsideNanos;
   }
 
-  /** The code is back. Returns the outcome that counts: a turn that was stopped has failed. */
+  /** The code is back. Returns the outcome that counts: that of its stop, if it was stopped. */
   synchronized Outcome end(Outcome outcome) {
     ended = true;
     if (stopped == null) {
@@ -114,11 +114,10 @@ final class TurnExecution {
   }
 
   /** May be repeated, for code that swallows an interrupt and blocks again. */
-  synchronized void stop(String reason, boolean isToBlame, boolean isHoarding) {
+  synchronized void stop(Outcome outcome, boolean isHoarding) {
     if (!ended) {
       if (stopped == null) {
-        String detail = kind + " was stopped: " + reason;
-        stopped = isToBlame ? new Outcome.Harmed(detail, false) : new Outcome.Failed(detail);
+        stopped = outcome;
         thread.tellToStop(isHoarding);
       }
       thread.interrupt();

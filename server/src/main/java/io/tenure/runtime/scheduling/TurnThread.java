@@ -46,6 +46,8 @@ public final class TurnThread extends Thread {
 
   /** A process that runs a turn's code while the turn's thread waits. The watchdog calls it. */
   public interface Deputy {
+    long pid();
+
     /** What it has used for this turn, since this was first asked. */
     long cpuNanos();
 
@@ -136,6 +138,28 @@ public final class TurnThread extends Thread {
         interrupt();
       }
     }
+  }
+
+  /** While this is true, the turn waits for its host, and the time does not count against it. */
+  public void setAwaitingHost(boolean isAwaiting) {
+    isAwaitingHost = isAwaiting;
+  }
+
+  boolean hasDeputy() {
+    return deputy != null;
+  }
+
+  boolean isDeputyPaused() {
+    Deputy process = deputy;
+    return process != null && KernelState.of(process.pid()) == KernelState.PAUSED;
+  }
+
+  /** A deputy also sleeps while it waits for this thread, so both have to be asleep. */
+  boolean isDeputyWaiting() {
+    Deputy process = deputy;
+    return process != null
+        && KernelState.of(process.pid()) == KernelState.SLEEPING
+        && KernelState.of(systemId) == KernelState.SLEEPING;
   }
 
   boolean isAwaitingHost() {

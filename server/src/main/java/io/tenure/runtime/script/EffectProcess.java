@@ -1,7 +1,10 @@
 package io.tenure.runtime.script;
 
-import io.tenure.runtime.Violation;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.outgoing.EffectRun;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * A worker that runs many effects at once, on its one thread.
@@ -18,21 +22,19 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>An effect that computes without a pause, or fills the heap, would take the others with it. So
  * the worker says whose code it is about to run, whenever that changes. If it then falls silent
  * while it uses CPU, or for long, that effect keeps the process to itself. If it dies, that effect
- * has failed. Either way the others start again in a new process, which does not count as an
- * attempt.
+ * has failed, unless the process was killed. Either way the others start again in a new process,
+ * which does not count as an attempt.
  */
 final class EffectProcess {
   private static final Duration PING_INTERVAL = Duration.ofMillis(100);
   private static final Duration BLOCKING_CPU = Duration.ofMillis(500);
   private static final int MOST_SILENT_INTERVALS = 50;
   private static final int MOST_IDLE_INTERVALS = 600;
-  private static final int MOST_UNREAD_NEWS = 64;
 
-  /**
-   * What an effect hears: a frame from its code, or the harm by which it has ended the process.
-   * With neither, it has to start again elsewhere.
-   */
-  record News(Frame frame, String harm) {}
+  /** Room for the largest event or result, and for the fields around it. */
+  private static final int MOST_FRAME_BYTES = 2 * Limits.VALUE_BYTES;
+
+  private static final int MOST_ID_BYTES = 20;
 
   private final Worker worker;
   private final Semaphore roomForBlocked;
@@ -51,6 +53,9 @@ final class EffectProcess {
   /** Answers to pings, and changes of the running effect. One effect's own news do not count. */
   private final AtomicLong signsOfLife = new AtomicLong();
 
+  /** The host has no room for the next frame, so the silence is not the worker's fault. */
+  private volatile boolean isHeldUp;
+
   private EffectProcess(Worker worker, Semaphore roomForBlocked) {
     this.worker = worker;
     this.roomForBlocked = roomForBlocked;
@@ -66,24 +71,42 @@ final class EffectProcess {
   /** One run of an effect in this process. Closing it aborts whatever is left of that run. */
   final class Attempt implements AutoCloseable {
     private final long id = ++lastId;
-    private final BlockingQueue<News> news = new LinkedBlockingQueue<>();
+    private final BlockingQueue<EffectNews> news = new LinkedBlockingQueue<>();
 
     Frame.Builder frame(String kind) {
       return new Frame.Builder(kind).add(id);
     }
 
-    void send(Frame.Builder frame) {
-      sendLater(frame);
+    /** The run may have waited long for this process or its pipe, so it is checked at the last. */
+    void start(EffectRun run, Map<String, String> config) {
+      sendLater(
+          () -> {
+            if (!run.progress().mayStart() || !isCurrent(id)) {
+              news.add(new EffectNews.NotRun("the effect may no longer start here"));
+              return frame("abort");
+            }
+            Frame.Builder start = frame("start").add(run.effect().className());
+            start.add(run.effect().json()).add(run.effect().key()).add(run.epoch());
+            config.forEach((name, value) -> start.add(name).add(value));
+            return start;
+          });
     }
 
-    News awaitNews() throws InterruptedException {
+    void send(String kind) {
+      sendLater(() -> frame(kind));
+    }
+
+    EffectNews awaitNews() throws InterruptedException {
       return news.take();
     }
 
     @Override
     public void close() {
-      sendLater(frame("abort"));
+      send("abort");
       remove(id);
+      for (EffectNews unread = news.poll(); unread != null; unread = news.poll()) {
+        unread.close();
+      }
     }
   }
 
@@ -109,16 +132,20 @@ final class EffectProcess {
     }
   }
 
+  private synchronized boolean isCurrent(long id) {
+    return attempts.containsKey(id);
+  }
+
   private synchronized boolean isIdle() {
     return attempts.isEmpty();
   }
 
-  private synchronized void sendLater(Frame.Builder frame) {
+  private synchronized void sendLater(Supplier<Frame.Builder> frame) {
     if (!sender.isShutdown()) {
       sender.execute(
           () -> {
             try {
-              worker.send(frame);
+              worker.send(frame.get());
             } catch (IOException _) {
               // The process has ended, and the listener deals with that.
             }
@@ -127,48 +154,78 @@ final class EffectProcess {
   }
 
   private void listen() {
-    String harm = "it ended its Node process";
+    EffectNews forCulprit = new EffectNews.Harm("it ended its Node process");
     try {
       while (true) {
-        deliver(worker.receive().nested());
+        receive(worker.input());
       }
     } catch (IOException _) {
-      harm = worker.death() == Worker.Death.OUT_OF_MEMORY ? "it ran out of memory" : harm;
-    } catch (Violation | InterruptedException e) {
-      harm = e.getMessage();
+      forCulprit =
+          switch (worker.death()) {
+            case OUT_OF_MEMORY -> new EffectNews.Harm("it ran out of memory");
+            case KILLED -> new EffectNews.NotRun("the effect's Node process was killed");
+            case OTHER -> forCulprit;
+          };
+    } catch (InterruptedException _) {
+      forCulprit = new EffectNews.NotRun("the host has ended the effect's Node process");
     } finally {
-      ended(harm);
+      ended(forCulprit);
     }
   }
 
-  /** It waits while the effect has much unread news, so that endless printing fills no heap. */
-  private synchronized void deliver(Frame frame) throws InterruptedException {
-    long id = frame.number();
-    if (id != runningId || !frame.hasMore()) {
+  /** Each frame holds one other, whose first field is an attempt's id. */
+  private void receive(DataInputStream in) throws IOException, InterruptedException {
+    in.skipNBytes(Integer.BYTES);
+    int length = in.readInt();
+    byte[] digits = in.readNBytes(Math.min(in.readInt(), MOST_ID_BYTES));
+    long id = Long.parseLong(new String(digits, StandardCharsets.UTF_8));
+    int restBytes = length - Integer.BYTES - digits.length;
+    heardFrom(id, /* hasNews= */ restBytes > 0);
+    if (restBytes > MOST_FRAME_BYTES) {
+      in.skipNBytes(restBytes);
+      deliver(
+          id,
+          new EffectNews.Harm(
+              "an effect's result or event is larger than " + (Limits.VALUE_BYTES >> 20) + " MiB"));
+    } else if (restBytes > 0) {
+      awaitRoomFor(restBytes);
+      deliver(id, EffectNews.Sent.readFrom(in, restBytes));
+    }
+  }
+
+  private void awaitRoomFor(int frameBytes) throws InterruptedException {
+    isHeldUp = true;
+    EffectNews.Sent.reserve(frameBytes);
+    isHeldUp = false;
+  }
+
+  private synchronized void heardFrom(long id, boolean hasNews) {
+    if (id != runningId || !hasNews) {
       signsOfLife.incrementAndGet();
     }
     runningId = id;
-    Attempt attempt = attempts.get(id);
-    if (frame.hasMore() && attempt != null) {
-      attempt.news.add(new News(frame, null));
-      while (attempt.news.size() > MOST_UNREAD_NEWS && attempts.containsKey(id)) {
-        wait(1);
-      }
+  }
+
+  private synchronized void deliver(long id, EffectNews news) {
+    if (isCurrent(id)) {
+      attempts.get(id).news.add(news);
+    } else {
+      news.close();
     }
   }
 
-  private synchronized void ended(String harm) {
+  private synchronized void ended(EffectNews forCulprit) {
     sender.shutdownNow();
     worker.close();
     evictBystanders();
-    attempts.values().forEach(culprit -> culprit.news.add(new News(null, harm)));
+    attempts.values().forEach(culprit -> culprit.news.add(forCulprit));
     notifyAll();
   }
 
   private synchronized void evictBystanders() {
     for (Attempt attempt : attempts.values()) {
       if (attempt.id != runningId) {
-        attempt.news.add(new News(null, null));
+        attempt.news.add(new EffectNews.Evicted());
       }
     }
     attempts.keySet().removeIf(id -> id != runningId);
@@ -184,7 +241,7 @@ final class EffectProcess {
       evictBystanders();
       worker.lowerPriority(Worker.LOWEST_PRIORITY);
       if (!roomForBlocked.tryAcquire()) {
-        ended("it computes without a pause, and too many other effects do");
+        ended(new EffectNews.NotRun("too many effects compute without a pause"));
         return;
       }
       awaitEnd();
@@ -206,8 +263,8 @@ final class EffectProcess {
         heardBefore = heard;
         silent = 0;
         cpuWhenHeardNanos = worker.totalCpuNanos();
-        sendLater(new Frame.Builder("ping"));
-      } else if (++silent > MOST_SILENT_INTERVALS
+        sendLater(() -> new Frame.Builder("ping"));
+      } else if ((!isHeldUp && ++silent > MOST_SILENT_INTERVALS)
           || worker.totalCpuNanos() - cpuWhenHeardNanos >= BLOCKING_CPU.toNanos()) {
         return true;
       }

@@ -44,7 +44,7 @@ final class EffectWorkers {
     } catch (InterruptedException _) {
       return new Outcome.Failed("the effect was interrupted");
     } catch (ApplicationException e) {
-      return new Outcome.Unavailable(e.getMessage(), /* hasCalledOut= */ false);
+      return Outcome.notRun(e.getMessage());
     } catch (Throwable e) {
       return failures.outcomeOf(e, run.object());
     }
@@ -71,36 +71,44 @@ final class EffectWorkers {
     }
   }
 
-  /** Returns null if the effect has lost its process through no fault of its own. */
+  /** Returns null if another effect has cost this one its process. */
   private Outcome follow(EffectProcess.Attempt attempt, EffectRun run) throws InterruptedException {
-    Frame.Builder start = attempt.frame("start").add(run.effect().className());
-    start.add(run.effect().json()).add(run.effect().key()).add(run.epoch());
-    environment.config().forEach((name, value) -> start.add(name).add(value));
-    attempt.send(start);
-    while (true) {
-      EffectProcess.News news = attempt.awaitNews();
-      if (news.harm() != null) {
-        throw ScriptRun.withoutTrace(new Violation(news.harm()));
-      } else if (news.frame() == null) {
-        return null;
-      }
-      Frame in = news.frame();
-      String kind = in.text();
-      switch (kind) {
-        case "emit" -> {
-          run.progress().emit(JsonEncoder.EVENTS.encode(in.jsonOrBytes()));
-          attempt.send(attempt.frame("emitted"));
+    attempt.start(run, environment.config());
+    Outcome outcome = null;
+    while (outcome == null) {
+      try (EffectNews news = attempt.awaitNews()) {
+        switch (news) {
+          case EffectNews.Sent sent -> outcome = serve(sent.frame(), attempt, run);
+          case EffectNews.NotRun(var detail) -> outcome = Outcome.notRun(detail);
+          case EffectNews.Harm(var detail) -> throw ScriptRun.withoutTrace(new Violation(detail));
+          case EffectNews.Evicted() -> {
+            return null;
+          }
         }
-        case "print" -> System.out.print(in.text());
-        case "returned" -> {
-          return new Outcome.Returned(
-              ScriptRun.limited(in.utf8(), "an effect's result", Limits.VALUE_BYTES));
-        }
-        case "unknown" -> {
-          return new Outcome.Unavailable("this code lacks the effect", /* hasCalledOut= */ false);
-        }
-        default -> throw ScriptRun.failureIn(kind, in, List.of());
       }
     }
+    return outcome;
+  }
+
+  /** Returns null if the effect goes on. */
+  private static Outcome serve(Frame in, EffectProcess.Attempt attempt, EffectRun run)
+      throws InterruptedException {
+    String kind = in.text();
+    switch (kind) {
+      case "emit" -> {
+        run.progress().emit(JsonEncoder.EVENTS.encode(in.jsonOrBytes()));
+        attempt.send("emitted");
+      }
+      case "print" -> System.out.print(in.text());
+      case "returned" -> {
+        return new Outcome.Returned(
+            ScriptRun.limited(in.utf8(), "an effect's result", Limits.VALUE_BYTES));
+      }
+      case "unknown" -> {
+        return Outcome.notRun("this code lacks the effect");
+      }
+      default -> throw ScriptRun.failureIn(kind, in, List.of());
+    }
+    return null;
   }
 }

@@ -36,6 +36,11 @@ final class Frame {
     if (length < 0 || length > MOST_BYTES_READ) {
       throw new Violation("a value is larger than " + (Limits.RESULT_BYTES >> 20) + " MiB");
     }
+    return readFrom(in, length);
+  }
+
+  /** Reads so many bytes of fields. */
+  static Frame readFrom(DataInputStream in, int length) throws IOException {
     var content = new byte[length];
     in.readFully(content);
     return new Frame(ByteBuffer.wrap(content));

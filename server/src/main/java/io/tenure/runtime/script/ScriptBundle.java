@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -31,7 +32,7 @@ public final class ScriptBundle {
   private final JsonNode manifest;
   private final Workers workers;
   private final EffectWorkers effects;
-  private final Map<String, ObjectType> types = new TreeMap<>();
+  private final Map<String, ScriptType> types = new TreeMap<>();
 
   private ScriptBundle(Path file, JsonNode manifest, ByteString code, Environment environment) {
     if (manifest.path("protocol").asInt(0) != PROTOCOL) {
@@ -45,7 +46,14 @@ public final class ScriptBundle {
     for (var type : manifest.path("types").properties()) {
       types.put(
           type.getKey(),
-          new ScriptType(type.getKey(), type.getValue(), environment, sql, workers, effects));
+          new ScriptType(
+              type.getKey(),
+              type.getValue(),
+              manifest.path("definitions"),
+              environment,
+              sql,
+              workers,
+              effects));
     }
   }
 
@@ -70,6 +78,11 @@ public final class ScriptBundle {
     } catch (IOException | JacksonException e) {
       throw new ApplicationException("cannot read " + file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Names all the types that are deployed with it. This comes before any turn. */
+  public void setSiblings(Map<String, Class<?>> javaTypes, Set<String> scriptTypes) {
+    types.values().forEach(type -> type.setSiblings(javaTypes, scriptTypes));
   }
 
   /**

@@ -82,7 +82,7 @@ final class ScriptObject extends UserObject {
     List<String> inputs = fields.inputs();
     Worker worker = type.workers.take(method.title(), type.mayHavePlainFields() ? keeper : null);
     if (worker == null) {
-      return unavailable(method.title() + " did not run: no Node process is free");
+      return Outcome.notRun(method.title() + " did not run: no Node process is free");
     } else if (!worker.equals(keeper)) {
       instanceNumber = INSTANCE_NUMBERS.incrementAndGet();
       keeper = worker;
@@ -107,7 +107,7 @@ final class ScriptObject extends UserObject {
   private Outcome outcomeOfDeath(Worker worker, ScriptType.Method method) {
     Worker.Death death = worker.death();
     if (death == Worker.Death.KILLED) {
-      return unavailable(method.title() + " was cut short: its Node process was killed");
+      return Outcome.notRun(method.title() + " was cut short: its Node process was killed");
     }
     String harm =
         death == Worker.Death.OUT_OF_MEMORY ? "it ran out of memory" : "it ended its Node process";
@@ -115,8 +115,12 @@ final class ScriptObject extends UserObject {
     return new Outcome.Harmed(method.title() + " failed: " + harm, /* stillRuns= */ false);
   }
 
-  private static Outcome unavailable(String detail) {
-    return new Outcome.Unavailable(detail, /* hasCalledOut= */ false);
+  ScriptType type() {
+    return type;
+  }
+
+  void requireMayCall() {
+    requireMethod("call another object");
   }
 
   ScriptFields fields() {

@@ -46,7 +46,7 @@ final class ScriptRun {
   }
 
   /** Returns the result, or throws what stands for the script's failure. */
-  Outcome.Returned runOn(Worker worker, Frame.Builder start) throws IOException {
+  Outcome runOn(Worker worker, Frame.Builder start) throws IOException {
     Frame last = null;
     try {
       last = exchange(worker, start);
@@ -62,6 +62,8 @@ final class ScriptRun {
     String ending = last.text();
     if (ending.equals("returned")) {
       return new Outcome.Returned(resultIn(last));
+    } else if (ending.equals("disturbed")) {
+      return Outcome.notRun(method.title() + " was cut short: " + last.text());
     } else if (ending.equals("mismatch")) {
       throw ScriptArguments.mismatchIn(last, arguments);
     }
@@ -168,7 +170,7 @@ final class ScriptRun {
       case "alarmTime" ->
           object.alarmTime(in.text()).ifPresent(time -> answer.add(time.toEpochMilli()));
       case "send" -> ScriptCalls.of(object).send(in);
-      case "call" -> answer.addNullable(ScriptCalls.of(object).call(in));
+      case "call" -> ScriptCalls.of(object).call(in, answer);
       case "startEffect" -> answer.add(startEffect(in.text(), in.utf8()));
       case "cancelEffect" -> answer.add(object.cancelEffect(in.text()));
       case "randomId" -> answer.add(object.randomId());

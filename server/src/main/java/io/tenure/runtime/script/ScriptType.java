@@ -7,6 +7,7 @@ import io.tenure.runtime.Exposure;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.TypeServices;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.fields.Fields;
@@ -55,21 +56,25 @@ final class ScriptType implements TypeServices {
   private final EffectWorkers effects;
   private final Failures effectFailures;
   private final Fields fields = new Fields(ScriptType.class);
-  private final Invocations invocations = new Invocations(Map.of());
   private final Map<String, Method> methods = new HashMap<>();
   private final Set<String> methodNames;
   private final Set<String> readOnlyNames;
   private final Exposure exposure;
+  private final ScriptParameters parameters;
   private final boolean hasPlainFields;
+  private volatile Invocations invocations = new Invocations(Map.of());
+  private volatile Set<String> scriptTypes = Set.of();
 
   ScriptType(
       String name,
       JsonNode description,
+      JsonNode definitions,
       Environment environment,
       TypeSql sql,
       Workers workers,
       EffectWorkers effects) {
     this.name = name;
+    this.parameters = new ScriptParameters(description.path("methods"), definitions);
     this.environment = environment;
     this.sql = sql;
     this.workers = workers;
@@ -111,6 +116,15 @@ final class ScriptType implements TypeServices {
             method, title, isReadOnly, new Failures(title, System::nanoTime), new Batching()));
   }
 
+  void setSiblings(Map<String, Class<?>> javaTypes, Set<String> scriptTypes) {
+    this.invocations = new Invocations(javaTypes);
+    this.scriptTypes = Set.copyOf(scriptTypes);
+  }
+
+  boolean isScript(String type) {
+    return scriptTypes.contains(type);
+  }
+
   Method method(String key) {
     Method method = methods.get(key);
     if (method == null) {
@@ -127,6 +141,11 @@ final class ScriptType implements TypeServices {
   @Override
   public Set<String> readOnlyMethods() {
     return readOnlyNames;
+  }
+
+  @Override
+  public ParameterForm formOf(String method, String parameter) {
+    return parameters.formOf(method, parameter);
   }
 
   @Override

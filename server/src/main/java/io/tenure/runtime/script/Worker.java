@@ -58,6 +58,16 @@ final class Worker implements TurnThread.Deputy {
     return Frame.readFrom(in);
   }
 
+  /** For a reader that has to know a frame's length before it takes the frame. */
+  DataInputStream input() {
+    return in;
+  }
+
+  @Override
+  public long pid() {
+    return process.pid();
+  }
+
   /** From now on it runs this thread's turn, whose limits apply to it. */
   void beginTurn() {
     cpuAtFirstAskNanos = NOT_ASKED;

@@ -1,6 +1,7 @@
 package io.tenure.runtime.script;
 
 import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.scheduling.TurnThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class Workers {
   private static final int KEPT_IDLE = 2;
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
 
-  /** Well below a turn's time limit, so that nobody gets a strike for this wait. */
+  /** This wait does not count towards a turn's time limit. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
   /**
@@ -43,6 +44,9 @@ final class Workers {
   private static final class Users {
     final List<Worker> workers = new ArrayList<>();
     int turns;
+
+    /** Its latest turn was slow, and cost the host a process. */
+    boolean hasSpentWorker;
   }
 
   private final NodeProgram program;
@@ -101,7 +105,7 @@ final class Workers {
     }
     users.workers.add(worker);
     busy++;
-    startSpares();
+    startSpares(1);
     return worker;
   }
 
@@ -110,11 +114,12 @@ final class Workers {
     users.turns--;
     users.workers.remove(worker);
     busy--;
+    users.hasSpentWorker = worker.isSlow() && !worker.isUsable();
     if (worker.isUsable()) {
       addIdle(worker);
     } else {
       worker.close();
-      startSpares();
+      startSpares(users.hasSpentWorker ? KEPT_IDLE : 1);
     }
   }
 
@@ -128,9 +133,10 @@ final class Workers {
     Worker worker = pollUsable(users);
     long endNanos = worker == null ? System.nanoTime() + LONGEST_WAIT.toNanos() : 0;
     waiting++;
+    setAwaitingHost(true);
     try {
       while (worker == null && endNanos - System.nanoTime() > 0) {
-        startSpares();
+        startSpares(1);
         TimeUnit.NANOSECONDS.timedWait(this, endNanos - System.nanoTime());
         worker = pollUsable(users);
       }
@@ -138,12 +144,20 @@ final class Workers {
       Thread.currentThread().interrupt();
     } finally {
       waiting--;
+      setAwaitingHost(false);
     }
     return worker;
   }
 
+  private static void setAwaitingHost(boolean isAwaiting) {
+    if (Thread.currentThread() instanceof TurnThread thread) {
+      thread.setAwaitingHost(isAwaiting);
+    }
+  }
+
   /**
-   * A method with a slow turn leaves the last idle worker to the others, and waits for a new one.
+   * A method that has a slow turn, or has just spent a worker, leaves the last idle worker to the
+   * others, and waits for a new one.
    */
   private Worker pollUsable(Users users) {
     while (!idle.isEmpty() && !idle.getFirst().isUsable()) {
@@ -151,13 +165,13 @@ final class Workers {
     }
     boolean mustLeaveIt =
         idle.size() == 1
-            && !users.workers.isEmpty()
-            && users.workers.stream().anyMatch(Worker::isSlow);
+            && (users.hasSpentWorker
+                || (!users.workers.isEmpty() && users.workers.stream().anyMatch(Worker::isSlow)));
     return mustLeaveIt ? null : idle.pollFirst();
   }
 
-  private void startSpares() {
-    while (idle.size() + starting <= waiting && busy + idle.size() + starting < MOST) {
+  private void startSpares(int spares) {
+    while (idle.size() + starting < waiting + spares && busy + idle.size() + starting < MOST) {
       starting++;
       STARTER.execute(() -> Thread.ofPlatform().name("node-start").daemon().start(this::startOne));
     }

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
-import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
@@ -22,9 +21,9 @@ public final class TrustedAuthorities {
   static final String REVOCATIONS_FILE = "ca.crl";
 
   private final TrustManagerFactory trust;
-  private final List<X509CRL> revocations;
+  private final Revocations revocations;
 
-  private TrustedAuthorities(List<X509Certificate> authorities, List<X509CRL> revocations)
+  private TrustedAuthorities(List<X509Certificate> authorities, Revocations revocations)
       throws IOException, GeneralSecurityException {
     KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
     anchors.load(null, null);
@@ -42,14 +41,24 @@ public final class TrustedAuthorities {
 
   public static TrustedAuthorities readFrom(Path folder)
       throws IOException, GeneralSecurityException {
+    return readFrom(folder, new Revocations());
+  }
+
+  /** The folder's revocations are added to these first, and so hold even if this then throws. */
+  public static TrustedAuthorities readFrom(Path folder, Revocations revocations)
+      throws IOException, GeneralSecurityException {
+    revocations.addFrom(folder.resolve(REVOCATIONS_FILE));
     return new TrustedAuthorities(
-        PemFiles.certificates(folder.resolve(AUTHORITIES_FILE)),
-        PemFiles.revocationLists(folder.resolve(REVOCATIONS_FILE)));
+        PemFiles.certificates(folder.resolve(AUTHORITIES_FILE)), revocations);
+  }
+
+  public boolean hasRevoked(List<X509Certificate> chain) {
+    return chain.stream().anyMatch(revocations::include);
   }
 
   /** For a client of HTTPS that trusts only the authorities in this file. */
   public static SSLContext clientContext(Path file) throws IOException, GeneralSecurityException {
-    var authorities = new TrustedAuthorities(PemFiles.certificates(file), List.of());
+    var authorities = new TrustedAuthorities(PemFiles.certificates(file), new Revocations());
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, authorities.trust.getTrustManagers(), null);
     return context;
@@ -68,7 +77,7 @@ public final class TrustedAuthorities {
         throw new CertificateException(
             "the certificate of %s expired at %s".formatted(identity.id(), expiry));
       }
-      if (revocations.stream().anyMatch(list -> list.isRevoked(each))) {
+      if (revocations.include(each)) {
         throw new CertificateException("the certificate of " + identity.id() + " is revoked");
       }
     }

@@ -2,14 +2,12 @@ package io.tenure.security.tokens;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tenure.api.spi.TextFiles;
 import io.tenure.security.NoCredentialException;
 import io.tenure.security.tokens.Scopes.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,20 +31,30 @@ public final class AdminTokens {
 
   /** Each line is a token, perhaps followed by "read-only". */
   public static AdminTokens in(Path file) throws IOException, GeneralSecurityException {
-    List<Entry> entries = new ArrayList<>();
-    for (String line : TextFiles.lines(file)) {
-      Matcher parts = LINE.matcher(line.strip());
-      if (parts.matches()) {
-        entries.add(new Entry(parts.group(1), parts.group(2) == null ? Access.WRITE : Access.READ));
-      } else if (!line.isBlank()) {
-        throw new GeneralSecurityException(
-            "each line is a token of at least 32 characters, perhaps followed by 'read-only'");
-      }
+    List<String> lines = SecretFiles.linesOf(file);
+    List<Entry> entries = entriesAmong(lines);
+    if (entries.size() < lines.size()) {
+      throw new GeneralSecurityException(
+          "each line is a token of at least 32 characters, perhaps followed by 'read-only'");
     }
     if (entries.isEmpty()) {
       throw new NoCredentialException("it holds no token");
     }
     return new AdminTokens(entries);
+  }
+
+  /** Those of these tokens that a file still has, even if its other lines are malformed. */
+  public AdminTokens stillIn(Path file) throws IOException {
+    return new AdminTokens(
+        entriesAmong(SecretFiles.linesOf(file)).stream().filter(entries::contains).toList());
+  }
+
+  private static List<Entry> entriesAmong(List<String> lines) {
+    return lines.stream()
+        .map(LINE::matcher)
+        .filter(Matcher::matches)
+        .map(it -> new Entry(it.group(1), it.group(2) == null ? Access.WRITE : Access.READ))
+        .toList();
   }
 
   /** How long this takes does not depend on how much of a token was guessed right. */

@@ -48,6 +48,10 @@ public final class Scopes {
     return parse(scope).isPresent();
   }
 
+  boolean isEmpty() {
+    return grants.isEmpty();
+  }
+
   /** The object is "type/name". */
   public Access accessTo(String object) {
     int slash = object.indexOf('/');

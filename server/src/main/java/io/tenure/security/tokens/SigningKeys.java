@@ -20,11 +20,14 @@ import java.security.Key;
 import java.text.ParseException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The keys with which an edge checks tokens' signatures. */
 public final class SigningKeys {
   /** RFC 7518 requires as much for HS256, and a shorter secret could be found by trial. */
   private static final int SHORTEST_SECRET_BYTES = 32;
+
+  private static final Pattern TRAILING_COMMENT = Pattern.compile("\\s#");
 
   /** The last key has been withdrawn. */
   public static final SigningKeys NONE = new SigningKeys(List.of());
@@ -68,12 +71,22 @@ public final class SigningKeys {
             .toList());
   }
 
+  /** Those of these secrets that a file still has, even if its other lines are malformed. */
+  public SigningKeys stillIn(Path file) throws IOException {
+    List<String> lines = SecretFiles.linesOf(file);
+    return new SigningKeys(
+        keys.stream()
+            .filter(
+                key -> lines.contains(new String(key.toOctetSequenceKey().toByteArray(), UTF_8)))
+            .toList());
+  }
+
   static List<byte[]> secretsIn(Path file) throws IOException, GeneralSecurityException {
-    List<byte[]> secrets =
-        TextFiles.lines(file).stream()
-            .filter(line -> !line.isBlank())
-            .map(line -> line.strip().getBytes(UTF_8))
-            .toList();
+    List<String> lines = SecretFiles.linesOf(file);
+    if (lines.stream().anyMatch(TRAILING_COMMENT.asPredicate())) {
+      throw new GeneralSecurityException("a comment needs a line of its own");
+    }
+    List<byte[]> secrets = lines.stream().map(line -> line.getBytes(UTF_8)).toList();
     String rule = "a secret is one line of at least " + SHORTEST_SECRET_BYTES + " characters";
     if (secrets.isEmpty()) {
       throw new NoCredentialException(rule);

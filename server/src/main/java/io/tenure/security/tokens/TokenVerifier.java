@@ -14,11 +14,14 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import io.tenure.api.spi.JsonMapping;
+import io.tenure.api.spi.SurrogateEscapes;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Verifies JSON Web Tokens. Checking a signature can cost many times as much as serving a call, so
@@ -85,6 +88,20 @@ public final class TokenVerifier {
     return known != null && known.keys().equals(source.current());
   }
 
+  /**
+   * Whether a token that has been through {@link #verify} has our signature, or claims access to
+   * objects. Another edge may accept such a token, or this one at another time.
+   */
+  public boolean isMeantForThisCluster(String text) {
+    try {
+      return cache.getIfPresent(text) != null
+          || (text.length() <= LONGEST_TOKEN
+              && !rules.scopesOf(SignedJWT.parse(text).getJWTClaimsSet()).isEmpty());
+    } catch (ParseException | RuntimeException _) {
+      return false;
+    }
+  }
+
   public AccessToken verify(String text) throws InvalidTokenException {
     SigningKeys keys = source.current();
     Verified known = cache.getIfPresent(text);
@@ -118,11 +135,11 @@ public final class TokenVerifier {
       JWTClaimsSet claims = processor.process(token, new Keys(keys));
       rules.checkAudience(claims);
       return new AccessToken(
-          subjectOf(claims),
+          subjectOf(token),
           claims.getExpirationTime().toInstant().toEpochMilli(),
           rules.scopesOf(claims),
           rules.whyOutOfScope(claims),
-          ByteString.copyFromUtf8(claims.toString()),
+          ByteString.copyFromUtf8(payloadOf(token)),
           keys.signerOf(token));
     } catch (BadJOSEException e) {
       throw new InvalidTokenException("the token is not accepted: " + e.getMessage());
@@ -139,9 +156,20 @@ public final class TokenVerifier {
         && (source.isLookingFor(keyId) || !keys.equals(source.current()));
   }
 
+  /** The claims as they were signed. The library's own copy has rounded their large numbers. */
+  private static String payloadOf(SignedJWT token) throws InvalidTokenException {
+    ByteString payload = ByteString.copyFrom(token.getPayload().toBytes());
+    if (!payload.isValidUtf8()) {
+      throw new InvalidTokenException("a token's claims are UTF-8");
+    }
+    return payload.toStringUtf8();
+  }
+
   /** A subject that UTF-8 cannot carry would reach the host as some other subject. */
-  static String subjectOf(JWTClaimsSet claims) throws InvalidTokenException {
-    String subject = claims.getSubject();
+  static String subjectOf(SignedJWT token) throws InvalidTokenException {
+    JsonNode claim =
+        JsonMapping.VALUES.readTree(SurrogateEscapes.resolve(payloadOf(token))).path("sub");
+    String subject = claim.isString() || claim.isIntegralNumber() ? claim.asString() : null;
     if (subject == null
         || subject.isEmpty()
         || subject.length() > LONGEST_SUBJECT

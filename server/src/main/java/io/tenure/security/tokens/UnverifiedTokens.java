@@ -13,7 +13,7 @@ public final class UnverifiedTokens {
       return "";
     }
     try {
-      return TokenVerifier.subjectOf(SignedJWT.parse(text).getJWTClaimsSet());
+      return TokenVerifier.subjectOf(SignedJWT.parse(text));
     } catch (ParseException | InvalidTokenException | RuntimeException _) {
       return "";
     }

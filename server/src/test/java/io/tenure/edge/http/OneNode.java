@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.tenure.admin.ClusterControls;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.edge.HostLane;
 import io.tenure.edge.Lane;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.routing.Hints;
@@ -28,6 +29,7 @@ import io.tenure.quillroom.Register;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.simulation.Club;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
@@ -76,6 +78,7 @@ final class OneNode implements NodeControls {
           Board.class,
           Club.class,
           Depot.class,
+          Till.class,
           Depot.Letterbox.class,
           FailedAdmissionTest.Porter.class,
           StringsHeaderTest.Mirror.class);
@@ -113,6 +116,9 @@ final class OneNode implements NodeControls {
     Turns turns =
         (_, code, finished, _) -> loop.execute(() -> finished.accept(outcomes.apply(code.get())));
     Address host = Address.host(ID);
+    Address routerAddress = Address.hostLane(ID, 0);
+    var router = new HostLane(context(routerAddress), new Hints(100), Budgets.ofHeap());
+    receivers.put(routerAddress, router);
     receivers.put(
         host,
         new Host(
@@ -120,7 +126,9 @@ final class OneNode implements NodeControls {
             type -> type.equals(Yjs.TYPE) ? Optional.of(YJS) : APPLICATION.type(type),
             turns,
             IdleRelease.after(Duration.ofMinutes(1)),
-            MemoryBudget.of(() -> 64 << 20)));
+            MemoryBudget.of(() -> 64 << 20),
+            router,
+            EffectThreads.VIRTUAL));
     startLeader(PARTITION, Partition::new);
     startLeader(SHARD, parts -> new Shard(parts, Duration.ofHours(1), () -> 1 << 20));
   }

@@ -227,7 +227,8 @@ class WebRouteTest {
     assertThat(send("POST", "/v1/objects/depot/x/say", "{\"text\":\"AQID\"}", writer, raw))
         .endsWith("\"AQID\"");
     assertThat(send("POST", target, "", writer, "Tenure-Body: first")).contains("given twice");
-    assertThat(send("POST", target, "{\"first\":0,\"data\":{}}", writer)).contains("in base64");
+    assertThat(send("POST", "/v1/objects/depot/x/skip", "{\"first\":0,\"data\":{}}", writer))
+        .contains("in base64");
   }
 
   private void create() {

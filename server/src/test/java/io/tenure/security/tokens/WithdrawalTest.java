@@ -90,6 +90,54 @@ class WithdrawalTest {
     assertThat(tokens.get().accessOf(SECRET)).isEqualTo(Access.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"# ", "#", "; ", "// "})
+  void aFileHasALongComment_thatIsNoSecret(String mark) throws Exception {
+    String comment = mark + "=".repeat(40);
+    Path file = Files.writeString(folder.resolve("secret"), "\ufeff" + comment + "\r\n" + SECRET);
+
+    assertThat(SigningKeys.secretsIn(file)).containsExactly(SECRET.getBytes(UTF_8));
+    assertThat(AdminTokens.in(file).accessOf(comment)).isEqualTo(Access.NONE);
+  }
+
+  @Test
+  void anEditLeavesAListMalformed_onlyWhatItStillHasIsAccepted() throws Exception {
+    String leaked = "l".repeat(32);
+    Path file = Files.writeString(folder.resolve("list"), leaked + "\n" + SECRET);
+    var tokens =
+        reloading(file, () -> AdminTokens.in(file), AdminTokens.NONE)
+            .keeping(it -> it.stillIn(file));
+    var keys =
+        reloading(file, () -> SigningKeys.inSecretFile(file), SigningKeys.NONE)
+            .keeping(it -> it.stillIn(file));
+
+    Files.writeString(file, "replaced\n" + SECRET);
+    checkThrice(tokens);
+    checkThrice(keys);
+
+    assertThat(tokens.get().accessOf(leaked)).isEqualTo(Access.NONE);
+    assertThat(tokens.get().accessOf(SECRET)).isEqualTo(Access.WRITE);
+    assertThat(keys.get().candidatesFor(new JWSHeader(JWSAlgorithm.HS256)))
+        .map(it -> new String(it.getEncoded(), UTF_8))
+        .containsExactly(SECRET);
+    assertThat(tokens.trouble().orElseThrow()).contains("each line is a token");
+
+    Files.writeString(file, SECRET);
+    tokens.reloadIfChanged();
+    assertThat(tokens.trouble()).isEmpty();
+  }
+
+  @Test
+  void anEditLeavesAKeySetMalformed_itsTokensAreRefused() throws Exception {
+    Path file = Files.writeString(folder.resolve("keys"), keySet);
+    var keys = reloading(file, () -> SigningKeys.inKeyFile(file), SigningKeys.NONE);
+
+    Files.writeString(file, "{\"keys\":[");
+    checkThrice(keys);
+
+    assertRefusedForGood(new TokenVerifier(keys::get, null, null));
+  }
+
   @Test
   @Timeout(60)
   void aProviderPublishesNoKeys_itsTokensAreRefused() throws Exception {

@@ -1,0 +1,199 @@
+package io.tenure.edge.http;
+
+import static io.tenure.edge.http.TillNode.HTTP;
+import static io.tenure.edge.http.TillNode.bodyOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.cluster.Layout;
+import io.tenure.security.tokens.AdminTokens;
+import io.tenure.security.tokens.KeySource;
+import io.tenure.security.tokens.SigningKeys;
+import io.tenure.security.tokens.TokenIssuer;
+import io.tenure.security.tokens.TokenVerifier;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The keys, tokens and bodies of requests to the public paths of a {@link Till}. */
+class PublicPathsTest {
+  private static final String KEY = "Idempotency-Key: event-1";
+  private static final String SIGNED = "Signature: right";
+  private static final String HOOK = HTTP + "/hook";
+  private static final String TIP = HTTP + "/tip";
+  private static final String PAYMENT = "{\"id\":\"p\",\"cents\":5}";
+
+  private final TillNode till = new TillNode();
+  @TempDir Path folder;
+  private SigningKeys keys;
+  private boolean isFetchingKeys;
+  private TokenIssuer issuer;
+  private String writer;
+
+  @BeforeEach
+  void askForTokens() throws Exception {
+    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(64));
+    keys = SigningKeys.inSecretFile(secret);
+    var source =
+        new KeySource() {
+          @Override
+          public SigningKeys current() {
+            return keys;
+          }
+
+          @Override
+          public boolean isLookingFor(String keyId) {
+            return isFetchingKeys;
+          }
+        };
+    var tokens = Optional.of(new TokenVerifier(source, null, null));
+    var access = new AccessControl(tokens, Optional.empty(), ClientLimits.DEFAULTS);
+    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+    issuer = new TokenIssuer(secret, null, null);
+    writer = bearer("write:till/*", Duration.ofHours(1));
+  }
+
+  @Test
+  void retryHasAnExpiredOrWithdrawnToken_itIsRefused() throws Exception {
+    till.post(TIP, "", KEY, writer);
+
+    for (int seconds : List.of(-5, -500)) {
+      String expired = bearer("write:till/*", Duration.ofSeconds(seconds));
+      assertThat(till.post(TIP, "", KEY, expired)).startsWith("HTTP/1.1 401");
+    }
+    keys = SigningKeys.NONE;
+    assertThat(till.post(TIP, "", KEY, writer)).startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  void retryHasANarrowerTokenOrAForeignPage_itGetsTheFirstResponse() throws Exception {
+    String first = till.post(TIP, "", KEY, bearer("read:till/*", Duration.ofHours(1)));
+
+    assertThat(till.post(TIP, "", KEY, writer)).isEqualTo(first);
+    assertThat(till.post(TIP, "", KEY, writer, "Origin: null")).endsWith("\r\n101");
+    assertThat(cents("x")).isEqualTo("101");
+  }
+
+  @Test
+  void tokensKeyIsStillBeingFetched_theClientIsToRetry() {
+    keys = SigningKeys.NONE;
+    isFetchingKeys = true;
+
+    assertThat(till.post(TIP, "", writer)).startsWith("HTTP/1.1 503");
+  }
+
+  @Test
+  void edgeHasNoMapYet_theClientIsToRetry() {
+    till.node.layout = new Layout(ClusterMap.getDefaultInstance());
+
+    assertThat(till.post(TIP, "")).startsWith("HTTP/1.1 503");
+    assertThat(till.post(TillNode.OBJECT + "/upload", "", writer, "Tenure-Body: data"))
+        .startsWith("HTTP/1.1 503");
+  }
+
+  @Test
+  void strangerHasUsedAWebhooksKey_theDeliveryStillRuns() {
+    assertThat(till.post(HOOK, "", KEY)).startsWith("HTTP/1.1 401");
+    assertThat(till.post(HOOK, PAYMENT, KEY, "Signature: guessed")).startsWith("HTTP/1.1 401");
+    assertThat(till.post(TIP, "", KEY)).startsWith("HTTP/1.1 200");
+
+    assertThat(till.post(HOOK, PAYMENT, KEY, SIGNED)).contains("/receipt/");
+    assertThat(cents("x")).isEqualTo("106");
+  }
+
+  @Test
+  void deliveryIsRepeated_onlyItsSenderGetsTheFirstResponse() {
+    for (String path : List.of(HOOK, HTTP + "/pass-on")) {
+      String first = till.post(path, PAYMENT, KEY, SIGNED);
+
+      assertThat(first).contains("/receipt/");
+      assertThat(till.post(path, PAYMENT, KEY, "Signature: guessed")).contains("key_expired");
+      assertThat(till.post(path, PAYMENT, KEY, SIGNED + ", but later")).isEqualTo(first);
+      assertThat(till.post(path, PAYMENT, KEY, SIGNED)).isEqualTo(first);
+    }
+    assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "5");
+  }
+
+  @Test
+  void requestWasRejected_aLateCopyOfItIsRejectedToo() {
+    String withdrawal = "{\"id\":\"p\",\"cents\":-101}";
+    assertThat(till.post(HOOK, withdrawal, KEY, SIGNED)).contains("overdrawn");
+    till.post(TIP, "");
+
+    assertThat(till.post(HOOK, withdrawal, KEY, SIGNED)).startsWith("HTTP/1.1 409");
+  }
+
+  @Test
+  void retryMeetsAnEdgeThatHasAnotherFormat_itIsNotApplied() {
+    till.post(TIP, "", "Idempotency-Key: new");
+    till.setFormat(Formats.THIRD);
+    till.post(TIP, "", "Idempotency-Key: new");
+    till.post(TIP, "", "Idempotency-Key: old");
+    till.setFormat(Formats.FOURTH);
+    till.post(TIP, "", "Idempotency-Key: old");
+
+    assertThat(cents("x")).isEqualTo("102");
+  }
+
+  @Test
+  void foreignPageSendsANewToken_theHandlerDoesNotSeeIt() throws Exception {
+    till.post("/v1/objects/depot/x/add", "", bearer("write:depot/x", Duration.ofHours(1)));
+
+    assertThat(till.post("/v1/http/depot/x/hook", "", writer, "Origin: null"))
+        .contains("x-headers")
+        .doesNotContain("Bearer");
+  }
+
+  @Test
+  void strangerNamesAnUnknownRegion_usedAndUnusedNamesLookAlike() {
+    for (String name : List.of("till/x", "till/unused", "counter/unused")) {
+      String path = "/v1/http/" + name + "/";
+      assertThat(till.send("GET", path, "", "Tenure-Home: nowhere"))
+          .isEqualTo(till.send("GET", path, ""));
+    }
+  }
+
+  @Test
+  void bodyDoesNotFit_itIsRejected() {
+    for (String body :
+        List.of(
+            "{\"id\":\"p\"}",
+            "{\"id\":\"p\",\"cents\":5,\"cents\":1}",
+            "{\"id\":\"müller\",\"cents\":5}",
+            "{\"id\":\"p\",\"cents\":5,\"more\":" + "1".repeat(20_000) + "}",
+            PAYMENT + PAYMENT,
+            "null",
+            "")) {
+      assertThat(till.post(HOOK, body, SIGNED)).startsWith("HTTP/1.1 409").contains("bad_body");
+    }
+    String withMark =
+        RawClient.bytes(0xef, 0xbb, 0xbf) + "{\"id\":\"p\",\"more\":[1],\"cents\":5}\r\n";
+    assertThat(till.post(HOOK, withMark, SIGNED)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void readOnlyAdminTokenAsksForTheMapThatHasTheSecretOfIds_itIsRefused() throws Exception {
+    String token = "t".repeat(32);
+    var admin = AdminTokens.in(Files.writeString(folder.resolve("admin"), token + " read-only"));
+    var access =
+        new AccessControl(Optional.empty(), Optional.of(() -> admin), ClientLimits.DEFAULTS);
+    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+
+    assertThat(till.send("GET", "/v1/admin/backup/map", "", "Authorization: Bearer " + token))
+        .startsWith("HTTP/1.1 403");
+  }
+
+  private String cents(String name) {
+    return bodyOf(till.post("/v1/objects/till/" + name + "/add", "{\"amount\":0}", writer));
+  }
+
+  private String bearer(String scope, Duration life) throws Exception {
+    return "Authorization: Bearer " + issuer.issue("ada", List.of(scope), life);
+  }
+}

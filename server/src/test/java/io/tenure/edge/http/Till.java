@@ -1,0 +1,58 @@
+package io.tenure.edge.http;
+
+import io.tenure.api.Cell;
+import io.tenure.api.DurableObject;
+import io.tenure.api.Json;
+import io.tenure.api.Public;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import io.tenure.api.WebRequest;
+import io.tenure.api.WebResponse;
+import java.util.OptionalInt;
+
+/** Has a signed webhook beside a path that lets anybody write, and methods that take bytes. */
+public final class Till extends DurableObject {
+  record Payment(String id, long cents) {}
+
+  private final Cell<Long> cents = cell("cents", 0L);
+
+  @Override
+  @Public
+  protected WebResponse onRequest(WebRequest request) {
+    if (request.path().equals("/tip")) {
+      return WebResponse.json(200, add(1));
+    } else if (!request.header("Signature").orElse("").startsWith("right")) {
+      return WebResponse.text(401, "the signature is wrong");
+    }
+    long amount = request.json(Payment.class).cents();
+    if (request.path().equals("/pass-on")) {
+      object(Till.class, "other").call(Till::add, amount);
+    } else if (add(amount) < 0) {
+      throw new Rejected("overdrawn");
+    }
+    return WebResponse.text(200, "/receipt/" + randomId());
+  }
+
+  public long add(long amount) {
+    return cents.update(it -> it + amount);
+  }
+
+  public String upload(int index, String name, Json note, byte[] data) {
+    return "%d %d %s %s %d".formatted(add(1), index, name, note, data.length);
+  }
+
+  @ReadOnly
+  public long cents(OptionalInt plus) {
+    return cents.get() + plus.orElse(0);
+  }
+
+  @ReadOnly
+  public String newId() {
+    return randomId();
+  }
+
+  @ReadOnly
+  public String othersId() {
+    return object(Till.class, "other").call(Till::newId);
+  }
+}

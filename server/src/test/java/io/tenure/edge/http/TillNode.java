@@ -1,0 +1,47 @@
+package io.tenure.edge.http;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Formats;
+import java.util.stream.Stream;
+
+/** A {@link OneNode} in the newest format, with a {@link Till} that exists. */
+final class TillNode {
+  static final String OBJECT = "/v1/objects/till/x";
+  static final String HTTP = "/v1/http/till/x";
+
+  final OneNode node = new OneNode();
+
+  TillNode() {
+    setFormat(Formats.NEWEST);
+    node.loop.runFor(1100);
+    post(OBJECT + "/add", "{\"amount\":100}");
+  }
+
+  void setFormat(int format) {
+    node.layout = new Layout(node.layout.map().toBuilder().setFormat(format).build());
+  }
+
+  String post(String target, String body, String... headers) {
+    return send("POST", target, body, headers);
+  }
+
+  /** Returns the whole response. Each character is one byte. */
+  String send(String method, String target, String body, String... headers) {
+    var client = new RawClient(node, 64 << 20);
+    String response = client.send(request(method, target, body, headers));
+    client.wire.hangUp();
+    return response;
+  }
+
+  static String request(String method, String target, String body, String... headers) {
+    String lines = Stream.of(headers).map(it -> it + "\r\n").collect(joining());
+    return "%s %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n%s"
+        .formatted(method, target, body.length(), lines, body);
+  }
+
+  static String bodyOf(String response) {
+    return response.substring(response.indexOf("\r\n\r\n") + 4);
+  }
+}

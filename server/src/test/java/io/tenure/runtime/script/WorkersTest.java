@@ -1,0 +1,49 @@
+package io.tenure.runtime.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class WorkersTest {
+  /** Stands in for Node. Only its first two processes become ready. */
+  private static final String PROGRAM =
+      """
+      #!/bin/sh
+      { mkdir "$0.1" || mkdir "$0.2"; } 2>/dev/null || exit
+      printf '\\0\\0\\0\\15\\0\\0\\0\\11\\0\\0\\0\\5ready' >&4
+      exec cat <&3 >/dev/null
+      """;
+
+  @Test
+  void aSlowTurnHasSpentItsProcess_itsMethodLeavesTheLastOneToOthers(@TempDir Path folder)
+      throws IOException {
+    Path program = Files.writeString(folder.resolve("node"), PROGRAM);
+    assertThat(program.toFile().setExecutable(true)).isTrue();
+    var workers = new Workers(new NodeProgram(program.toString(), ByteString.EMPTY));
+    workers.startFirst();
+    Worker slow = workers.take("report.render", null);
+    Worker spare = null;
+    while (spare == null) {
+      spare = workers.take("tally.add", null);
+    }
+    workers.giveBack("tally.add", spare);
+    while (!slow.isSlow()) {
+      var _ = slow.cpuNanos();
+    }
+    slow.lowerPriority(Worker.LOWEST_PRIORITY);
+    workers.giveBack("report.render", slow);
+
+    assertThat(workers.take("report.render", null)).isNull();
+    assertThat(workers.take("tally.add", null)).isSameAs(spare);
+
+    workers.giveBack("tally.add", spare);
+    workers.retire();
+  }
+}

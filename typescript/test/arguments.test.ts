@@ -1,0 +1,82 @@
+import { expect, test } from "vitest";
+import { argumentsOf, Mismatch } from "../dist/worker/arguments.js";
+import { types } from "../dist/worker/registry.js";
+import { buildFrom, typeWith } from "./project.js";
+
+const REFUSED = Symbol("refused");
+const ID = 76561198000000020n;
+
+/** Builds a method for each type, and returns what the one at an index would be called with. */
+async function readerOf(declared: string[], declarations = "") {
+  const methods = declared.map((type, index) => `m${index}(_: { value${type} }) {}`);
+  const { manifest } = await buildFrom(declarations + typeWith(methods.join("\n")));
+  types.load(manifest, {});
+  return (index: number, json: string): unknown => {
+    try {
+      const schema = types.method("a", `m${index}`)!.arguments;
+      return Reflect.get(
+        Object(argumentsOf(schema, "strict", `{"value": ${json}}`)) as object,
+        "value",
+      );
+    } catch (error) {
+      expect(error).toBeInstanceOf(Mismatch);
+      return REFUSED;
+    }
+  };
+}
+
+test("an argument arrives as it was sent, or is refused", async () => {
+  const keyed = ": { [text: `s_${string}`]: string; [count: `n_${string}`]: number }";
+  const tagged = ': { kind: "text"; d: string } | { kind: "file"; d: Uint8Array }';
+  const cases: [type: string, json: string, arrives: unknown][] = [
+    [": number | bigint", `${ID}`, ID],
+    [": number | bigint", "5", 5],
+    ["?: t.Json", `${ID}`, ID],
+    [": { id: number } | { id: bigint }", `{"id": ${ID}}`, { id: ID }],
+    [": number | string", "100000000000000000000", 1e20],
+    [": 1n | -5n", "-5", -5n],
+    [": 1n | -5n", "7", REFUSED],
+    [": bigint", "4503599627370497.5", REFUSED],
+    [": bigint", "4503599627370497.0", 4503599627370497n],
+    [": t.Integer", "1.00000000000000000001", REFUSED],
+    [": t.Integer", "1e-400", REFUSED],
+    [": t.Json", "[1.00000000000000000001]", [1]],
+    [": [number, number] & { brand?: 1 }", "[1, 2]", [1, 2]],
+    [": [number, number] & { brand?: 1 }", "[1, 2, 3]", REFUSED],
+    [": string[] & { 0: string }", '["a", "b"]', ["a", "b"]],
+    [": string[] & { 0: string }", "[]", REFUSED],
+    [": number[] & { length: 2 }", "[1]", REFUSED],
+    [keyed, '{"s_a": "a", "n_b": 1}', { s_a: "a", n_b: 1 }],
+    [keyed, '{"n_b": "many"}', REFUSED],
+    [keyed, '{"role": "admin"}', REFUSED],
+    [": { [key: string]: string | number; [key: number]: number }", '{"1": "a"}', REFUSED],
+    [": Record<`${string}-${string}-${string}!`, 1>", `{"${"-".repeat(500_000)}": 1}`, REFUSED],
+    [tagged, '{"kind": "file", "d": "AQ=="}', { kind: "file", d: new Uint8Array([1]) }],
+  ];
+  const read = await readerOf(cases.map(([type]) => type));
+
+  cases.forEach(([type, json, arrives], index) => {
+    expect.soft(read(index, json), `${type} of ${json.slice(0, 40)}`).toEqual(arrives);
+  });
+});
+
+test("a recursive union reads each part a bounded number of times", async () => {
+  await readerOf(
+    [": Formula"],
+    `type Formula = number | { left: Formula; op: "+" | "-" } | { left: Formula; op: "*" | "/" };`,
+  );
+  let readings = 0;
+  let value: object = {
+    op: "*",
+    get left() {
+      return ++readings;
+    },
+  };
+  for (let depth = 0; depth < 15; depth++) {
+    value = { left: value, op: "*" };
+  }
+
+  types.schemas.read(types.method("a", "m0")!.arguments, { value }, "refuse");
+
+  expect(readings).toBeLessThan(10);
+});
