@@ -53,6 +53,16 @@ public interface TurnState {
   /** Deletes the keys of [from, to), without reading them. */
   void clear(ByteString from, ByteString to);
 
+  /** How many bytes the turn may still write. See {@link Limits#WRITE_OVERHEAD_BYTES}. */
+  default long roomToWrite() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Whether every node can read a change that follows a staged page of a database. */
+  default boolean mayExtendStagedPages() {
+    return true;
+  }
+
   /** Deletes every key, and the events of earlier turns. Event numbers go on. */
   void deleteObject();
 

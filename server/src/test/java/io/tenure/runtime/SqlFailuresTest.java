@@ -161,18 +161,20 @@ class SqlFailuresTest {
 
   @Test
   void anotherObjectHasSearchedItsOwnTable_aRankedSearchStillWorks() {
-    String rank = "INSERT INTO pages (pages, rank) VALUES ('rank', 'bm25(10.0, 1.0)')";
+    String rank = "INSERT INTO pages (pages, rank) VALUES ('rank', ?)";
+    String search = "SELECT title FROM pages WHERE pages MATCH ? ORDER BY rank, title";
     var other = new SqlDesk();
     for (SqlDesk each : List.of(desk, other)) {
-      each.execute("CREATE VIRTUAL TABLE pages USING fts5(title, body);" + rank);
-      each.execute("INSERT INTO pages VALUES ('cats', 'they purr')");
+      each.execute("CREATE VIRTUAL TABLE pages USING fts5(title, body)");
+      each.execute(rank, "bm25(10, 1)");
+      each.execute("INSERT INTO pages VALUES ('dogs', 'they chase cats'), ('cats', 'they purr')");
+      each.execute("INSERT INTO pages VALUES ('fish', 'swim'), ('owls', 'hoot'), ('bees', 'hum')");
     }
-    other.execute(rank);
-    other.execute("INSERT INTO pages VALUES ('dogs', 'loud')");
+    other.execute(rank, "bm25(5, 1)");
+    other.execute(rank, "bm25(10, 1)");
 
     for (SqlDesk each : List.of(desk, other, desk, other)) {
-      assertThat(each.query(String.class, "SELECT title FROM pages('they') ORDER BY rank, title"))
-          .containsExactly("cats");
+      assertThat(each.query(String.class, search, "cats")).containsExactly("cats", "dogs");
     }
     assertThat(desk.query(String.class, "PRAGMA integrity_check")).containsExactly("ok");
   }
@@ -211,5 +213,22 @@ class SqlFailuresTest {
     } catch (SqlException e) {
       return e.reason();
     }
+  }
+
+  @Test
+  void aSmallChangeToEveryPageIsRepeated_foldingTheirChainsFailsNoTurn() {
+    desk.execute("CREATE TABLE t (day INTEGER, text)");
+    for (int i = 0; i < 4; i++) {
+      desk.execute(
+          "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 950)"
+              + " INSERT INTO t SELECT 2, hex(zeroblob(1950)) FROM n");
+    }
+
+    for (int day = 0; day < 27; day++) {
+      desk.execute("UPDATE t SET day = day + 1");
+    }
+
+    assertThat(desk.query(Integer.class, "SELECT DISTINCT day FROM t")).containsExactly(29);
+    assertThat(desk.object.state.entries.size()).isLessThan(6 * 3800);
   }
 }

@@ -53,6 +53,10 @@ class SqlMigrationTest {
       return read("PRAGMA quick_check");
     }
 
+    public void raisePrices() {
+      sql().execute("UPDATE goods SET price = price + 1");
+    }
+
     public void fillAndThrow() {
       fill(1);
       throw new Rejected("no");
@@ -165,6 +169,21 @@ class SqlMigrationTest {
         .isEqualTo("[444]");
     assertThat(bench.insist(OBJECT, "check", Map.of()).value().toStringUtf8())
         .isEqualTo("[\"ok\"]");
+  }
+
+  @Test
+  void aLargeMigrationHasStagedEveryPage_aSmallChangeToEachStillFitsInATurn() {
+    for (int i = 0; i < 4; i++) {
+      fill(5000);
+    }
+    deploy(FIRST, DOUBLE);
+    assertThat(read(TOTAL)).isEqualTo("[40000]");
+
+    for (int price = 3; price <= 4; price++) {
+      assertThat(bench.insist(OBJECT, "raisePrices", Map.of()).code()).isEqualTo(Code.OK);
+      bench.restartHosts();
+      assertThat(read(TOTAL)).isEqualTo("[%d]", 20_000 * price);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tenure.host.turn;
 
+import io.tenure.wire.Formats;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -330,6 +331,11 @@ public final class Turn implements TurnState {
       failWith(READS_TOO_MUCH);
       throw new NotLoaded();
     }
+  }
+
+  @Override
+  public boolean mayExtendStagedPages() {
+    return context != null && context.layout().hasFormat(Formats.FOURTH);
   }
 
   @Override

@@ -310,6 +310,11 @@ public final class GuardedState implements TurnState {
     return state.lastEvent();
   }
 
+  @Override
+  public long roomToWrite() {
+    return Limits.WRITTEN_BYTES - writtenBytes;
+  }
+
   private void admitWrite(int bytes) {
     if (!writable) {
       throw remember(new Violation(whoMayNotWrite + " may not write or emit"));

@@ -183,6 +183,7 @@ final class Database {
           ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(stamp).putInt(pages);
       state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
     }
+    rows.finishChanges();
   }
 
   private static long newStamp() {

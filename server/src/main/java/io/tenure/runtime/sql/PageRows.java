@@ -1,5 +1,8 @@
 package io.tenure.runtime.sql;
 
+import io.tenure.runtime.Limits;
+import java.util.Comparator;
+import java.util.ArrayList;
 import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -13,12 +16,13 @@ import java.util.Map;
  *
  * <p>A page is a base and a chain of changes, in adjacent rows. A write adds one small row, so the
  * log carries what has changed, and a store needs no way to patch a value. A chain that has grown
- * long is folded into a new base.
+ * long is folded into a new base. A turn does that only with the room that its own writes leave,
+ * since a turn that failed for its folds would leave them to fail the next one too.
  *
  * <p>A migration that is too large for one commit <em>stages</em> its pages in earlier ones, each
  * marked with a random number for the attempt. Such a row counts only once the {@link Schema} lists
  * its attempt, and then takes the place of the page's rows before it. So the migration takes effect
- * at once, with its last commit. The page's next write removes its staged rows.
+ * at once, with its last commit. The page's next fold removes its staged rows.
  */
 final class PageRows {
   /** A longer chain saves bytes in the log, but makes each read of the page slower. */
@@ -34,7 +38,31 @@ final class PageRows {
 
   private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
 
+  /** A change to a page whose chain should be folded. {@code nextKey} is null if it must be. */
+  private record DueFold(
+      int page,
+      ByteString base,
+      List<Map.Entry<ByteString, ByteString>> rows,
+      ByteString nextKey,
+      ByteString change) {
+    long bytesToFold() {
+      return rows.stream().mapToLong(row -> bytesToWrite(row.getKey(), ByteString.EMPTY)).sum()
+          + bytesToWrite(SqlKeys.row(page, 0), base);
+    }
+
+    long leastBytes() {
+      return nextKey == null
+          ? bytesToFold()
+          : Math.min(bytesToFold(), bytesToWrite(nextKey, change));
+    }
+
+    private static long bytesToWrite(ByteString key, ByteString value) {
+      return (long) key.size() + value.size() + Limits.WRITE_OVERHEAD_BYTES;
+    }
+  }
+
   private final TurnState state;
+  private final List<DueFold> dueFolds = new ArrayList<>();
   private final RecentPages recent = new RecentPages();
   private final Buffers buffers = BUFFERS.get();
 
@@ -47,7 +75,7 @@ final class PageRows {
     return assemble(rowsOf(page), schema);
   }
 
-  /** Returns whether the page has changed. */
+  /** Returns whether the page has changed. {@link #finishChanges} must follow. */
   boolean change(int page, byte[] content, Schema schema) {
     List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
     ByteString change = buffers.diff.between(assemble(rows, schema), content);
@@ -55,20 +83,57 @@ final class PageRows {
       return false;
     }
     int bytes = change.size();
+    boolean hasStaged = false;
     for (var row : rows) {
       bytes += row.getValue().size();
+      hasStaged |= SqlKeys.isStaged(row.getKey());
     }
-    boolean hasStaged = !rows.isEmpty() && SqlKeys.isStaged(rows.getLast().getKey());
     if (rows.size() < MOST_ROWS
         && bytes <= MOST_ROW_BYTES
         && change.size() < PAGE_BYTES / 2
         && !hasStaged) {
       state.put(SqlKeys.row(page, rows.size()), change);
     } else {
-      rows.forEach(row -> state.delete(row.getKey()));
-      add(page, content);
+      dueFolds.add(new DueFold(page, baseOf(content), rows, nextKeyOf(page, rows, schema), change));
     }
     return true;
+  }
+
+  /** Where a further change would go, or null if the chain can take none. */
+  private ByteString nextKeyOf(
+      int page, List<Map.Entry<ByteString, ByteString>> rows, Schema schema) {
+    for (var row : rows.reversed()) {
+      if (!SqlKeys.isStaged(row.getKey())) {
+        return SqlKeys.rowAfter(row.getKey());
+      } else if (schema.hasAttempt(row.getValue().substring(0, Long.BYTES))) {
+        return state.mayExtendStagedPages() ? SqlKeys.rowAfter(row.getKey()) : null;
+      }
+    }
+    return SqlKeys.row(page, 0);
+  }
+
+  /**
+   * Folds as many chains as the turn has room for, the longest first, and extends the others. These
+   * must be the turn's last writes.
+   */
+  void finishChanges() {
+    if (dueFolds.isEmpty()) {
+      return;
+    }
+    dueFolds.sort(Comparator.comparingInt(due -> -due.rows().size()));
+    long spareBytes =
+        Math.max(0, state.roomToWrite() - dueFolds.stream().mapToLong(DueFold::leastBytes).sum());
+    for (DueFold due : dueFolds) {
+      long furtherBytes = due.bytesToFold() - due.leastBytes();
+      if (furtherBytes <= spareBytes) {
+        spareBytes -= furtherBytes;
+        due.rows().forEach(row -> state.delete(row.getKey()));
+        state.put(SqlKeys.row(due.page(), 0), due.base());
+      } else {
+        state.put(due.nextKey(), due.change());
+      }
+    }
+    dueFolds.clear();
   }
 
   /** For a page beyond the stored end, which has no rows that count. */

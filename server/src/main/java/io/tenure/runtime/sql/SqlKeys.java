@@ -1,5 +1,6 @@
 package io.tenure.runtime.sql;
 
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
  * c0 page 00          a page's base: its {@link PageDiff} from a page of zeros
  * c0 page 01 to 7f    its later changes, in order
  * c0 page 80 version  a page that a large migration has staged: the attempt (8), and a base
+ * c0 page 80 version 01 to 7f   its later changes, from the fourth format on
  * </pre>
  *
  * <p>A page's number and a migration's version take four bytes each. The stamp is a random number
@@ -55,7 +57,13 @@ public final class SqlKeys {
   }
 
   static boolean isStaged(ByteString row) {
-    return row.size() > ROW_KEY_BYTES;
+    return row.size() == ROW_KEY_BYTES + Integer.BYTES;
+  }
+
+  /** The key of the change that follows this row, or null if its chain has no room for one. */
+  static ByteString rowAfter(ByteString row) {
+    byte[] key = Arrays.copyOf(row.toByteArray(), row.size() + (isStaged(row) ? 1 : 0));
+    return ++key[key.length - 1] == (byte) STAGED ? null : UnsafeByteOperations.unsafeWrap(key);
   }
 
   static ByteString bytesOf(long number) {
