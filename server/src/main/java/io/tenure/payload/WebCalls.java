@@ -1,5 +1,6 @@
 package io.tenure.payload;
 
+import io.tenure.wire.Methods;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -23,7 +24,7 @@ public final class WebCalls {
   public static final String READ = "onRequest(GET)";
 
   /** The method for any other request. */
-  public static final String WRITE = "onRequest(WebRequest)";
+  public static final String WRITE = Methods.WEB_WRITE;
 
   private static final int MAX_BODY_BYTES = 16 << 20;
   private static final int MAX_HEADER_BYTES = 16 << 10;

@@ -25,16 +25,34 @@ import java.util.UUID;
  * caller's rival, and the record's fingerprint shows whose it is. An opaque key outlasts its
  * record, so an operator's leaves a marker of its own.
  *
+ * <p>An HTTP request on a public path may have no scope. Up to the third format all such requests
+ * shared one set of keys, and that shared form is now their rival. They leave the marker like any
+ * caller, and a bare HTTP request marks the shared form in turn.
+ *
  * <p>Results are stored under these keys, so every edge and every version must agree on them.
  */
 public final class CallerKeys {
   /** No token can have so long a subject. */
   private static final String OPERATOR = "operator".repeat(33);
 
+  private static final String STRANGER = "stranger".repeat(33);
+
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(CallerKeys::newDigest);
 
   private CallerKeys() {}
+
+  /**
+   * Stands for the sender of an HTTP request without a scope. A token's holder has the same keys
+   * with and without one, so that a retry finds the first attempt. Those without a token share the
+   * keys of one path, so that a path which lets anybody write cannot use up those of a webhook.
+   */
+  public static CallerInfo withoutScope(String subject, String path, boolean hasFourthFormat) {
+    return CallerInfo.newBuilder()
+        .setKeyOwner(subject.isEmpty() ? STRANGER + path : subject)
+        .setRecordsSharedKey(!hasFourthFormat)
+        .build();
+  }
 
   /**
    * Gives a call, which has its method, the keys for its client's key. The subject is empty if
@@ -43,8 +61,16 @@ public final class CallerKeys {
   public static void assign(Call.Builder call, CallerInfo caller, String key) {
     if (Methods.isOperators(call.getMethod())) {
       call.setKey(key).setMarkerKey(operatorsMarker(key));
-    } else if (!caller.getRivalKey().isEmpty()) {
-      call.setKey(key).setRivalKey(caller.getRivalKey());
+    } else if (!caller.getKeyOwner().isEmpty()) {
+      String shared = scoped(STRANGER, key);
+      String own = scoped(caller.getKeyOwner(), key);
+      call.setKey(caller.getRecordsSharedKey() ? shared : own)
+          .setRivalKey(caller.getRecordsSharedKey() ? own : shared)
+          .setMarkerKey(scoped("", key))
+          .setIsKeyGuessable(
+              caller.getKeyOwner().startsWith(STRANGER) && Keys.timeOf(key) == Keys.NO_TIME);
+    } else if (caller.getSubject().isEmpty() && call.getMethod().equals(Methods.WEB_WRITE)) {
+      call.setKey(key).setRivalKey(scoped("", key)).setMarkerKey(scoped(STRANGER, key));
     } else if (caller.getSubject().isEmpty()) {
       // With no token at all, this is the marker.
       call.setKey(key).setRivalKey(scoped(caller.getUnverifiedSubject(), key));

@@ -37,6 +37,9 @@ public final class Methods {
   /** From a locked callee: asks the root what has become of the transaction. */
   public static final String INQUIRE = "inquire()";
 
+  /** An HTTP request to an object's handler that may write. */
+  public static final String WEB_WRITE = "onRequest(WebRequest)";
+
   private Methods() {}
 
   /** Whether it is one of the three by which objects commit a transaction. They run no code. */

@@ -33,11 +33,6 @@ import java.util.Map;
 record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConnection client) {
   static final String PREFIX = "/v1/http/";
 
-  /**
-   * No token can have so long a subject, so strangers can neither read nor spoil a caller's keys.
-   */
-  private static final String STRANGER = "stranger".repeat(33);
-
   private static final EncodedResponse PREFLIGHT =
       Responses.PREFLIGHT.with("access-control-allow-methods: *\r\n");
 
@@ -67,7 +62,8 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
     HttpHeaders headers = request.headers();
     String key = isRead ? "" : Inputs.key(headers.get(Routes.KEY));
     String home = Inputs.home(headers.get(Routes.HOME, ""));
-    String ownPath = ownPath(segments.length == 2 ? "" : segments[2]);
+    String rest = segments.length == 2 ? "" : segments[2];
+    String ownPath = ownPath(rest);
     CallerInfo caller;
     Refusal unlessPublic = null;
     try {
@@ -75,7 +71,7 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
       caller = access.identify(request, object, channel, /* writes= */ !isRead);
       origins.check(request, access.asksForTokens());
     } catch (Refusal refusal) {
-      if (refusal.result().code() == Code.UNAVAILABLE) {
+      if (refusal.result().code() == Code.UNAVAILABLE && access.hasOwnCredential(request)) {
         throw refusal;
       }
       unlessPublic = refusal;
@@ -83,10 +79,12 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
       // The refusal of an unknown region would show that the name is not in use.
       home = edge.hasRegion(home) ? home : "";
       if (!key.isEmpty()) {
-        KeyForms forms =
-            keyWithoutScope(KeySpellings.usual(key), access.keyOwnerOf(request, channel), ownPath);
-        key = forms.own();
-        caller = CallerInfo.newBuilder().setRivalKey(forms.rival()).build();
+        key = KeySpellings.usual(key);
+        caller =
+            CallerKeys.withoutScope(
+                access.keyOwnerOf(request, channel),
+                "/" + Inputs.decode(rest),
+                edge.hasFormat(Formats.FOURTH));
       }
     }
     access.takeFromRate(caller, channel);
@@ -112,21 +110,6 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
             Routes.spanFor(headers, edge.tracing()));
     Refusal refusal = unlessPublic;
     edge.call(client.share, invocation, client.expectAnswer(result -> answer(result, refusal)));
-  }
-
-  /** The request is recorded under the first, and refused if the second has been used. */
-  private record KeyForms(String own, String rival) {}
-
-  /**
-   * A token's holder has the same keys with and without a scope, so that a retry finds the first
-   * attempt. Those without a token share the keys of one path, so that a path which lets anybody
-   * write cannot use up those of a webhook. Before the fourth format all of them shared one set.
-   */
-  private KeyForms keyWithoutScope(String key, String subject, String path) {
-    String shared = CallerKeys.scoped(STRANGER, key);
-    String owner = subject.isEmpty() ? STRANGER + path : subject;
-    String own = CallerKeys.scoped(owner, key);
-    return edge.hasFormat(Formats.FOURTH) ? new KeyForms(own, shared) : new KeyForms(shared, own);
   }
 
   /** A handler that resolved dots could be led from a public path to a private one. */

@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.payload.WebCalls;
 import com.google.protobuf.ByteString;
 import io.tenure.wire.Call;
 import io.tenure.wire.EarlierHome;
@@ -94,7 +95,9 @@ public final class KeyCheck {
       long horizonMillis) {
     FoundKey own = checkKey(request, keys.getKey(), millis, stored, recent, horizonMillis);
     String rivalKey = keys.getRivalKey();
-    if (own == null || rivalKey.isEmpty() || isAnswerTo(request, own)) {
+    if (own != null && isMarker(request, own)) {
+      return RIVAL_WAS_USED;
+    } else if (own == null || rivalKey.isEmpty() || isAnswerTo(request, own)) {
       return own;
     }
     FoundKey rival = checkKey(request, rivalKey, millis, storedRival, recent, horizonMillis);
@@ -102,8 +105,19 @@ public final class KeyCheck {
       return null;
     }
     request.takeOver(rival.getRecord());
+    if (StrangersKeys.resumes(request, rival.getRecord())) {
+      request.deriveKeysFrom(rivalKey);
+    }
     boolean wasUsed = rival.hasRecord() ? isUsedByAClient(rival.getRecord()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;
+  }
+
+  /** Before the fourth format, a bare HTTP request's marker is a stranger's own key. */
+  private static boolean isMarker(KeyedRequest request, FoundKey own) {
+    return own.hasRecord()
+        && request.call.getMethod().equals(WebCalls.WRITE)
+        && own.getRecord().getStatus() == Status.OK
+        && own.getRecord().getValue().isEmpty();
   }
 
   private static boolean isUsedByAClient(KeyRecord record) {

@@ -13,6 +13,7 @@ public abstract class KeyedRequest {
   public final UsualSpelling usualSpelling;
 
   private volatile boolean hasRandomId;
+  private volatile String standInKey;
   private StoredKeys storedKeys;
   private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
 
@@ -35,7 +36,17 @@ public abstract class KeyedRequest {
     hasRandomId = true;
   }
 
-  protected boolean hasRandomId() {
+  /** Its ids, and the keys of its calls, are to follow from this key instead of its own. */
+  public void deriveKeysFrom(String key) {
+    standInKey = key;
+  }
+
+  /** Null unless {@link #deriveKeysFrom} has been called. */
+  public String standInKey() {
+    return standInKey;
+  }
+
+  public boolean hasRandomId() {
     return hasRandomId;
   }
 

@@ -7,8 +7,9 @@ import io.tenure.wire.Keys;
 import io.tenure.wire.Status;
 
 /**
- * The keys of HTTP requests that have no scope. Anybody can send such a key, and only the handler
- * can tell a webhook's sender from an impostor, usually by a header.
+ * The keys of HTTP requests that have no token. Unless it is a UUIDv7, which only its maker knows,
+ * anybody may send such a key, and only the handler can tell a webhook's sender from an impostor,
+ * usually by a header.
  *
  * <p>So a request that changes nothing leaves its key free. Its record answers only exact copies,
  * which must not succeed after their sender has been refused. A request that changes something uses
@@ -17,10 +18,15 @@ import io.tenure.wire.Status;
 public final class StrangersKeys {
   private StrangersKeys() {}
 
-  public static boolean hasOne(Call call) {
-    return call.getMethod().equals(WebCalls.WRITE)
-        && !call.getEdgeKey()
-        && !WebCalls.requestIn(call.getArguments()).getIsAuthorized();
+  /**
+   * Whether the call resumes a turn that was left half done under the other form of its key, before
+   * the format rose.
+   */
+  static boolean resumes(KeyedRequest request, KeyRecord rival) {
+    return rival.getMayHaveChangedOthers()
+        && request.call.getMethod().equals(WebCalls.WRITE)
+        && !WebCalls.requestIn(request.call.getArguments()).getIsAuthorized()
+        && Fingerprints.match(rival, request);
   }
 
   /** What is stored in place of the ordinary record of such a call. */
@@ -48,7 +54,7 @@ public final class StrangersKeys {
   public static boolean mayHaveAnotherSender(KeyRecord first, Call call) {
     return first.getStatus() == Status.OK
         && first.getHeadersFingerprint() != 0
-        && hasOne(call)
+        && call.getIsKeyGuessable()
         && first.getFingerprint() == Fingerprints.of(call)
         && !isOfCopy(first, call);
   }

@@ -95,7 +95,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
       return null;
     } else if (!tenancy.shared.context().layout().hasFormat(Formats.FOURTH)) {
       return ordinary;
-    } else if (StrangersKeys.hasOne(request.call)) {
+    } else if (request.call.getIsKeyGuessable()) {
       return StrangersKeys.recordOf(request.call, ordinary, hasEffects(turn));
     }
     return Fingerprints.hasRawBody(request.call)

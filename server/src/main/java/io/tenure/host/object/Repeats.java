@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Fingerprints;
@@ -54,7 +55,8 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     }
     if (request.mistake() == null && StrangersKeys.mayHaveAnotherSender(first, request.call)) {
       request.releaseLookupPermit();
-      request.senderCheck = new SenderCheck(first);
+      request.senderCheck = new SenderCheck(first, tenancy.messaging());
+      request.deriveKeysFrom(RandomIds.newKey());
       return null;
     }
     KeptAnswers.addIfMissing(turn, request.call, first);

@@ -1,5 +1,8 @@
 package io.tenure.host.object;
 
+import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.runtime.ObjectType;
+import io.tenure.host.turn.Messaging;
 import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Turn;
 import io.tenure.payload.WebAnswer;
@@ -23,24 +26,26 @@ final class SenderCheck {
               + " because the handler does not accept this repeat of it");
 
   private final KeyRecord first;
+  private final Messaging messaging;
 
   /** Null unless the handler's latest run has accepted the repeat. */
   private volatile ByteString response;
 
-  SenderCheck(KeyRecord first) {
+  SenderCheck(KeyRecord first, Messaging messaging) {
+    this.messaging = messaging;
     this.first = first;
   }
 
   /** Notes how a run of the handler has ended, and returns an outcome that saves nothing. */
   Outcome judge(Turn turn, Outcome outcome) {
     response = null;
-    if (turn.wantedCall() != null && turn.wantedCall().mayWrite()) {
+    if (turn.wantedCall() != null && mayWrite(turn.wantedCall())) {
       // The call is not made, since its callee may do what cannot be rolled back.
       response = first.getValue();
       turn.failWith(ROLL_BACK);
     } else if (outcome instanceof Outcome.Returned(ByteString fresh) && turn.failure() == null) {
       if (Committer.hasEffects(turn)) {
-        response = statusOf(fresh) == statusOf(first.getValue()) ? first.getValue() : null;
+        response = areAlike(statusOf(fresh), statusOf(first.getValue())) ? first.getValue() : null;
       } else if (statusOf(fresh) < 400) {
         // The handler has recognised the repeat by itself, and its answer rests on no lost write.
         response = fresh;
@@ -56,6 +61,16 @@ final class SenderCheck {
     } else {
       reply.setStatus(Status.OK).setValue(shown);
     }
+  }
+
+  private boolean mayWrite(ObjectCall call) {
+    ObjectType callee = messaging.typeOf(call.callee());
+    return call.mayWrite() && callee != null && !callee.readOnlyMethods().contains(call.method());
+  }
+
+  /** A handler may answer 201 when it creates, and 200 when it then replaces. */
+  private static boolean areAlike(int status, int other) {
+    return status == other || (status / 100 == 2 && other / 100 == 2);
   }
 
   private static int statusOf(ByteString answer) {

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.flow.Limiter;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
@@ -491,6 +492,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Outcome outcome = calls == null ? ran : calls.judge(ran);
     if (outcome == null) {
       live.discardInstance();
+    } else if (wouldShowIdsOfAFreeKey(waiting.first(), turn, outcome)) {
+      live.discardInstance();
+      waiting.first().abandonAttempt();
+      waiting.first().deriveKeysFrom(RandomIds.newKey());
     } else if (calls != null && outcome instanceof Outcome.Returned && calls.needsVotes()) {
       phase = Phase.CALLING;
       calls.gatherVotes(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
@@ -503,6 +508,19 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else {
       commit(turn, outcome);
     }
+  }
+
+  /** A stranger who changes nothing must not learn the ids that the key's real sender will get. */
+  private static boolean wouldShowIdsOfAFreeKey(Request request, Turn turn, Outcome outcome) {
+    if (!request.call.getIsKeyGuessable()
+        || !request.hasRandomId()
+        || request.standInKey() != null
+        || request.mayHaveChangedOthers()) {
+      return false;
+    }
+    return outcome instanceof Outcome.Returned
+        ? !Committer.hasEffects(turn) && (request.calls() == null || !request.calls().needsVotes())
+        : !(outcome instanceof Outcome.Harmed);
   }
 
   /** To all others it looks as if the turn's code were still running. */

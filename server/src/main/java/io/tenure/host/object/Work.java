@@ -78,6 +78,9 @@ public sealed interface Work {
 
   /** The keys that are the same in every attempt at this turn, on any host. They may be empty. */
   default TurnKeys keys(Request request) {
+    if (request.standInKey() != null) {
+      return TurnKeys.newBuilder().setKey(request.standInKey()).build();
+    }
     return keysIn(request.needsKeyCheck() ? request.call : Call.getDefaultInstance());
   }
 

@@ -53,6 +53,19 @@ public record ClaimRules(
     }
   }
 
+  /** Whether a token with these claims, whoever has signed it, presents itself as one of ours. */
+  boolean pointToThisCluster(JWTClaimsSet claims) {
+    if (!scopesOf(claims).isEmpty()) {
+      return true;
+    }
+    try {
+      checkAudience(claims);
+    } catch (InvalidTokenException _) {
+      return false;
+    }
+    return issuer == null ? audience != null : issuer.equals(claims.getIssuer());
+  }
+
   Scopes scopesOf(JWTClaimsSet claims) {
     List<Object> granting =
         scopeClaims.isEmpty() ? grantingByDefault(claims) : valuesOf(claims, scopeClaims);

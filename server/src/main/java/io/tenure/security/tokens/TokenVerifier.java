@@ -1,5 +1,7 @@
 package io.tenure.security.tokens;
 
+import java.time.Duration;
+import java.util.Date;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -36,7 +38,10 @@ public final class TokenVerifier {
 
   private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
-  private record Verified(AccessToken token, SigningKeys keys) {}
+  /** By so much may the issuer's clock be ahead of ours. */
+  private static final Duration CLOCK_SKEW = Duration.ofMinutes(1);
+
+  private record Verified(AccessToken token, Instant notBefore, SigningKeys keys) {}
 
   private record Keys(SigningKeys keys) implements SecurityContext {}
 
@@ -69,7 +74,14 @@ public final class TokenVerifier {
     processor.setJWSKeySelector((header, context) -> context.keys().candidatesFor(header));
     JWTClaimsSet exact =
         rules.issuer() == null ? null : new JWTClaimsSet.Builder().issuer(rules.issuer()).build();
-    processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(exact, Set.of("sub", "exp")));
+    processor.setJWTClaimsSetVerifier(
+        new DefaultJWTClaimsVerifier<>(exact, Set.of("sub", "exp")) {
+          /** Null skips the times, so that a token which is ours is remembered whatever its age. */
+          @Override
+          protected Date currentTime() {
+            return null;
+          }
+        });
   }
 
   /** It is true also if all of them have been withdrawn. */
@@ -89,14 +101,14 @@ public final class TokenVerifier {
   }
 
   /**
-   * Whether a token that has been through {@link #verify} has our signature, or claims access to
-   * objects. Another edge may accept such a token, or this one at another time.
+   * Whether another edge may accept a token that has been through {@link #verify}, or this edge at
+   * another time: it has our signature, claims access to objects, or names our issuer and audience.
    */
   public boolean isMeantForThisCluster(String text) {
     try {
       return cache.getIfPresent(text) != null
           || (text.length() <= LONGEST_TOKEN
-              && !rules.scopesOf(SignedJWT.parse(text).getJWTClaimsSet()).isEmpty());
+              && rules.pointToThisCluster(SignedJWT.parse(text).getJWTClaimsSet()));
     } catch (ParseException | RuntimeException _) {
       return false;
     }
@@ -106,10 +118,12 @@ public final class TokenVerifier {
     SigningKeys keys = source.current();
     Verified known = cache.getIfPresent(text);
     if (known == null || !known.keys().equals(keys)) {
-      known = new Verified(verifyAfresh(text, keys), keys);
+      known = verifyAfresh(text, keys);
       cache.put(text, known);
     }
-    // The library allows a minute for clocks that differ. That is kept only for "not before".
+    if (known.notBefore().isAfter(Instant.now().plus(CLOCK_SKEW))) {
+      throw new InvalidTokenException("the token is not valid before " + known.notBefore());
+    }
     long expiryMillis = known.token().expiryMillis();
     if (System.currentTimeMillis() >= expiryMillis) {
       throw new InvalidTokenException("the token expired at " + Instant.ofEpochMilli(expiryMillis));
@@ -117,7 +131,7 @@ public final class TokenVerifier {
     return known.token();
   }
 
-  private AccessToken verifyAfresh(String text, SigningKeys keys) throws InvalidTokenException {
+  private Verified verifyAfresh(String text, SigningKeys keys) throws InvalidTokenException {
     if (keys.equals(SigningKeys.NOT_FETCHED)) {
       throw new InvalidTokenException(
           "this edge has not fetched the signing keys yet", /* isTemporary= */ true);
@@ -134,13 +148,15 @@ public final class TokenVerifier {
       }
       JWTClaimsSet claims = processor.process(token, new Keys(keys));
       rules.checkAudience(claims);
-      return new AccessToken(
+      var access = new AccessToken(
           subjectOf(token),
           claims.getExpirationTime().toInstant().toEpochMilli(),
           rules.scopesOf(claims),
           rules.whyOutOfScope(claims),
           ByteString.copyFromUtf8(payloadOf(token)),
           keys.signerOf(token));
+      Date notBefore = claims.getNotBeforeTime();
+      return new Verified(access, notBefore == null ? Instant.MIN : notBefore.toInstant(), keys);
     } catch (BadJOSEException e) {
       throw new InvalidTokenException("the token is not accepted: " + e.getMessage());
     } catch (ParseException | JOSEException | RuntimeException _) {
@@ -169,6 +185,10 @@ public final class TokenVerifier {
   static String subjectOf(SignedJWT token) throws InvalidTokenException {
     JsonNode claim =
         JsonMapping.VALUES.readTree(SurrogateEscapes.resolve(payloadOf(token))).path("sub");
+    if (claim.isNumber() && !(claim.isIntegralNumber() && claim.canConvertToLong())) {
+      // Edges of 0.3.0 round such a number, so its holder's retries would not find their keys.
+      throw new InvalidTokenException("a token's 'sub' is a string, or a whole number of 64 bits");
+    }
     String subject = claim.isString() || claim.isIntegralNumber() ? claim.asString() : null;
     if (subject == null
         || subject.isEmpty()

@@ -1,5 +1,13 @@
 package io.tenure.edge.http;
 
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.UUID;
 import static io.tenure.edge.http.TillNode.HTTP;
 import static io.tenure.edge.http.TillNode.bodyOf;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,7 +117,7 @@ class PublicPathsTest {
 
   @Test
   void deliveryIsRepeated_onlyItsSenderGetsTheFirstResponse() {
-    for (String path : List.of(HOOK, HTTP + "/pass-on")) {
+    for (String path : List.of(HOOK, HTTP + "/pass-on", HTTP + "/ask-first")) {
       String first = till.post(path, PAYMENT, KEY, SIGNED);
 
       assertThat(first).contains("/receipt/");
@@ -117,7 +125,7 @@ class PublicPathsTest {
       assertThat(till.post(path, PAYMENT, KEY, SIGNED + ", but later")).isEqualTo(first);
       assertThat(till.post(path, PAYMENT, KEY, SIGNED)).isEqualTo(first);
     }
-    assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "5");
+    assertThat(List.of(cents("x"), cents("other"))).containsExactly("110", "5");
   }
 
   @Test
@@ -127,6 +135,77 @@ class PublicPathsTest {
     till.post(TIP, "");
 
     assertThat(till.post(HOOK, withdrawal, KEY, SIGNED)).startsWith("HTTP/1.1 409");
+  }
+
+  @Test
+  void nobodyElseCanHaveTheKey_aRejectionHoldsForACopyThatCameAnotherWay() throws Exception {
+    String withdrawal = "{\"id\":\"p\",\"cents\":-101}";
+    String reader = bearer("read:till/*", Duration.ofHours(1));
+    String uuid = "Idempotency-Key: " + new UUID(till.node.loop.wallMillis() << 16 | 0x7000, Long.MIN_VALUE);
+    assertThat(till.post(HOOK, withdrawal, uuid, SIGNED)).contains("overdrawn");
+    assertThat(till.post(HOOK, withdrawal, KEY, SIGNED, reader)).contains("overdrawn");
+    till.post(TIP, "");
+
+    assertThat(till.post(HOOK, withdrawal, uuid, SIGNED, "Via: b")).contains("overdrawn");
+    assertThat(till.post(HOOK, withdrawal, KEY, SIGNED, reader, "Via: b")).contains("overdrawn");
+  }
+
+  @Test
+  void refusalShowsARandomId_theDeliveryUnderItsKeyDrawsAnother() {
+    String before = till.post(HOOK, PAYMENT, KEY);
+
+    String id = bodyOf(till.post(HOOK, PAYMENT, KEY, SIGNED)).replace("/receipt/", "");
+
+    assertThat(id).hasSize(36);
+    assertThat(before).contains("x-incident").doesNotContain(id);
+  }
+
+  @Test
+  void handlerWouldAnswerARepeatWithAnotherSuccess_theRepeatGetsTheFirstResponse() {
+    String first = till.post(HTTP + "/create", "", KEY, SIGNED);
+
+    assertThat(first).startsWith("HTTP/1.1 201");
+    assertThat(till.post(HTTP + "/create", "", KEY, SIGNED + ", but later")).isEqualTo(first);
+  }
+
+  @Test
+  void retrySpellsItsPathAnotherWay_itIsNotApplied() {
+    till.post(HOOK, PAYMENT, KEY, SIGNED);
+
+    till.post(HTTP + "/h%6Fok", PAYMENT, KEY, SIGNED);
+
+    assertThat(cents("x")).isEqualTo("105");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
+  void tokensAreTurnedOnOrOff_aRetryWithoutOneIsRefused(int format) {
+    till.setFormat(format);
+    HttpSecurity withTokens = till.node.security;
+    var open = new AccessControl(Optional.empty(), Optional.empty(), ClientLimits.DEFAULTS);
+    till.post(TIP, "", "Idempotency-Key: on");
+
+    till.node.security = new HttpSecurity(Optional.empty(), open, ClientLimits.DEFAULTS);
+    assertThat(till.post(TIP, "", "Idempotency-Key: on")).contains("key_expired");
+    assertThat(till.post(TIP, "", "Idempotency-Key: \"off\"")).startsWith("HTTP/1.1 200");
+    till.node.security = withTokens;
+
+    assertThat(till.post(TIP, "", "Idempotency-Key: off")).contains("key_expired");
+    assertThat(cents("x")).isEqualTo("102");
+  }
+
+  @Test
+  void retryHasALongExpiredTokenWithoutAScope_itIsRefused() throws Exception {
+    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("s", 1))).startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  void anotherSystemsTokenHasAnUnknownKey_theHandlerStillRuns() throws Exception {
+    keys = SigningKeys.NONE;
+    isFetchingKeys = true;
+
+    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L)))
+        .startsWith("HTTP/1.1 200");
   }
 
   @Test
@@ -195,5 +274,12 @@ class PublicPathsTest {
 
   private String bearer(String scope, Duration life) throws Exception {
     return "Authorization: Bearer " + issuer.issue("ada", List.of(scope), life);
+  }
+
+  private static String bearerWithoutScope(String letter, long expirySeconds) throws Exception {
+    var claims = new Payload("{\"sub\":\"ada\",\"exp\":%d}".formatted(expirySeconds));
+    var token = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), claims);
+    token.sign(new MACSigner(letter.repeat(64)));
+    return "Authorization: Bearer " + token.serialize();
   }
 }

@@ -21,8 +21,14 @@ public final class Till extends DurableObject {
   protected WebResponse onRequest(WebRequest request) {
     if (request.path().equals("/tip")) {
       return WebResponse.json(200, add(1));
-    } else if (!request.header("Signature").orElse("").startsWith("right")) {
-      return WebResponse.text(401, "the signature is wrong");
+    } else if (request.path().equals("/ask-first")) {
+      object(Till.class, "other").call(Till::cents, OptionalInt.empty());
+    }
+    if (!request.header("Signature").orElse("").startsWith("right")) {
+      return WebResponse.text(401, "the signature is wrong")
+          .withHeader("X-Incident", request.method().equals("POST") ? randomId() : "none");
+    } else if (request.path().equals("/create")) {
+      return WebResponse.text(add(1) == 101 ? 201 : 200, randomId());
     }
     long amount = request.json(Payment.class).cents();
     if (request.path().equals("/pass-on")) {

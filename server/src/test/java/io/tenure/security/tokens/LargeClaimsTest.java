@@ -1,5 +1,6 @@
 package io.tenure.security.tokens;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JWSAlgorithm;
@@ -15,18 +16,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeClaimsTest {
   private static final String SECRET = "s".repeat(32);
+  private static final String CLAIMS = "{\"sub\":%s,\"account\":10000000000000000001,\"scope\":\"write:a/b\",\"exp\":9999999999}";
 
   @ParameterizedTest
-  @ValueSource(strings = {"7", "9007199254740993", "10000000000000000001"})
+  @ValueSource(strings = {"7", "9007199254740993"})
   void subjectIsANumber_itKeepsItsDigits(String id, @TempDir Path folder) throws Exception {
-    SigningKeys keys = SigningKeys.inSecretFile(Files.writeString(folder.resolve("s"), SECRET));
-    String claims = "{\"sub\":%s,\"scope\":\"write:a/b\",\"exp\":9999999999}".formatted(id);
-    var signed = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(claims));
-    signed.sign(new MACSigner(SECRET));
+    String claims = CLAIMS.formatted(id);
 
-    AccessToken token = new TokenVerifier(() -> keys, null, null).verify(signed.serialize());
+    AccessToken token = verify(claims, folder);
 
     assertThat(token.subject()).isEqualTo(id);
     assertThat(token.callerOf("a/b").orElseThrow().getClaims().toStringUtf8()).isEqualTo(claims);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10000000000000000001", "1.5"})
+  void subjectIsANumberThatALongCannotHold_itIsRefused(String id, @TempDir Path folder) {
+    assertThatThrownBy(() -> verify(CLAIMS.formatted(id), folder)).hasMessageContaining("64 bits");
+  }
+
+  private static AccessToken verify(String claims, Path folder) throws Exception {
+    SigningKeys keys = SigningKeys.inSecretFile(Files.writeString(folder.resolve("s"), SECRET));
+    var signed = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(claims));
+    signed.sign(new MACSigner(SECRET));
+    return new TokenVerifier(() -> keys, null, null).verify(signed.serialize());
   }
 }
