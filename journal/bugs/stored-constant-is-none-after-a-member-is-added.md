@@ -10,11 +10,13 @@ The tester of SQL found it. After a deploy, `Standing.BANNED` came back as a cop
 
 ## Fix
 
-If the class has no `equals`, the name decides. If it has one, the members that were stored must be equal, since a changed price is another value. A class that has only constants refuses one that is gone, as an enum does.
+Only the members that were stored are compared. In a class that is used like an enum the name decides, and a constant that is gone is refused. A value that was stored under an alias is found by its contents once the alias points elsewhere.
+
+The first fix let the name decide in every class without `equals`, and [changed stored values](stored-value-changes-with-its-constant.md).
 
 ## Cost
 
-None.
+A class that is used like an enum can no longer read a constant that has been removed.
 
 ## Tests
 

@@ -70,6 +70,10 @@ function keepWhole(this: Holder, name: string, value: unknown): unknown {
     return marked(typeof value === "bigint" ? value : "-0");
   }
   if (typeof value === "number") {
+    // JavaScript prints such an integer with its last digits rounded, and a long would keep those.
+    if (Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < 1e21) {
+      return marked(BigInt(value));
+    }
     return Number.isFinite(value) ? value : String(value);
   }
   // Node's Buffer has a toJSON, so this looks at the member itself.

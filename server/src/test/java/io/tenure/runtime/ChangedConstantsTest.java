@@ -56,6 +56,46 @@ class ChangedConstantsTest {
   }
 
   @Test
+  void othersCanMakeInstancesOfItsClass_theStoredContentsStay() throws IOException {
+    String open = SOURCE.replace("private Standing(", "public Standing(");
+
+    assertThat(readerAfter(open, open.replace("banned", "barred")).call("show"))
+        .contains("false banned");
+  }
+
+  @Test
+  void anAliasIsPointedAtAnotherConstant_theStoredOneStays() throws IOException {
+    String aliased =
+        SOURCE
+                .replace("private Standing(", "Standing(")
+                .replace("= new Standing(\"banned\")", "= All.BANNED")
+                .replace("equals(Standing.BANNED)", "equals(All.BANNED)")
+            + "static class All { static final Standing BANNED = new Standing(\"banned\"); }";
+    String source = aliased.replace("All.BANNED", "All.OUT").replace("BANNED = new", "OUT = new");
+
+    assertThat(readerAfter(source, source.replace("= All.OUT", "= WELCOME")).call("show"))
+        .contains("true banned");
+  }
+
+  @Test
+  void anotherClassGainsAMemberOfTheSameName_theStoredContentsStay() throws IOException {
+    String source =
+        WITH_EQUALS
+                .replace("Cell<Standing>", "Cell<Entry>")
+                .replace("Standing.class", "Entry.class")
+                .replace("set(Standing.BANNED)", "set(new Entry(new Note(1), Standing.BANNED))")
+                .replace("get()", "get().standing()")
+            + "record Entry(Note note, Standing standing) {} record Note(int day) {}";
+    String next =
+        source
+            .replace("banned", "barred")
+            .replace("Note(int day)", "Note(int day, String label)")
+            .replace("Note(1)", "Note(1, null)");
+
+    assertThat(readerAfter(source, next).call("show")).contains("false banned");
+  }
+
+  @Test
   void theConstantIsGone_theValueIsRefused() throws IOException {
     String next = SOURCE.replace("BANNED", "MUTED").replace("banned", "muted");
 

@@ -1,6 +1,7 @@
 package io.tenure.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.api.Sql;
 import io.tenure.api.SqlException;
@@ -230,5 +231,20 @@ class SqlFailuresTest {
 
     assertThat(desk.query(Integer.class, "SELECT DISTINCT day FROM t")).containsExactly(29);
     assertThat(desk.object.state.entries.size()).isLessThan(6 * 3800);
+  }
+
+  @Test
+  void aConflictUnderOrFailComesThroughAView_theEarlierRowsStay() {
+    desk.execute(
+        "CREATE TABLE t (a UNIQUE); CREATE VIEW v AS SELECT a FROM t; CREATE TRIGGER passed"
+            + " INSTEAD OF INSERT ON v BEGIN INSERT INTO t VALUES (new.a); END");
+
+    for (String insert :
+        List.of("INSERT INTO v VALUES (7), (7)", "INSERT OR FAIL INTO v VALUES (1), (2), (1)")) {
+      assertThat(desk.<Throwable>get(sql -> catchThrowable(() -> sql.execute(insert))))
+          .hasMessageContaining("UNIQUE");
+    }
+
+    assertThat(desk.query(Integer.class, "SELECT a FROM t")).containsExactly(1, 2);
   }
 }

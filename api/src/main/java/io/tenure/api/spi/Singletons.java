@@ -200,11 +200,11 @@ public final class Singletons {
   }
 
   /**
-   * The instance that a stored copy stands for. If its class has {@code equals}, a constant that
-   * has since been given other contents is another value, and so is not that instance.
+   * The instance that a stored copy stands for. A constant that has since been given other contents
+   * is not that instance, unless its class is used like an enum.
    *
    * @param name what {@link #nameOf} said when the value was stored, or null
-   * @param addedMembers the names of the members that the stored copy lacked
+   * @param addedMembers the members that the stored copy lacked, as {@link #memberName} names them
    */
   public Object restore(Object copy, String name, Set<String> addedMembers) {
     Object sole = soleInstance();
@@ -220,11 +220,7 @@ public final class Singletons {
     return candidates.stream()
         .filter(each -> isAlike(each, copy, addedMembers, 0))
         .findFirst()
-        .or(
-            () ->
-                candidates.stream()
-                    .filter(_ -> candidates.size() == 1 && !hasEquals(type))
-                    .findAny())
+        .or(() -> changedConstant(copy, name, addedMembers))
         .or(
             () ->
                 Stream.of(sole, resolved(copy)).filter(each -> canStandFor(each, copy)).findFirst())
@@ -284,6 +280,30 @@ public final class Singletons {
     }
   }
 
+  /** For a copy whose contents are not those that its field has now. */
+  private Optional<Object> changedConstant(Object copy, String name, Set<String> addedMembers) {
+    List<Field> named = holders.stream().filter(each -> labelOf(each).equals(name)).toList();
+    if (named.size() != 1) {
+      return Optional.empty();
+    } else if (!ClassFiles.isAlias(named.getFirst())) {
+      return Optional.ofNullable(heldBy(named.getFirst()))
+          .filter(each -> hasOnlyConstants && type.isInstance(each) && canBeShared(each));
+    }
+    // The alias has been pointed at another constant, so only the contents tell which was stored.
+    List<Object> alike =
+        holders.stream()
+            .map(Singletons::heldBy)
+            .filter(each -> isAlike(each, copy, addedMembers, 0) && canBeShared(each))
+            .distinct()
+            .toList();
+    return alike.size() == 1 ? Optional.of(alike.getFirst()) : Optional.empty();
+  }
+
+  /** Tells the members of different classes apart. */
+  public static String memberName(Class<?> type, String member) {
+    return type.getName() + "." + member;
+  }
+
   private boolean canStandFor(Object instance, Object copy) {
     return instance != null && isAlike(instance, copy, Set.of(), 0) && canBeShared(instance);
   }
@@ -299,7 +319,10 @@ public final class Singletons {
     return depth < MAX_DEPTH
         && one.getClass() == other.getClass()
         && MEMBERS.get(one.getClass()).stream()
-            .filter(field -> !ignored.contains(field.getName()))
+            .filter(
+                field ->
+                    ignored.isEmpty()
+                        || !ignored.contains(memberName(one.getClass(), field.getName())))
             .allMatch(
                 field -> isAlike(valueOf(field, one), valueOf(field, other), ignored, depth + 1));
   }

@@ -1,7 +1,7 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.payload.WebCalls;
 import com.google.protobuf.ByteString;
+import io.tenure.payload.WebCalls;
 import io.tenure.wire.Call;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;

@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Fingerprints;
@@ -10,6 +9,7 @@ import io.tenure.host.idempotency.StoredKeys;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;

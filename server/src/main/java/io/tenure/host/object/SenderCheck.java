@@ -1,13 +1,13 @@
 package io.tenure.host.object;
 
-import io.tenure.runtime.outgoing.ObjectCall;
-import io.tenure.runtime.ObjectType;
-import io.tenure.host.turn.Messaging;
 import com.google.protobuf.ByteString;
+import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.Turn;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;

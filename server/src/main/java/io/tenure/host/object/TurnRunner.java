@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.flow.Limiter;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
@@ -19,6 +18,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.Load;

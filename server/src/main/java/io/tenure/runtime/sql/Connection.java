@@ -146,8 +146,12 @@ final class Connection {
     try {
       result = runBare(statement, values, mostRows);
     } catch (SqlException e) {
-      // Only under OR FAIL does SQLite count the rows of a statement that has failed.
-      boolean keepsEarlierRows = e.isConstraintViolation() && changesSince(changesBefore) > 0;
+      // Only under OR FAIL does SQLite count the rows of a statement that has failed. It does not
+      // count those of a view, but can be trusted to undo any conflict other than a column's type.
+      boolean keepsEarlierRows =
+          e.isConstraintViolation()
+              && (changesSince(changesBefore) > 0
+                  || (totalChanges() > changesBefore && e.code() != Sqlite.CONSTRAINT_DATATYPE));
       if (!keepsEarlierRows) {
         runOwnOrFailTurn("ROLLBACK TO statement");
       }

@@ -1,13 +1,13 @@
 package io.tenure.runtime.sql;
 
-import io.tenure.runtime.Limits;
-import java.util.Comparator;
-import java.util.ArrayList;
 import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 

@@ -1,9 +1,9 @@
 package io.tenure.runtime.sql;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Where a database lies among its object's keys. This is a stored format.

@@ -25,6 +25,7 @@ final class Sqlite {
   static final int MISUSE = 21;
   static final int ROW = 100;
   static final int DONE = 101;
+  static final int CONSTRAINT_DATATYPE = 3091;
   static final int IOERR_SHORT_READ = 522;
 
   static final Function BIND_BLOB = function("bind_blob");

@@ -2,6 +2,7 @@ package io.tenure.runtime.values;
 
 import static io.tenure.runtime.values.UnfitValue.nameOf;
 
+import io.tenure.api.spi.Singletons;
 import io.tenure.runtime.values.ClassLayout.Contained;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
@@ -260,7 +261,7 @@ final class ValueReader {
     absentNames = absentNames.isEmpty() ? new HashSet<>() : absentNames;
     for (int i = 0; i < values.length; i++) {
       if (Struct.ABSENT.equals(values[i])) {
-        absentNames.add(struct.members[i].name);
+        absentNames.add(Singletons.memberName(struct.type, struct.members[i].name));
       }
     }
   }

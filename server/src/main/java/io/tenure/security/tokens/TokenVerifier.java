@@ -1,7 +1,5 @@
 package io.tenure.security.tokens;
 
-import java.time.Duration;
-import java.util.Date;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -19,7 +17,9 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.SurrogateEscapes;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -148,13 +148,14 @@ public final class TokenVerifier {
       }
       JWTClaimsSet claims = processor.process(token, new Keys(keys));
       rules.checkAudience(claims);
-      var access = new AccessToken(
-          subjectOf(token),
-          claims.getExpirationTime().toInstant().toEpochMilli(),
-          rules.scopesOf(claims),
-          rules.whyOutOfScope(claims),
-          ByteString.copyFromUtf8(payloadOf(token)),
-          keys.signerOf(token));
+      var access =
+          new AccessToken(
+              subjectOf(token),
+              claims.getExpirationTime().toInstant().toEpochMilli(),
+              rules.scopesOf(claims),
+              rules.whyOutOfScope(claims),
+              ByteString.copyFromUtf8(payloadOf(token)),
+              keys.signerOf(token));
       Date notBefore = claims.getNotBeforeTime();
       return new Verified(access, notBefore == null ? Instant.MIN : notBefore.toInstant(), keys);
     } catch (BadJOSEException e) {

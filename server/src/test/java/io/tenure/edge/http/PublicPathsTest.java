@@ -1,17 +1,14 @@
 package io.tenure.edge.http;
 
-import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.JWSObject;
-import com.nimbusds.jose.Payload;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.UUID;
 import static io.tenure.edge.http.TillNode.HTTP;
 import static io.tenure.edge.http.TillNode.bodyOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.MACSigner;
 import io.tenure.cluster.Layout;
 import io.tenure.security.tokens.AdminTokens;
 import io.tenure.security.tokens.KeySource;
@@ -25,9 +22,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys, tokens and bodies of requests to the public paths of a {@link Till}. */
 class PublicPathsTest {
@@ -141,7 +141,8 @@ class PublicPathsTest {
   void nobodyElseCanHaveTheKey_aRejectionHoldsForACopyThatCameAnotherWay() throws Exception {
     String withdrawal = "{\"id\":\"p\",\"cents\":-101}";
     String reader = bearer("read:till/*", Duration.ofHours(1));
-    String uuid = "Idempotency-Key: " + new UUID(till.node.loop.wallMillis() << 16 | 0x7000, Long.MIN_VALUE);
+    String uuid =
+        "Idempotency-Key: " + new UUID(till.node.loop.wallMillis() << 16 | 0x7000, Long.MIN_VALUE);
     assertThat(till.post(HOOK, withdrawal, uuid, SIGNED)).contains("overdrawn");
     assertThat(till.post(HOOK, withdrawal, KEY, SIGNED, reader)).contains("overdrawn");
     till.post(TIP, "");

@@ -1,7 +1,7 @@
 package io.tenure.security.tokens;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeClaimsTest {
   private static final String SECRET = "s".repeat(32);
-  private static final String CLAIMS = "{\"sub\":%s,\"account\":10000000000000000001,\"scope\":\"write:a/b\",\"exp\":9999999999}";
+  private static final String CLAIMS =
+      "{\"sub\":%s,\"account\":10000000000000000001,\"scope\":\"write:a/b\",\"exp\":9999999999}";
 
   @ParameterizedTest
   @ValueSource(strings = {"7", "9007199254740993"})
