@@ -318,7 +318,7 @@ public final class Host implements Receiver {
         residenceOf(result.getShard()).receive(result);
       }
       case ClaimAhead claim when CallCheck.isSound(claim, context.layout()) ->
-          residenceOf(claim.getShard()).claimAhead(claim.getObject());
+          residenceOf(claim.getShard()).claimAhead(claim.getObject(), claim.getIsNewName());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);

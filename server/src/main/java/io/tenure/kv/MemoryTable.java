@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,31 @@ public final class MemoryTable implements Table {
   private final List<Runnable> staged = new ArrayList<>();
   private Executor readers = Runnable::run;
   private long appliedIndex;
+
+  /** What one write has replaced. A read that holds one can undo all writes from there on. */
+  private static final class Undo {
+    byte[] key;
+    byte[] value;
+    Undo next;
+  }
+
+  /** The next write fills this in. */
+  private Undo nextUndo = new Undo();
+
+  /** Null unless the read that is running began earlier, and has yet to touch the table. */
+  private Undo sinceReadBegan;
+
+  private BooleanSupplier overlaps = () -> false;
+
+  /**
+   * Decides for each read aside whether it overlaps the commits until it runs. If such a read
+   * begins with a scan, that scan sees the table as it was when the read was asked for. All else
+   * that it reads, even from the scan's visitor, is of the present, as on a thread that was held
+   * up.
+   */
+  public void overlapScansWithCommits(BooleanSupplier overlaps) {
+    this.overlaps = overlaps;
+  }
 
   /** Far fewer than in a real table, so that simulations cut many scans short. */
   private int mostSkipped = 32;
@@ -40,6 +66,7 @@ public final class MemoryTable implements Table {
 
   @Override
   public byte[] get(byte[] key) {
+    sinceReadBegan = null;
     return rows.get(key);
   }
 
@@ -62,7 +89,7 @@ public final class MemoryTable implements Table {
       byte[] to,
       boolean downwards,
       BiPredicate<byte[], byte[]> visitor) {
-    visit(rows, series, from, to, downwards, Integer.MAX_VALUE, visitor);
+    visit(rowsToScan(series, from, to), series, from, to, downwards, Integer.MAX_VALUE, visitor);
   }
 
   @Override
@@ -72,7 +99,42 @@ public final class MemoryTable implements Table {
       byte[] to,
       boolean downwards,
       BiPredicate<byte[], byte[]> visitor) {
-    return visit(rows, series, from, to, downwards, mostSkipped, visitor);
+    return visit(rowsToScan(series, from, to), series, from, to, downwards, mostSkipped, visitor);
+  }
+
+  private NavigableMap<byte[], byte[]> rowsToScan(byte[] series, byte[] from, byte[] to) {
+    Undo first = sinceReadBegan;
+    sinceReadBegan = null;
+    if (first == null || first.next == null) {
+      return rows;
+    }
+    byte[] start = join(series, from);
+    byte[] end = join(series, to);
+    NavigableMap<byte[], byte[]> replaced = new TreeMap<>(Arrays::compareUnsigned);
+    for (Undo undo = first; undo.next != null; undo = undo.next) {
+      if (Arrays.compareUnsigned(start, undo.key) <= 0
+          && Arrays.compareUnsigned(undo.key, end) < 0
+          && !replaced.containsKey(undo.key)) {
+        replaced.put(undo.key, undo.value);
+      }
+    }
+    if (replaced.isEmpty()) {
+      return rows;
+    }
+    NavigableMap<byte[], byte[]> earlier = new TreeMap<>(rows.subMap(start, end));
+    earlier.putAll(replaced);
+    return earlier;
+  }
+
+  private void write(byte[] key, byte[] value) {
+    noteReplaced(key, rows.put(key, value));
+  }
+
+  private void noteReplaced(byte[] key, byte[] value) {
+    nextUndo.key = key;
+    nextUndo.value = value;
+    nextUndo.next = new Undo();
+    nextUndo = nextUndo.next;
   }
 
   private static byte[] visit(
@@ -105,7 +167,7 @@ public final class MemoryTable implements Table {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    staged.add(() -> rows.put(key, value));
+    staged.add(() -> write(key, value));
   }
 
   @Override
@@ -115,12 +177,13 @@ public final class MemoryTable implements Table {
 
   @Override
   public void putIn(byte[] series, byte[] key, byte[] value) {
-    staged.add(() -> rows.put(join(series, key), value));
+    staged.add(() -> write(join(series, key), value));
   }
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     if (Arrays.compareUnsigned(from, to) < 0) {
+      staged.add(() -> rows.subMap(from, to).forEach(this::noteReplaced));
       staged.add(() -> rows.subMap(from, to).clear());
     }
   }
@@ -147,7 +210,13 @@ public final class MemoryTable implements Table {
 
   @Override
   public void readAside(Runnable reads) {
-    readers.execute(reads);
+    Undo since = overlaps.getAsBoolean() ? nextUndo : null;
+    readers.execute(
+        () -> {
+          sinceReadBegan = since;
+          reads.run();
+          sinceReadBegan = null;
+        });
   }
 
   @Override

@@ -149,13 +149,11 @@ final class ReplicaRoles {
       case SHARD ->
           parts ->
               new Shard(
-                      parts,
-                      options.store.keyWindow,
-                      () -> leaseBytesPerShard,
-                      (object, isUsable) ->
-                          layout.get().crew(parts.group()).choose(object, isUsable),
-                      new MappedGroups(layout))
-                  .doubtingPeers(options.security.tlsFolder != null);
+                  parts,
+                  options.store.keyWindow,
+                  () -> leaseBytesPerShard,
+                  (object, isUsable) -> layout.get().crew(parts.group()).choose(object, isUsable),
+                  new MappedGroups(layout));
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }

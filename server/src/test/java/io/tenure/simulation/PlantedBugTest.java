@@ -173,6 +173,19 @@ class PlantedBugTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"SCAN_OUTLIVES_SWEEP, discarded", "SWEPT_OBJECT_IS_STARTED, P0"})
+  void ifAScanOutlivesASweep_someSeedBreaksTheRule(
+      PlantedBug bug, String rule, @TempDir Path scratch) throws Exception {
+    assertBreaks(AbortedTransfer.class, bug, rule, 1, scratch);
+  }
+
+  @Test
+  void withNoBug_noDiscardedObjectIsWokenListedOrRun() {
+    assertThatCode(() -> LongStream.rangeClosed(1, 20).forEach(AbortedTransfer::run))
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
   @CsvSource({"CODE_IGNORES_MARK, older", "MOVE_WITHOUT_MARK, older", "DEPLOY_ENDS_EARLY, stale"})
   void withABugInDeploys_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
       throws Exception {

@@ -1,6 +1,7 @@
 package io.tenure.simulation;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
@@ -27,9 +28,11 @@ import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
+import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ClaimResult;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.Distance;
@@ -42,9 +45,11 @@ import io.tenure.wire.RegistryCalls;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -99,9 +104,6 @@ final class SimCluster {
   /** A test whose nodes lie to each other turns this off. */
   boolean checksLeases = true;
 
-  /** As with certificates, from each store's next start on. */
-  boolean shardsDoubtPeers;
-
   private record Amendment(Layout base, List<Group> groups, Layout amended) {}
 
   private final Map<String, Amendment> amendments = new HashMap<>();
@@ -110,6 +112,7 @@ final class SimCluster {
   private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
   private final Map<String, Integer> homes = new HashMap<>();
   private final Map<Address, Machine> unwrapped = new HashMap<>();
+  private final Map<String, Set<Integer>> shardsAskedFor = new HashMap<>();
   private final int loopsPerHost;
   private int lanesPerEdge = 1;
   private boolean areEffectsBrief;
@@ -119,15 +122,10 @@ final class SimCluster {
   }
 
   SimCluster(World world, Weather weather, int loopsPerHost) {
-    this(world, weather, loopsPerHost, false);
-  }
-
-  SimCluster(World world, Weather weather, int loopsPerHost, boolean shardsDoubtPeers) {
-    this.shardsDoubtPeers = shardsDoubtPeers;
     this.loopsPerHost = loopsPerHost;
     this.world = world;
     this.weather = weather;
-    this.network = new SimNetwork(world);
+    this.network = new SimNetwork(world, this::overhear);
     stores =
         nodes(node -> groups.forEach(group -> group.boot(node)), "a-store", "b-store", "c-store");
     hosts = nodes(this::bootHost, "a-host-1", "a-host-2", "b-host", "c-host");
@@ -262,16 +260,15 @@ final class SimCluster {
             stamped(
                 parts ->
                     new Shard(
-                            parts,
-                            weather.keyWindow(),
-                            weather.eventsKept(),
-                            () -> ROOM_FOR_A_FEW_LEASES,
-                            (object, isUsable) ->
-                                layoutAt(network.nodes.get(parts.node()))
-                                    .crew(id)
-                                    .choose(object, isUsable),
-                            new MappedGroups(() -> layoutAt(network.nodes.get(parts.node()))))
-                        .doubtingPeers(shardsDoubtPeers)),
+                        parts,
+                        weather.keyWindow(),
+                        weather.eventsKept(),
+                        () -> ROOM_FOR_A_FEW_LEASES,
+                        (object, isUsable) ->
+                            layoutAt(network.nodes.get(parts.node()))
+                                .crew(id)
+                                .choose(object, isUsable),
+                        new MappedGroups(() -> layoutAt(network.nodes.get(parts.node()))))),
             (entry, index) -> {
               if (checksLeases) {
                 oracle.committed(entry, index);
@@ -428,9 +425,25 @@ final class SimCluster {
     return oracles.values().stream().anyMatch(oracle -> oracle.isInMidMove(object));
   }
 
-  /** Whether a shard that did not become the name's home has granted a lease on it. */
+  /** Whether a shard that did not become the name's home has judged a claim of it. */
   boolean wasClaimedInVain(String object) {
-    return oracles.values().stream().filter(oracle -> oracle.hasGranted(object)).count() > 1;
+    return shardsAskedFor.getOrDefault(object, Set.of()).size() > 1;
+  }
+
+  /** The fence must not hide a host's mistake: no honest batch of a living tenancy meets it. */
+  private void overhear(Message message) {
+    if (message instanceof BatchResult result) {
+      if (checksLeases && result.getVerdict() == BatchResult.Verdict.FENCED) {
+        throw new AssertionError(
+            "fence: shard %d has refused batch %d of tenancy %d"
+                .formatted(result.getShard(), result.getNumber(), result.getTenancy()));
+      }
+      for (ClaimResult claim : result.getClaimsList()) {
+        shardsAskedFor
+            .computeIfAbsent(claim.getObject(), _ -> new HashSet<>())
+            .add(result.getShard());
+      }
+    }
   }
 
   /** The edge tells the host to claim an object, if the object has a home by now. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -37,6 +38,7 @@ final class SimGroup {
   private final List<SimNode> voters;
   private final List<Proposal> committed = new ArrayList<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
+  private final SplittableRandom overlaps;
   private SimNode leader;
   private long term;
   private long electionNanos;
@@ -44,6 +46,9 @@ final class SimGroup {
 
   /** How long the disks take to save an entry. */
   long syncNanos;
+
+  /** Every read aside takes at least so long. */
+  long leastReadMillis;
 
   /** Now and then the log drops an entry, or a table a read. A test of waits turns that off. */
   boolean dropsWork = true;
@@ -61,6 +66,7 @@ final class SimGroup {
     this.machines = machines;
     this.onCommit = onCommit;
     this.voters = members;
+    this.overlaps = new SplittableRandom(world.seed + id);
     members.forEach(member -> replicas.put(member, new Replica()));
     world.after(0, this::tick);
   }
@@ -85,6 +91,7 @@ final class SimGroup {
       replica.table = new MemoryTable();
     }
     replica.table.readAsideOn(reads -> readLate(node, replica.table, reads));
+    replica.table.overlapScansWithCommits(overlaps::nextBoolean);
     if (node.equals(leader)) {
       leader = null;
     }
@@ -126,7 +133,8 @@ final class SimGroup {
     long askedAtIndex = table.appliedIndex();
     node.loop()
         .after(
-            world.nanosBetween(0, world.chance(0.1) && network.hasHiccups ? 300 : 2),
+            leastReadMillis * 1_000_000
+                + world.nanosBetween(0, world.chance(0.1) && network.hasHiccups ? 300 : 2),
             () -> {
               overtakenReads += table.appliedIndex() > askedAtIndex ? 1 : 0;
               reads.run();

@@ -42,6 +42,9 @@ final class SimNetwork {
   /** What each wire between two regions carries, unless this is 0. */
   long bytesPerSecond;
 
+  /** The messages that count against that rate. */
+  Predicate<Message> takesBandwidth = _ -> true;
+
   /** By node: how much longer everything takes that it sends to others, or they to it. */
   final Map<String, Long> extraDelayNanos = new TreeMap<>();
 
@@ -51,9 +54,12 @@ final class SimNetwork {
   Forger forger = (_, _, message) -> message;
 
   private final World world;
+  private final Consumer<Message> checker;
   private final Map<List<String>, Wire> wires = new LinkedHashMap<>();
 
-  SimNetwork(World world) {
+  /** The checker sees every message as it is sent, whatever a test makes of the tap. */
+  SimNetwork(World world, Consumer<Message> checker) {
+    this.checker = checker;
     this.world = world;
   }
 
@@ -74,6 +80,7 @@ final class SimNetwork {
   Outbox outbox(Address from) {
     return (to, meant) -> {
       Message message = forger.replace(from, to, meant);
+      checker.accept(message);
       tap.accept(message);
       if (loses.test(message) || !nodes.containsKey(to.node())) {
         return;
@@ -84,7 +91,9 @@ final class SimNetwork {
         delayNanos += extraDelayNanos.getOrDefault(from.node(), 0L);
         delayNanos += extraDelayNanos.getOrDefault(to.node(), 0L);
       }
-      if (bytesPerSecond > 0 && from.node().charAt(0) != to.node().charAt(0)) {
+      if (bytesPerSecond > 0
+          && takesBandwidth.test(message)
+          && from.node().charAt(0) != to.node().charAt(0)) {
         long sendingNanos = message.getSerializedSize() * 1_000_000_000L / bytesPerSecond;
         wire.freeNanos = Math.max(wire.freeNanos, world.nowNanos()) + sendingNanos;
         delayNanos += wire.freeNanos - world.nowNanos();

@@ -36,9 +36,7 @@ public final class Simulation {
   /** From this seed on, objects also move between the shards. Every other seed has no shares. */
   static final long FIRST_SEED_WITH_MOVES = 12_000_000_000L;
 
-  /**
-   * From this seed on, shards ask the directory before they grant a lease, as with certificates.
-   */
+  /** Further seeds with moves, in which shards have to ask the directory for proofs of homes. */
   static final long FIRST_SEED_WITH_PROOFS = 13_000_000_000L;
 
   private static final int STORM_MILLIS = 20_000;
@@ -66,11 +64,7 @@ public final class Simulation {
     isShortOfMemory = seed >= FIRST_SEED_SHORT_OF_MEMORY && !hasRaces;
     world = new World(seed);
     weather = Weather.draw(world);
-    boolean hasProofs =
-        seed < SimCluster.FIRST_SEED_WITH_TRANSFERS
-            ? seed >= FIRST_SEED_WITH_PROOFS
-            : seed % 3 == 0;
-    cluster = new SimCluster(world, weather, seed >= FIRST_SEED_WITH_LOOPS ? 3 : 1, hasProofs);
+    cluster = new SimCluster(world, weather, seed >= FIRST_SEED_WITH_LOOPS ? 3 : 1);
     if (seed >= FIRST_SEED_WITH_LANES) {
       cluster.splitEdgesInto(5);
     }

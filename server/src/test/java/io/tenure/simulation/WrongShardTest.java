@@ -41,7 +41,6 @@ class WrongShardTest {
   private final List<Call> callsHeard = new ArrayList<>();
 
   WrongShardTest() {
-    cluster.shardsDoubtPeers = true;
     for (SimNode store : cluster.stores) {
       store.kill();
       store.start();

@@ -51,6 +51,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private boolean isChecked;
   private boolean hasAskedDirectory;
 
+  /** It has a place among the {@link NewNames}. */
+  private boolean isNewName;
+
   /** An attempt got no answer from a living host. It may still be in its object's queue. */
   private boolean hasOverdueAttempt;
 
@@ -201,6 +204,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
         toCall(route.shard(), isNewWork ? Priority.NEW_WORK : Priority.RECOVERY)
             .setChosen(route.tenancy() == 0)
             .setMayDecline(mayDecline)
+            .setIsNewName(isNewName)
             .setContests(contests);
     call.setGuessed(isGuess(route));
     if (subscribe != null) {
@@ -333,13 +337,19 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
    * The claim goes beside the home record. The call itself has to wait for the directory's word.
    */
   private void create() {
+    isNewName = isNewName || router.newNames.tryBegin(object());
+    if (!isNewName) {
+      fail(Code.OVERLOADED, "this edge is creating too many objects");
+      return;
+    }
     String region =
         invocation.home().isEmpty() ? router.context.self().getRegion() : invocation.home();
     int proposed = router.context.layout().homeForNew(object(), region);
     router.homes.create(
         object(), proposed, !invocation.home().isEmpty(), () -> !isFinished(), this::settle);
     int serving = router.context.layout().shardOf(proposed, object());
-    ClaimAhead claim = ClaimAhead.newBuilder().setShard(serving).setObject(object()).build();
+    ClaimAhead claim =
+        ClaimAhead.newBuilder().setShard(serving).setObject(object()).setIsNewName(true).build();
     router
         .candidates
         .choose(object(), serving, decliners)
@@ -428,6 +438,10 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   @Override
   public void answered(Result result, Reply reply) {
+    if (isNewName) {
+      isNewName = false;
+      router.newNames.end(object());
+    }
     arrival.arrived(result, reply, shard);
   }
 

@@ -29,6 +29,7 @@ public final class Router {
   public final Rosters rosters;
   final Candidates candidates;
   final Guesses guesses;
+  final NewNames newNames = new NewNames();
   final Counter redirects;
   final Counter retries;
   public final Counter sharedSocketReads;

@@ -71,7 +71,9 @@ public final class Activation extends Resident
   private CodeVersion version;
 
   private boolean hasWonClaim;
+  private boolean awaitsRelease;
   private boolean called;
+  private boolean isKnownAtHome;
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
@@ -118,7 +120,12 @@ public final class Activation extends Resident
     return live != null;
   }
 
-  /** Only calls that are sure of the name's home get this far. */
+  /** Only calls that are sure of the name's home get this far. A wake-up proves nothing. */
+  public boolean isKnownAtHome() {
+    return isKnownAtHome;
+  }
+
+  /** A wake-up counts as a call here. */
   public boolean hasBeenCalled() {
     return called;
   }
@@ -379,6 +386,7 @@ public final class Activation extends Resident
   public void offer(Request request) {
 
     called = true;
+    isKnownAtHome |= !(request.work instanceof Work.Ring);
     long beforeNanos = lastUsedNanos;
     lastUsedNanos = tenancy.nanoTime();
     if (attached.usedSinceCallNanos != 0) {
@@ -434,10 +442,22 @@ public final class Activation extends Resident
     offer(Request.ofHost(call, new Work.Ring(attempt), then));
   }
 
+  /** Returns false if its claim has won already, so that it can be released at once. */
+  boolean putOffReleaseUntilClaimed() {
+    awaitsRelease = !hasWonClaim;
+    return awaitsRelease;
+  }
+
+  boolean awaitsRelease() {
+    return awaitsRelease;
+  }
+
   /** The claim is committed. If the lease was inherited, the object has been running already. */
   public void claimWon(ClaimResult grant) {
     hasWonClaim = true;
-    if (isGranted()) {
+    if (awaitsRelease) {
+      tenancy.release(this);
+    } else if (isGranted()) {
       advance();
     } else {
       granted(grant, 0);

@@ -1,6 +1,8 @@
 package io.tenure.host.object;
 
+import io.tenure.cluster.Context;
 import io.tenure.host.idempotency.WaitingKeys;
+import io.tenure.host.lease.ClaimQueue;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Claim;
 import io.tenure.wire.ClaimResult;
@@ -9,12 +11,12 @@ import io.tenure.wire.Look;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import io.tenure.wire.Shares;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +36,21 @@ import java.util.Set;
  * was given up after the asking.
  */
 public final class Claims {
-  private record Wanted(Activation activation, Claim.Builder claim, WaitingKeys keys) {
+  /** A new name's first claim is put off for its proof, and perhaps a second for an heir. */
+  private static final int PROMPT_REPEATS = 2;
+
+  record Wanted(
+      Activation activation,
+      Claim.Builder claim,
+      WaitingKeys keys,
+      ClaimQueue.Rank rank,
+      int repeats) {
     int share() {
       return Shares.of(activation.object);
     }
   }
+
+  private record Sent(Wanted wanted, long nanos) {}
 
   private record Inherited(Activation activation, long batch) {}
 
@@ -57,20 +69,58 @@ public final class Claims {
   /** The objects that run although their claims are not applied yet, oldest first. */
   private final ArrayDeque<Inherited> uncommitted = new ArrayDeque<>();
 
-  /** They wait for the end of the loop's present tasks, so that many share one look. */
-  private Map<String, Wanted> gathered = new LinkedHashMap<>();
+  /** The first claims that are still in the queue, by object. */
+  private final Map<String, Wanted> gathered = new HashMap<>();
+
+  /** The claims that are in a look or a batch, by object. */
+  private final Map<String, Sent> underWay = new HashMap<>();
+
+  private final ClaimQueue<Wanted> queue;
 
   Claims(Tenancy tenancy) {
     this.tenancy = tenancy;
+    Context context = tenancy.shared.context();
+    Duration targetDelay = Duration.ofNanos(context.layout().timeouts().commitNanos());
+    this.queue = new ClaimQueue<>(context.loop(), targetDelay, this::askFor, this::keepIfInUse);
   }
 
-  void begin(Activation activation, Claim.Builder claim) {
+  /** Whether there is room for a further claim. */
+  public boolean admits(ClaimQueue.Rank rank) {
+    return queue.admits(rank);
+  }
+
+  void begin(Activation activation, Claim.Builder claim, ClaimQueue.Rank rank) {
     tenancy.shared.claims().increment();
     tenancy.shares.noteUse(Shares.of(activation.object));
-    if (gathered.isEmpty()) {
-      tenancy.shared.context().loop().execute(this::askForGathered);
+    var wanted = new Wanted(activation, claim, new WaitingKeys(), rank, 0);
+    gathered.put(activation.object, wanted);
+    queue.add(wanted, rank);
+  }
+
+  /** Makes a claim again that the shard has put off. */
+  void repeat(Wanted last) {
+    tenancy.shared.claims().increment();
+    var next =
+        new Wanted(
+            last.activation(),
+            Claim.newBuilder(),
+            new WaitingKeys(),
+            last.rank(),
+            last.repeats() + 1);
+    if (next.repeats() <= PROMPT_REPEATS) {
+      queue.repeat(next, next.rank());
+    } else {
+      queue.repeatLater(next, next.rank());
     }
-    gathered.put(activation.object, new Wanted(activation, claim, new WaitingKeys()));
+  }
+
+  private boolean keepIfInUse(Wanted overdue) {
+    if (overdue.activation().isInUse()) {
+      return true;
+    }
+    gathered.remove(overdue.activation().object);
+    tenancy.dropUnclaimed(overdue.activation());
+    return false;
   }
 
   /** If the call's object has yet to be asked for, the call's key is looked up with it. */
@@ -82,22 +132,20 @@ public final class Claims {
   }
 
   /** Logs a claim, and returns the number of its batch. */
-  long send(String object, Claim.Builder claim) {
+  private long send(String object, Claim.Builder claim) {
 
     return tenancy.stream.add(Operation.newBuilder().setObject(object).setClaim(claim).build());
   }
 
   /** The objects with the most calls waiting go first. */
-  private void askForGathered() {
-    if (gathered.isEmpty()) {
-      return;
-    }
-    List<Wanted> all = new ArrayList<>(gathered.values());
-    gathered = new LinkedHashMap<>();
+  private void askFor(List<Wanted> all) {
     all.sort(Comparator.comparingInt(it -> -it.keys().all().size()));
     var look = new OpenLook();
     for (Wanted wanted : all) {
-      if (!tenancy.shares.holds(wanted.share()) && !mayHaveLeft(wanted.share())) {
+      gathered.remove(wanted.activation().object);
+      underWay.put(wanted.activation().object, new Sent(wanted, tenancy.nanoTime()));
+      if (wanted.repeats() > 0
+          || (!tenancy.shares.holds(wanted.share()) && !mayHaveLeft(wanted.share()))) {
         claimInLog(wanted);
         continue;
       }
@@ -135,11 +183,18 @@ public final class Claims {
   }
 
   /** To be called with the outcome of each claim, before its object starts. */
-  void decided(ClaimResult outcome) {
+  Wanted decided(ClaimResult outcome) {
     WaitingKeys keys = keysOfClaims.remove(outcome.getObject());
     if (keys != null) {
       keys.found(outcome.getKeysList(), tenancy.lastAppliedBatch());
     }
+    return makeRoomAfter(outcome.getObject());
+  }
+
+  private Wanted makeRoomAfter(String object) {
+    Sent sent = underWay.remove(object);
+    queue.answered(sent.wanted().rank(), sent.nanos());
+    return sent.wanted();
   }
 
   private void ask(OpenLook look) {
@@ -203,12 +258,16 @@ public final class Claims {
   /** To be called with the number of each batch that has been applied. */
   void applied(long batch) {
     while (!uncommitted.isEmpty() && uncommitted.element().batch() <= batch) {
-      uncommitted.remove().activation().claimWon(ClaimResult.getDefaultInstance());
+      Activation activation = uncommitted.remove().activation();
+      makeRoomAfter(activation.object);
+      activation.claimWon(ClaimResult.getDefaultInstance());
     }
   }
 
   void end() {
+    queue.close();
     gathered.clear();
+    underWay.clear();
     openLooks.clear();
     uncommitted.clear();
   }

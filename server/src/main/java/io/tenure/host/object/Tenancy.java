@@ -4,6 +4,7 @@ import io.tenure.cluster.Context;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.idempotency.RecentKeys;
+import io.tenure.host.lease.ClaimQueue;
 import io.tenure.host.lease.HeldShares;
 import io.tenure.host.lease.TenancyClock;
 import io.tenure.host.state.IntrusiveList;
@@ -45,7 +46,7 @@ public final class Tenancy implements TenancyView {
   public final HostContext shared;
   public final CommitStream stream;
   public final HeldShares shares;
-  public final Claims claims = new Claims(this);
+  public final Claims claims;
   public final Loads loads;
   public final RecentKeys recentKeys;
   public final Activations activations;
@@ -80,6 +81,7 @@ public final class Tenancy implements TenancyView {
     this.shared = shared;
     this.shard = shard;
     this.id = id;
+    this.claims = new Claims(this);
     long salt = shared.context().random().nextLong();
     this.activations = new Activations(salt);
     this.recentKeys = new RecentKeys(salt);
@@ -164,10 +166,10 @@ public final class Tenancy implements TenancyView {
     return stream.nextBatch();
   }
 
-  public Activation claim(String object, Claim.Builder claim) {
+  public Activation claim(String object, Claim.Builder claim, ClaimQueue.Rank rank) {
     var activation = new Activation(this, object);
     activations.add(activation);
-    claims.begin(activation, claim);
+    claims.begin(activation, claim, rank);
     return activation;
   }
 
@@ -178,7 +180,14 @@ public final class Tenancy implements TenancyView {
     }
   }
 
+  /**
+   * An inherited object stays until its claim is applied, though it starts no further turn. Until
+   * then a look shows its lease as free, and would start it again under the same epoch.
+   */
   public void release(Activation activation) {
+    if (activation.putOffReleaseUntilClaimed()) {
+      return;
+    }
     activations.remove(activation);
     activation.close(NOT_HERE);
     Release release = Release.newBuilder().setEpoch(activation.epoch()).build();
@@ -187,7 +196,9 @@ public final class Tenancy implements TenancyView {
 
   /** Whether a turn may start now. If not, the activation is advanced when one may. */
   public boolean mayRun(Activation activation, int expectedBytes) {
-    if (mayRun(expectedBytes)) {
+    if (activation.awaitsRelease()) {
+      return false;
+    } else if (mayRun(expectedBytes)) {
       turnsLeftInSlice -= isInSlice ? 1 : 0;
       return true;
     }
@@ -290,7 +301,7 @@ public final class Tenancy implements TenancyView {
   }
 
   void decided(ClaimResult claim) {
-    claims.decided(claim);
+    Claims.Wanted wanted = claims.decided(claim);
     Activation activation = activations.get(claim.getObject());
     if (claim.getLease().getTenancy() == id) {
       activation.claimWon(claim);
@@ -305,12 +316,10 @@ public final class Tenancy implements TenancyView {
       activations.remove(activation);
       activation.close(Reply.newBuilder().setStatus(Status.NEEDS_HOME).build());
     } else if (claim.getHolder().isEmpty() && isAbandoned(activation)) {
-      activations.remove(activation);
-      activation.close(NOT_HERE);
+      dropUnclaimed(activation);
     } else if (claim.getHolder().isEmpty()) {
       // The claim was put off, an heir has yet to make way, or a move is in its last moments.
-      shared.claims().increment();
-      claims.send(claim.getObject(), Claim.newBuilder());
+      claims.repeat(wanted);
     } else {
       activations.remove(activation);
       activation.close(
@@ -321,6 +330,11 @@ public final class Tenancy implements TenancyView {
               .setEpoch(claim.getLease().getEpoch())
               .build());
     }
+  }
+
+  void dropUnclaimed(Activation activation) {
+    activations.remove(activation);
+    activation.close(NOT_HERE);
   }
 
   private boolean isAbandoned(Activation unclaimed) {

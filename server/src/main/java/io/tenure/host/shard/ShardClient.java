@@ -3,6 +3,7 @@ package io.tenure.host.shard;
 import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
 import io.tenure.host.lease.ClaimPolicy;
+import io.tenure.host.lease.ClaimQueue;
 import io.tenure.host.object.Activation;
 import io.tenure.host.object.Activations;
 import io.tenure.host.object.DeploymentFence;
@@ -201,26 +202,36 @@ public final class ShardClient implements DeploymentFence.ShardView {
           ClaimPolicy.refusalOf(request.call)
               .map(Reply.newBuilder()::setStatus)
               .orElseGet(Replies.NO_MEMORY::toBuilder));
+    } else if (!tenancy.claims.admits(rankOf(request.call))) {
+      request.reply(
+          Replies.error(
+              Status.OVERLOADED, "the object's shard has too many objects waiting to start"));
     } else {
-      claim(request.call.getObject(), claimFor(request.call)).offer(request);
+      claim(request.call.getObject(), claimFor(request.call), rankOf(request.call)).offer(request);
       tenancy.claims.addKeyOf(request);
     }
   }
 
-  /** A lease alone does not show it: one that was claimed ahead may lie in the wrong shard. */
+  private static ClaimQueue.Rank rankOf(Call call) {
+    return ClaimQueue.Rank.of(call.getIsNewName());
+  }
+
+  /** A claim does not show it: one that was made ahead or for a wake-up may be in a wrong shard. */
   public boolean isKnownHomeOf(String object) {
     Activation activation = tenancy == null ? null : tenancy.activations.get(object);
-    return activation != null && activation.hasBeenCalled();
+    return activation != null && activation.isKnownAtHome();
   }
 
   /** This only saves time, so it is skipped whenever something is amiss. */
-  public void claimAhead(String object) {
+  public void claimAhead(String object, boolean isNewName) {
+    ClaimQueue.Rank rank = ClaimQueue.Rank.of(isNewName);
     if (isReady()
         && departure == null
         && !holds(object)
         && !declinesClaims()
+        && tenancy.claims.admits(rank)
         && shared.memory().makeRoom()) {
-      claim(object, Claim.newBuilder());
+      claim(object, Claim.newBuilder(), rank);
     }
   }
 
@@ -231,12 +242,12 @@ public final class ShardClient implements DeploymentFence.ShardView {
         .setInsists(call.getContests() && !call.getMethod().isEmpty());
   }
 
-  private Activation claim(String object, Claim.Builder claim) {
+  private Activation claim(String object, Claim.Builder claim, ClaimQueue.Rank rank) {
     lastClaimNanos = nanoTime();
     if (!shouldOwn(object)) {
       rebalancer.expectStrays();
     }
-    return tenancy.claim(object, claim);
+    return tenancy.claim(object, claim, rank);
   }
 
   public void dropExpiredCalls() {

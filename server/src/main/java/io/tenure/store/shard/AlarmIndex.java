@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A shard's objects in the order of their next alarms. It has one row for each object that has any,
@@ -28,7 +29,7 @@ final class AlarmIndex {
   static final byte[] AFTER_ALL = position(Long.MAX_VALUE, "");
 
   private final Table table;
-  private Predicate<String> isHidden = _ -> false;
+  private Supplier<Predicate<String>> hiding = () -> _ -> false;
   private byte[] lowerBound = BEFORE_ALL;
 
   /**
@@ -42,8 +43,13 @@ final class AlarmIndex {
   }
 
   /** Searches pass over these objects. To be called before the first search. */
-  void hide(Predicate<String> isHidden) {
-    this.isHidden = isHidden;
+  void hide(Supplier<Predicate<String>> hiding) {
+    this.hiding = hiding;
+  }
+
+  /** Gives what a search that begins after this call must pass over. Only the loop may ask. */
+  Predicate<String> hiddenFromSearch() {
+    return hiding.get();
   }
 
   /** To be called when some objects are no longer hidden. */
@@ -144,7 +150,8 @@ final class AlarmIndex {
    * Visits the objects in [from, to) with their times, and returns what {@link Table#scanSlice}
    * does. Any thread may call this.
    */
-  byte[] searchSlice(byte[] from, byte[] to, BiPredicate<String, Long> visitor) {
+  byte[] searchSlice(
+      byte[] from, byte[] to, Predicate<String> isHidden, BiPredicate<String, Long> visitor) {
     int[] hidden = {0};
     byte[][] cutAmongHidden = {null};
     byte[] cut =

@@ -114,19 +114,26 @@ final class AlarmSearches {
         return;
       }
       Predicate<String> isWoken = line.alreadyFound();
-      slice = new SingleRead(table, () -> readSlice(from, to, nowMillis, room, isWoken));
+      Predicate<String> isHidden = index.hiddenFromSearch();
+      slice = new SingleRead(table, () -> readSlice(from, to, nowMillis, room, isWoken, isHidden));
       slice.request();
     }
 
     /** Runs on a reader's thread, since it may wait for the disk. */
     private void readSlice(
-        byte[] from, byte[] to, long nowMillis, int room, Predicate<String> isWoken) {
+        byte[] from,
+        byte[] to,
+        long nowMillis,
+        int room,
+        Predicate<String> isWoken,
+        Predicate<String> isHidden) {
       List<byte[]> firstRow = new ArrayList<>(1);
       List<String> due = new ArrayList<>();
       byte[] cut =
           index.searchSlice(
               from,
               to,
+              isHidden,
               (object, millis) -> {
                 if (firstRow.isEmpty()) {
                   firstRow.add(AlarmIndex.position(millis, object));

@@ -6,9 +6,14 @@ import java.util.Optional;
 
 /** Where other groups are, by the cluster map. A shard needs that to move objects. */
 public interface GroupLocator {
-  /** For a shard whose objects never move. */
+  /** For a shard that stands alone, outside any cluster. */
   GroupLocator NONE =
       new GroupLocator() {
+        @Override
+        public boolean hasNoOtherGroups() {
+          return true;
+        }
+
         @Override
         public List<String> membersOf(int group) {
           return List.of();
@@ -32,6 +37,11 @@ public interface GroupLocator {
   boolean isShard(int group);
 
   int partitionOf(String object);
+
+  /** Whether there is neither a directory nor another shard, so that every name belongs here. */
+  default boolean hasNoOtherGroups() {
+    return false;
+  }
 
   /** The transfer that the coordinator wants this shard to make, if there is one. */
   default Optional<TransferOrder> transferOrder(int shard) {

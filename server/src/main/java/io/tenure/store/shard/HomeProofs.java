@@ -12,7 +12,8 @@ import java.util.Set;
 
 /**
  * Keeps a shard's leader from granting a lease on a name that lives in another shard. An edge or a
- * host that has been broken into can name any shard, and an instance there would be a second copy.
+ * host may name any shard, by mistake or because it has been broken into, and an instance there
+ * would be a second copy.
  *
  * <p>A commit under a lease proves that the name belongs here. Until there is one, a claim is put
  * off while the directory is asked. Any replica's answer will do: a shard that was ever the home
@@ -37,8 +38,6 @@ final class HomeProofs {
   /** Each name's shard, or 0 if it has none. The oldest answer is first. */
   private final SequencedMap<String, Integer> answers = new LinkedHashMap<>();
 
-  private boolean areRequired;
-
   HomeProofs(int shard, Ledger ledger, GroupLocator groups, PeerClient peers) {
     this.shard = shard;
     this.ledger = ledger;
@@ -46,25 +45,17 @@ final class HomeProofs {
     this.peers = peers;
   }
 
-  void setRequired(boolean areRequired) {
-    this.areRequired = areRequired;
-  }
-
-  boolean areRequired() {
-    return areRequired;
-  }
-
   /**
    * Whether every leader admits a claim of this name, even if it has never been written. That holds
    * only while its share has an heir, since no share leaves or arrives until its heir has let go.
    */
   boolean needsNoProof(String object) {
-    return !areRequired || leadsHere(groups.generatedHome(object), object);
+    return groups.hasNoOtherGroups() || leadsHere(groups.generatedHome(object), object);
   }
 
   /** Whether a claim of this name may be logged. If not, this sets about finding out. */
   boolean admitsClaim(String object) {
-    if (!areRequired) {
+    if (groups.hasNoOtherGroups()) {
       return true;
     }
     Lease lease = ledger.lease(object);

@@ -59,7 +59,7 @@ final class Ledger {
     this.importer = new ObjectImporter(table, leases, keys, alarms, names, deadLetters);
     this.moves = new MoveRules(table, this, leases, heirs);
     this.transfers = new TransferRules(table, this);
-    alarms.hide(transfers::hides);
+    alarms.hide(transfers::hiddenFromScan);
   }
 
   /** The verdict on a batch that no later log entry could change, if there is one yet. */
@@ -257,6 +257,7 @@ final class Ledger {
     heirs.stage();
     leases.stage();
     table.commit(index);
+    transfers.committed();
   }
 
   /** Who holds an object now. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Finds the outboxes whose wake-up is further ahead than any owner puts it. It was set by a wall
@@ -68,6 +69,7 @@ final class OutboxSweep {
   private final class Page implements Runnable {
     private final byte[] from = position;
     private final long toMillis = throughMillis;
+    private final Predicate<String> isHidden = index.hiddenFromSearch();
     private final long soundMillis;
     private final Consumer<List<String>> wake;
     private final List<String> late = new ArrayList<>();
@@ -82,7 +84,7 @@ final class OutboxSweep {
 
     @Override
     public void run() {
-      byte[] cut = index.searchSlice(from, AlarmIndex.AFTER_ALL, this::visit);
+      byte[] cut = index.searchSlice(from, AlarmIndex.AFTER_ALL, isHidden, this::visit);
       if (cut != null && AlarmIndex.millisOf(cut) <= toMillis) {
         next = cut;
       }

@@ -155,7 +155,8 @@ final class PeerClient {
     List<String> members = groups.membersOf(asked.group);
     asked.sentTo = "";
     asked.resendNanos = parts.loop().nanoTime() + RESEND_SOON_NANOS;
-    if (members.isEmpty() || !maySend.getAsBoolean()) {
+    // Asking for a name's home changes nothing, so new names need not wait for a backup's hold.
+    if (members.isEmpty() || !(maySend.getAsBoolean() || asked.question.hasConfirmMap())) {
       return;
     }
     String node = leaders.computeIfAbsent(asked.group, _ -> members.getFirst());

@@ -62,10 +62,14 @@ final class ProposalBatcher {
     this.entryPace = new EntryPace(loop.nanoTime());
   }
 
+  /** The number of the only batch of this tenancy that {@link #offer} would log. */
+  long nextOf(long tenancy, long lastApplied) {
+    return Math.max(lastApplied, lastLogged(tenancy)) + 1;
+  }
+
   Offer offer(Command.Builder command, long lastApplied) {
     Batch batch = command.getBatch();
-    Logged latest = latestByTenancy.get(batch.getTenancy());
-    long expected = Math.max(lastApplied, latest == null ? 0 : latest.batch()) + 1;
+    long expected = nextOf(batch.getTenancy(), lastApplied);
     if (batch.getNumber() == expected) {
       latestByTenancy.put(
           batch.getTenancy(), new Logged(command.getHost(), expected, next.getNumber()));

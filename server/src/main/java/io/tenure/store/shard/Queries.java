@@ -137,7 +137,7 @@ record Queries(
     scans.readInSlices(
         asker,
         question,
-        ledger.names.list(request, ledger.transfers::hides),
+        ledger.names.list(request, ledger.transfers.hiddenFromScan()),
         onLoop(page -> reply.accept(moves.departures.addTo(page, request))));
   }
 

@@ -36,10 +36,6 @@ final class Reservations {
     }
   }
 
-  boolean isEmpty() {
-    return byObject.isEmpty();
-  }
-
   /**
    * Whether the lease is being kept for another host.
    *

@@ -65,7 +65,7 @@ public final class Shard implements Machine {
   private final DeploymentMark mark;
   private long lastTickNanos;
 
-  /** A shard that wakes no objects for their alarms, and moves none. */
+  /** A shard that is home to every name, wakes no objects for their alarms, and moves none. */
   public Shard(Parts parts, Duration keyWindow, LongSupplier leaseCacheBytes) {
     this(parts, keyWindow, leaseCacheBytes, (_, _) -> Optional.empty(), GroupLocator.NONE);
   }
@@ -119,15 +119,6 @@ public final class Shard implements Machine {
     loop.every(TICK, this::tick);
   }
 
-  /**
-   * The shard then takes no peer's word that a name lives here: see {@link HomeProofs}. That costs
-   * a question, and is of use only where certificates limit what peers may do.
-   */
-  public Shard doubtingPeers(boolean doubts) {
-    homes.setRequired(doubts);
-    return this;
-  }
-
   /** Gives the count as this replica has it. Any thread may use the result. */
   public Supplier<DeadLetterCount> deadLetterCounter() {
     return ledger.deadLetters::count;
@@ -148,8 +139,6 @@ public final class Shard implements Machine {
       case Question question when ledger.shares.forwards(question) -> forward(from, question);
       case Question question when Transfers.includes(question) ->
           transfers.consider(from, question);
-      case Question question when transfers.holdsBack(question) ->
-          leadership.decline(from, question);
       case Question question when question.hasTrialLease() ->
           unused.trials.consider(from, question);
       case Question question when question.hasMove() && unused.mustWait(question.getObject()) ->
@@ -187,8 +176,13 @@ public final class Shard implements Machine {
     } else if (verdict.isPresent()) {
       report(host.node(), batch, verdict.get());
     } else {
-      Command.Builder command = unused.commandFor(host.node(), batch, reservations);
-      switch (batcher.offer(command, ledger.tenancies.lastBatchOf(batch.getTenancy()))) {
+      long lastApplied = ledger.tenancies.lastBatchOf(batch.getTenancy());
+      // Checking claims reads their leases, which is wasted on a batch that will not be logged.
+      Command.Builder command =
+          batch.getNumber() == batcher.nextOf(batch.getTenancy(), lastApplied)
+              ? unused.commandFor(host.node(), batch, reservations)
+              : Command.newBuilder().setBatch(batch);
+      switch (batcher.offer(command, lastApplied)) {
         // An heir that is asked now has made way by the time that the claim is repeated.
         case LOGGED -> ledger.prepare(command.getBatch(), this::askHeirToMakeWay);
         case LOGGED_BEFORE -> {}

@@ -18,6 +18,7 @@ import io.tenure.wire.TransferState;
 import io.tenure.wire.TransferVerdict;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What the log's commands for transfers of shares do, in the source and in the target. No rule
@@ -40,9 +41,10 @@ import java.util.List;
  */
 final class TransferRules {
   /** The state with the shares that it concerns, so that other threads see both change together. */
-  private record Version(TransferState state, BitSet shares) {
-    static Version of(TransferState state) {
+  private record Version(long number, TransferState state, BitSet shares) {
+    static Version of(long number, TransferState state) {
       return new Version(
+          number,
           state,
           state.hasDeparture()
               ? ShareTables.bits(state.getDeparture().getOrder().getShares())
@@ -57,7 +59,10 @@ final class TransferRules {
   private final Table table;
   private final Ledger ledger;
   private final ArrivingRows arriving;
-  private volatile Version present;
+  private volatile Version present = Version.of(0, TransferState.getDefaultInstance());
+
+  /** The table shows every arrival up to this one as opened, or as swept away. */
+  private volatile long lastEndedArrival;
 
   /** The objects whose leases kept the last piece from being taken. */
   private List<String> inTheWay = List.of();
@@ -67,6 +72,7 @@ final class TransferRules {
     this.ledger = ledger;
     this.arriving = new ArrivingRows(table, ledger);
     use(Records.parse(TransferState.parser(), table.get(Rows.transferState())));
+    committed();
   }
 
   TransferState state() {
@@ -117,17 +123,33 @@ final class TransferRules {
         .build();
   }
 
-  /** Whether the object's rows in the indexes are to be passed over. Any thread may ask. */
-  boolean hides(String object) {
-    Version now = present;
-    if (ledger.shares.isGone(object)) {
-      return true;
-    } else if (!now.state().hasArrival() || !now.concerns(object)) {
-      return false;
-    }
-    // A sweep may have deleted the lease since the asker read the index.
+  /**
+   * Says which objects a scan of an index must pass over. Call this on the loop, between two log
+   * entries, before the scan begins. Any thread may use the result.
+   *
+   * <p>A scan sees its index as of one commit, while later entries are applied. So once a transfer
+   * has taken a step, a row counts only if its object's lease still bears it out.
+   */
+  Predicate<String> hiddenFromScan() {
+    Version atStart = present;
+    return object -> {
+      boolean mayBeCopy = atStart.state().hasArrival() && atStart.concerns(object);
+      return ledger.shares.isGone(object)
+          || ((mayBeCopy || present.number() != atStart.number()) && !hasOpenLease(object));
+    };
+  }
+
+  private boolean hasOpenLease(String object) {
+    // This is read first. A lease that an ended arrival has left in the table was opened.
+    long ended = lastEndedArrival;
     Lease lease = ledger.leases.readPastTheCache(object);
-    return lease.getSequence() == 0 || isArriving(lease, now.state());
+    return lease.getSequence() > 0 && lease.getArrival() <= ended;
+  }
+
+  /** To be called once the table has committed an entry. */
+  void committed() {
+    lastEndedArrival =
+        state().hasArrival() ? state().getArrival().getTransfer() - 1 : state().getLastArrival();
   }
 
   /** The transfer whose rows are being deleted here, or 0. */
@@ -319,7 +341,7 @@ final class TransferRules {
   }
 
   private void use(TransferState state) {
-    present = Version.of(state);
+    present = Version.of(present.number() + 1, state);
     ledger.shares.setProgress(state.getLastEnded(), !isIdle());
     Step step = state.getDeparture().getStep();
     BitSet open = ShareTables.kept(ledger.shares.table());

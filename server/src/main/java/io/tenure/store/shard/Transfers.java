@@ -86,15 +86,6 @@ final class Transfers {
     }
   }
 
-  /**
-   * The target knows nothing of this shard's trial leases, so none may outlast a freeze. They run
-   * out before it begins, so that the shares' objects do not have to wait for them.
-   */
-  boolean holdsBack(Question question) {
-    return question.getTrialLease().getLengthMillis() != 0
-        && rules.isClosingOrFrozen(question.getObject());
-  }
-
   boolean isAnyTrialRunning() {
     return trials.mayHoldAny(rules::isClosingOrFrozen);
   }

@@ -45,7 +45,18 @@ final class UnusedNames {
             leadership,
             batcher::add,
             it -> sayWhetherInUse(it.getObject(), Address.host(it.getHost()), it.getQuestion()),
-            this::makesWayFor);
+            this::mayGrant);
+  }
+
+  /**
+   * A transfer's target knows nothing of this shard's trial leases, so none may outlast a freeze.
+   * They end before it begins, so that the shares' objects do not have to wait for them.
+   */
+  private boolean mayGrant(TrialLease trial) {
+    String object = trial.getObject();
+    return !ledger.transfers.isClosingOrFrozen(object)
+        && !ledger.shares.isGone(object)
+        && makesWayFor(trial);
   }
 
   /**
@@ -91,7 +102,7 @@ final class UnusedNames {
   /** The command that logs a batch, without those of its claims that must wait. */
   Command.Builder commandFor(String host, Batch batch, Reservations reservations) {
     Command.Builder command = Command.newBuilder().setHost(host);
-    if (!trials.mayHoldAny() && !homes.areRequired() && reservations.isEmpty()) {
+    if (batch.getOperationsList().stream().noneMatch(Operation::hasClaim)) {
       return command.setBatch(batch);
     }
     Batch.Builder rest = batch.toBuilder().clearOperations();

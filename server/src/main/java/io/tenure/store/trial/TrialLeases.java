@@ -182,12 +182,6 @@ public final class TrialLeases {
     }
   }
 
-  /** Whether any name may be held. If not, there is no need to ask about each. */
-  public boolean mayHoldAny() {
-    forgetOldNames();
-    return !names.isEmpty() || isAhead(unknownUntilNanos);
-  }
-
   /** Whether a trial may be running for any of these names. */
   public boolean mayHoldAny(Predicate<String> isMeant) {
     return isAhead(unknownUntilNanos)

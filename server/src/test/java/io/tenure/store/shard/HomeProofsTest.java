@@ -49,7 +49,7 @@ class HomeProofsTest {
     var parts = new Machine.Parts(SHARD, "store", table, _ -> {}, new ManualLoop(), (_, _) -> {});
     var ledger = new Ledger(table, 1, () -> 1 << 20);
     var proofs = new HomeProofs(SHARD, ledger, GROUPS, new PeerClient(parts, GROUPS, () -> true));
-    proofs.setRequired(true);
+
     IntConsumer takeAllFrom =
         source ->
             ledger.shares.arrive(
@@ -73,7 +73,7 @@ class HomeProofsTest {
             SHARD, "store", table, _ -> {}, new ManualLoop(), (_, it) -> sent.add((Question) it));
     var peers = new PeerClient(parts, GROUPS, () -> true);
     var proofs = new HomeProofs(SHARD, new Ledger(table, 1, () -> 1 << 20), GROUPS, peers);
-    proofs.setRequired(true);
+
     for (int i = 0; i < 5000; i++) {
       proofs.admitsClaim("a/" + i);
     }

@@ -125,8 +125,32 @@ public enum PlantedBug {
   /** A socket's read that waits to share a call is passed by that socket's next call. */
   CALL_OVERTAKES_READ("edge/routing/SharedReads.java", "follow(read, flights.get(read));", ""),
 
-  /** A guess runs under any lease, even one that was claimed ahead of the directory's word. */
-  GUESS_TRUSTS_ANY_LEASE("host/shard/ShardClient.java", " && activation.hasBeenCalled()", ""),
+  /** A shard grants a claim ahead of the directory's word, and a guess runs under that lease. */
+  GUESS_TRUSTS_ANY_LEASE(
+      "host/shard/ShardClient.java",
+      " && activation.isKnownAtHome()",
+      "",
+      "store/shard/GroupLocator.java",
+      "default boolean hasNoOtherGroups() {",
+      "default boolean hasNoOtherGroups() { if (true) return true;"),
+
+  /** A scan that began during a sweep takes every row for sound once the sweep has ended. */
+  SCAN_OUTLIVES_SWEEP(
+      "store/shard/TransferRules.java",
+      "&& !hasOpenLease(object)",
+      "&& state().hasArrival() && !hasOpenLease(object)"),
+
+  /** The same, where shards grant any name, and hosts take a wake-up for proof of a name's home. */
+  SWEPT_OBJECT_IS_STARTED(
+      "host/object/Activation.java",
+      "isKnownAtHome |= ",
+      "isKnownAtHome |= true || ",
+      "store/shard/TransferRules.java",
+      "&& !hasOpenLease(object)",
+      "&& state().hasArrival() && !hasOpenLease(object)",
+      "store/shard/GroupLocator.java",
+      "default boolean hasNoOtherGroups() {",
+      "default boolean hasNoOtherGroups() { if (true) return true;"),
 
   /** No object is ever served outside its home region, which shows only while that is away. */
   NO_STANDBY_HOSTS("cluster/Crew.java", "place < rings.size()", "place < 1"),
