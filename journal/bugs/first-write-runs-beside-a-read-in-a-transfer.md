@@ -6,4 +6,4 @@
 
 **Fix.** That check is part of `mayGrant`, where a declined renewal is still noted. The transfer now waits for the read.
 
-**Test.** It has none yet, other than the script of this name.
+**Test.** `TransferWaitsTest.anUnwrittenNameIsBeingRead_itsShareStaysUntilTheReadHasEnded`.

@@ -27,4 +27,4 @@ So the work that a lost tenancy causes seems to be enough to lose the next one. 
 The same import went through on 30 nodes of seven cores with 5,000 calls in flight for each generator, with three lost tenancies.
 It also went through on 45 stores of four cores, with 18 partitions and 1,300 calls in flight for each generator. We changed those three at once, so we cannot say which mattered.
 
-A fix should probably bound the claims that a shard takes while its renewals are late, and refuse the other calls at once. We built none.
+A fix should probably bound the claims that a shard takes while its renewals are late, and refuse the other calls at once. We built none then. [The cause was found and fixed later](import-stops-a-shard.md).

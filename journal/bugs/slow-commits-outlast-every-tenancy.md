@@ -24,6 +24,11 @@ A host that has waited in vain for a trial lease asks for leases of 3 s for the 
 Each change of length unloads that tenancy's objects, which start from storage. While a tenancy is long, so is the wait for its host's objects if that host is lost.
 `Answer` and `BatchResult` have a new field each. An older host relies on the shorter length that it asked for, and an older leader grants no other, so both versions can run side by side.
 
+## A later change
+
+With commits of 1.8 s, the change of length is a chain of five commits, which took 9.85 s. One slow turn then made a write miss its 10 s, in 2 of 16 seeds.
+The leader now counts the second slow entry while it is still pending, and tells each host as soon as it has taken longer than that host's tenancy. That saves the rest of that commit. None of 48 seeds fails.
+
 ## What is open
 
 Such a failover still takes over 10 s. It is a chain of an election and about eight commits: the new leader's first entry, two by which it learns that commits are slow, and then the new tenancy, the claim and the write, some of which wait for a sync that is under way.

@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.micrometer.core.instrument.Counter;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.edge.Code;
 import io.tenure.runtime.alarms.AlarmTable;
@@ -91,11 +92,13 @@ class AlarmTest {
   @Test
   void objectIsDormant_itIsWokenOnTime() {
     long at = set(X, "wake", 200_000, 0);
+    Counter claims = bench.cluster.meters.counter("tenure.host.claims");
+    double claimsForFirstWrite = claims.count();
     world.runFor(199_000);
-    assertThat(bench.cluster.meters.counter("tenure.host.claims").count()).isOne();
+    assertThat(claims.count()).isEqualTo(claimsForFirstWrite);
     world.runFor(5000);
 
-    assertThat(bench.cluster.meters.counter("tenure.host.claims").count()).isEqualTo(2);
+    assertThat(claims.count()).isEqualTo(claimsForFirstWrite + 1);
     assertThat(fatesOf(bench, X).get("wake").rungMillis()).isBetween(at, at + 1000);
   }
 

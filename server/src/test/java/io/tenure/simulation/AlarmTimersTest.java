@@ -63,6 +63,9 @@ class AlarmTimersTest {
 
   @Test
   void ownerCrashes_theNextMakesUpTheTicks_andIsPunctualAgain() {
+    // A slow turn or a lost entry would make ticks late, however good the timers are.
+    bench.cluster.fixedTurnNanos = 2_000_000;
+    bench.cluster.groups.forEach(group -> group.dropsWork = false);
     start();
     bench.restartHosts();
     bench.world.runFor(15_000);

@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.PresenceReport;
+import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.SocketIds;
 import io.tenure.wire.Subscribe;
@@ -35,6 +36,15 @@ class ForgedPresenceTest {
     }
     cluster.edges.forEach(edge -> edge.mailboxes.put(FORGER.mailbox(), (_, it) -> heard.add(it)));
     bench.world.runFor(5000);
+    Question home = Question.newBuilder().setObject(LOBBY).setCreateHome(2).build();
+    Address directory = Address.replica(cluster.groups.getFirst().leader().id(), 1);
+    cluster.network.outbox(HONEST).send(directory, home);
+    bench.world.runFor(1000);
+    // The shard has to ask the directory before the object's first claim can win.
+    cluster.network.outbox(HONEST).send(HOST, call().setMethod("summary").build());
+    while (heard.stream().noneMatch(Reply.class::isInstance)) {
+      bench.world.runFor(10);
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +86,25 @@ class TransferWaitsTest {
     }
 
     assertThat(longestWaitMillis()).isLessThan(6 * COMMIT_MILLIS);
+  }
+
+  @Test
+  void anUnwrittenNameIsBeingRead_itsShareStaysUntilTheReadHasEnded() {
+    String unwritten =
+        Stream.generate(() -> "till/" + cluster.generateName())
+            .filter(it -> cluster.layout.generatedHome(it) == source)
+            .findFirst()
+            .orElseThrow();
+    cluster.fixedTurnNanos = Duration.ofMillis(3500).toNanos();
+    call(new Invocation(unwritten, "total", ByteString.EMPTY, true, "", "a", false));
+    world.runFor(400);
+    cluster.fixedTurnNanos = 1000;
+
+    orderTransfer();
+    world.runFor(2800);
+
+    assertThat(cluster.sharesOf(source).transfers().getLastBegun()).isOne();
+    assertThat(cluster.sharesOf(source).transfers().getLastCommitted()).isZero();
   }
 
   private long longestWaitMillis() {

@@ -35,7 +35,16 @@ final class CommitLatency {
     }
   }
 
-  long sustainedNanos() {
-    return sustainedNanos;
+  /** An entry that is still pending counts with the time that it has taken so far. */
+  long sustainedNanos(long nowNanos) {
+    long longestNanos = sustainedNanos;
+    for (Pending waiting : pending) {
+      long waitedNanos = nowNanos - waiting.proposedNanos();
+      if (waitedNanos <= longestNanos) {
+        break;
+      }
+      longestNanos = Math.max(longestNanos, Math.min(waitedNanos, waiting.latestBeforeNanos()));
+    }
+    return longestNanos;
   }
 }

@@ -149,7 +149,7 @@ final class ProposalBatcher {
 
   /** See {@link CommitLatency}. */
   long commitNanos() {
-    return latency.sustainedNanos();
+    return latency.sustainedNanos(loop.nanoTime());
   }
 
   /** The tenancy's last batch that is on its way through the log, or 0 if none is. */

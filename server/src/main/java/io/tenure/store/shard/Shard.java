@@ -461,10 +461,25 @@ public final class Shard implements Machine {
       keyClock
           .due(ledger.keys.clock())
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
+      warnOfSlowCommits();
       alarms.tick();
       moves.tick();
       transfers.tick();
       survey.tick(backups.holdsSnapshot());
+    }
+  }
+
+  /**
+   * A host whose tenancy is shorter than a commit gets its last answer again, with the present
+   * commit time. It can then open a longer one without waiting for the next commit.
+   */
+  private void warnOfSlowCommits() {
+    long commitMillis = NANOSECONDS.toMillis(batcher.commitNanos());
+    for (TenancyRecord tenancy : ledger.tenancies.alive()) {
+      if (commitMillis > tenancy.getTerms().getLengthMillis()) {
+        Batch.Builder last = Batch.newBuilder().setTenancy(tenancy.getId());
+        report(tenancy.getHost(), last.setNumber(tenancy.getLastBatch()).build(), Verdict.APPLIED);
+      }
     }
   }
 
