@@ -92,7 +92,10 @@ public final class ReplacedOwner {
             0,
             step("t.0", FAR, Kind.LOCK, 0),
             step("t.1", OTHER, Kind.PAY, 5)));
-    world.runFor(500);
+    // The second call is sent only once the old owner has granted the lock.
+    while (delayed.isEmpty()) {
+      world.runFor(10);
+    }
     replaceOwner();
     send(step("u", FAR, Kind.PAY, 0, step("u.0", OTHER, Kind.LOCK, 0)));
     world.runFor(1000);
