@@ -16,7 +16,7 @@ Strangers' keys belong to a path. A request that changes nothing leaves a record
 
 ## Cost
 
-It holds from format 4 on. Such a repeat costs a run. A handler that calls a writing method before it checks the sender still shows its first response. One that shows `randomId()` in a refusal shows the id that a later delivery under that key will draw.
+It holds from format 4 on. Such a repeat costs a run. A handler that calls a writing method before it checks the sender still shows its first response.
 
 ## Test
 

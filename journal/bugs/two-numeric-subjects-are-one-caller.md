@@ -12,7 +12,7 @@ The JWT library rounds numbers.
 
 ## Fix
 
-The subject and the claims come from the signed payload.
+The subject and the claims come from the signed payload. A subject that is a number beyond 64 bits [is refused](upgrade-renames-a-numeric-subject.md).
 
 ## Cost
 

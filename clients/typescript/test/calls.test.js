@@ -35,6 +35,15 @@ test("a value that JSON lacks is sent as a host reads it, or is refused", async 
   assert.equal(edge.requests.length, 2);
 });
 
+test("a large integer that is a number keeps all its digits", async (t) => {
+  const edge = await scriptedEdge(t, ok(1));
+  const counter = counterAt(edge.url);
+
+  await counter.call("set", { id: 2 ** 60 });
+
+  assert.equal(edge.requests[0].body, '{"id":1152921504606846976}');
+});
+
 test("a new name is asked for in a region", async (t) => {
   const edge = await scriptedEdge(t, ok({ name: "~abc" }));
 

@@ -264,6 +264,9 @@ function keepWhole(name, value) {
     return marked(typeof value === "bigint" ? value : "-0");
   }
   if (typeof value === "number") {
+    if (Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < 1e21) {
+      return marked(BigInt(value));
+    }
     return Number.isFinite(value) ? value : String(value);
   }
   const bytes = asBytes(this[name]) ?? asBytes(value);

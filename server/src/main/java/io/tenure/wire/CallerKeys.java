@@ -50,7 +50,7 @@ public final class CallerKeys {
   public static CallerInfo withoutScope(String subject, String path, boolean hasFourthFormat) {
     return CallerInfo.newBuilder()
         .setKeyOwner(subject.isEmpty() ? STRANGER + path : subject)
-        .setRecordsSharedKey(!hasFourthFormat)
+        .setMayMeetOlderEdges(!hasFourthFormat)
         .build();
   }
 
@@ -62,13 +62,7 @@ public final class CallerKeys {
     if (Methods.isOperators(call.getMethod())) {
       call.setKey(key).setMarkerKey(operatorsMarker(key));
     } else if (!caller.getKeyOwner().isEmpty()) {
-      String shared = scoped(STRANGER, key);
-      String own = scoped(caller.getKeyOwner(), key);
-      call.setKey(caller.getRecordsSharedKey() ? shared : own)
-          .setRivalKey(caller.getRecordsSharedKey() ? own : shared)
-          .setMarkerKey(scoped("", key))
-          .setIsKeyGuessable(
-              caller.getKeyOwner().startsWith(STRANGER) && Keys.timeOf(key) == Keys.NO_TIME);
+      assignWithoutScope(call, caller, key);
     } else if (caller.getSubject().isEmpty() && call.getMethod().equals(Methods.WEB_WRITE)) {
       call.setKey(key).setRivalKey(scoped("", key)).setMarkerKey(scoped(STRANGER, key));
     } else if (caller.getSubject().isEmpty()) {
@@ -76,6 +70,21 @@ public final class CallerKeys {
       call.setKey(key).setRivalKey(scoped(caller.getUnverifiedSubject(), key));
     } else {
       call.setKey(scoped(caller.getSubject(), key)).setRivalKey(key).setMarkerKey(scoped("", key));
+    }
+  }
+
+  private static void assignWithoutScope(Call.Builder call, CallerInfo caller, String key) {
+    String shared = scoped(STRANGER, key);
+    String own = scoped(caller.getKeyOwner(), key);
+    boolean isStranger = caller.getKeyOwner().startsWith(STRANGER);
+    call.setIsKeyGuessable(isStranger && Keys.timeOf(key) == Keys.NO_TIME);
+    if (!caller.getMayMeetOlderEdges()) {
+      call.setKey(own).setRivalKey(shared).setMarkerKey(scoped("", key));
+    } else if (isStranger) {
+      call.setKey(shared).setRivalKey(own).setMarkerKey(scoped("", key));
+    } else {
+      // An older edge takes the shared form for a bare key, and so looks for this marker.
+      call.setKey(own).setRivalKey(shared).setMarkerKey(scoped("", shared));
     }
   }
 

@@ -68,6 +68,10 @@ final class UserParameter {
 
   private final boolean hasDefault;
   private final boolean optional;
+
+  /** The empty value if the type is some kind of Optional, and otherwise null. */
+  private final Object empty;
+
   private final JavaType type;
   private final Class<?> boxedClass;
   private final boolean textual;
@@ -86,6 +90,12 @@ final class UserParameter {
     this.nullable = nullable;
     this.hasDefault = hasDefault;
     this.optional = declared.hasRawClass(Optional.class);
+    this.empty =
+        Stream.of(
+                Optional.empty(), OptionalInt.empty(), OptionalLong.empty(), OptionalDouble.empty())
+            .filter(each -> declared.hasRawClass(each.getClass()))
+            .findAny()
+            .orElse(null);
     this.type = optional ? declared.containedTypeOrUnknown(0) : declared;
     this.boxedClass = boxed(type.getRawClass());
     this.textual = isWrittenAsString(boxedClass);
@@ -121,10 +131,10 @@ final class UserParameter {
   Object absent() {
     if (hasDefault || nullable) {
       return hasDefault ? DEFAULT : null;
-    } else if (!optional) {
+    } else if (empty == null) {
       throw new ArgumentMismatch("argument '" + name + "' is missing");
     }
-    return Optional.empty();
+    return empty;
   }
 
   /** Reads the value that the parser stands at. */
@@ -132,6 +142,8 @@ final class UserParameter {
     Object value = in.hasToken(JsonToken.VALUE_NULL) ? null : readPresent(in, reading, marks);
     if (optional) {
       return Optional.ofNullable(value);
+    } else if (value == null && empty != null && !nullable) {
+      return empty;
     }
     if (value == null && !nullable && !type.hasRawClass(Json.class)) {
       throw new ArgumentMismatch("argument '" + name + "' may not be null");

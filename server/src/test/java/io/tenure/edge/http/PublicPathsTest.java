@@ -79,8 +79,10 @@ class PublicPathsTest {
     assertThat(till.post(TIP, "", KEY, writer)).startsWith("HTTP/1.1 401");
   }
 
-  @Test
-  void retryHasANarrowerTokenOrAForeignPage_itGetsTheFirstResponse() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
+  void retryHasANarrowerTokenOrAForeignPage_itGetsTheFirstResponse(int format) throws Exception {
+    till.setFormat(format);
     String first = till.post(TIP, "", KEY, bearer("read:till/*", Duration.ofHours(1)));
 
     assertThat(till.post(TIP, "", KEY, writer)).isEqualTo(first);
@@ -207,6 +209,18 @@ class PublicPathsTest {
 
     assertThat(till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L)))
         .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void requestIsHalfDoneAsTheFormatRises_itsRetryFinishesIt() {
+    till.setFormat(Formats.THIRD);
+    assertThat(till.post(HTTP + "/order", "", KEY, SIGNED)).contains("\"retryable\":true");
+    assertThat(cents("other")).isEqualTo("1");
+    till.setFormat(Formats.FOURTH);
+
+    assertThat(till.post(HTTP + "/order", "", KEY, SIGNED, "Stock: 1")).endsWith("\r\n101");
+
+    assertThat(cents("other")).isEqualTo("1");
   }
 
   @Test

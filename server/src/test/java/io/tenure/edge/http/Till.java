@@ -8,6 +8,8 @@ import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.api.WebRequest;
 import io.tenure.api.WebResponse;
+import io.tenure.runtime.TurnState;
+import java.time.Duration;
 import java.util.OptionalInt;
 
 /** Has a signed webhook beside a path that lets anybody write, and methods that take bytes. */
@@ -27,6 +29,12 @@ public final class Till extends DurableObject {
     if (!request.header("Signature").orElse("").startsWith("right")) {
       return WebResponse.text(401, "the signature is wrong")
           .withHeader("X-Incident", request.method().equals("POST") ? randomId() : "none");
+    } else if (request.path().equals("/order")) {
+      object(Till.class, "other").independently().call(Till::charge, randomId());
+      object(Till.class, "third")
+          .within(Duration.ofSeconds(1))
+          .call(Till::awaitStock, request.header("Stock").isPresent());
+      return WebResponse.json(200, add(1));
     } else if (request.path().equals("/create")) {
       return WebResponse.text(add(1) == 101 ? 201 : 200, randomId());
     }
@@ -41,6 +49,17 @@ public final class Till extends DurableObject {
 
   public long add(long amount) {
     return cents.update(it -> it + amount);
+  }
+
+  public long charge(String id) {
+    return add(1);
+  }
+
+  /** Stands for any failure that a retry may get past. */
+  public void awaitStock(boolean isThere) {
+    if (!isThere) {
+      throw new TurnState.OutboxFull();
+    }
   }
 
   public String upload(int index, String name, Json note, byte[] data) {
