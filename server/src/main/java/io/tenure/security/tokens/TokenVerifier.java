@@ -76,7 +76,7 @@ public final class TokenVerifier {
         rules.issuer() == null ? null : new JWTClaimsSet.Builder().issuer(rules.issuer()).build();
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(exact, Set.of("sub", "exp")) {
-          /** Null skips the times, so that a token which is ours is remembered whatever its age. */
+          // Null skips the times, so that a token which is ours is remembered whatever its age.
           @Override
           protected Date currentTime() {
             return null;
