@@ -31,6 +31,10 @@ final class TillNode {
   String send(String method, String target, String body, String... headers) {
     var client = new RawClient(node, 64 << 20);
     String response = client.send(request(method, target, body, headers));
+    for (int second = 0; response.isEmpty() && second < 20; second++) {
+      node.loop.runFor(1000);
+      response = client.hear();
+    }
     client.wire.hangUp();
     return response;
   }
