@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.tenure.wire.Methods;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -23,7 +24,7 @@ public final class WebCalls {
   public static final String READ = "onRequest(GET)";
 
   /** The method for any other request. */
-  public static final String WRITE = "onRequest(WebRequest)";
+  public static final String WRITE = Methods.WEB_WRITE;
 
   private static final int MAX_BODY_BYTES = 16 << 20;
   private static final int MAX_HEADER_BYTES = 16 << 10;

@@ -15,6 +15,7 @@ import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
@@ -330,6 +331,11 @@ public final class Turn implements TurnState {
       failWith(READS_TOO_MUCH);
       throw new NotLoaded();
     }
+  }
+
+  @Override
+  public boolean mayExtendStagedPages() {
+    return context != null && context.layout().hasFormat(Formats.FOURTH);
   }
 
   @Override
