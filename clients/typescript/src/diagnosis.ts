@@ -90,7 +90,9 @@ export class Diagnosis {
 
   async #blocksSockets(edge: string): Promise<boolean> {
     const Socket = await webSocketClass();
-    if ((await this.#problemAt(edge + SOCKET_CHECK, {})) || this.#signal.aborted) {
+    const problem = await this.#problemAt(edge + SOCKET_CHECK, {});
+    // This path answers in plain text, which would be a problem for a call.
+    if ((problem !== undefined && problem.status !== 200) || this.#signal.aborted) {
       return false;
     }
     const socket = new Socket(edge.replace(/^http/, "ws") + SOCKET_CHECK);

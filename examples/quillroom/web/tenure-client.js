@@ -805,7 +805,8 @@ var Diagnosis = class {
   }
   async #blocksSockets(edge) {
     const Socket = await webSocketClass();
-    if (await this.#problemAt(edge + SOCKET_CHECK, {}) || this.#signal.aborted) {
+    const problem = await this.#problemAt(edge + SOCKET_CHECK, {});
+    if (problem !== void 0 && problem.status !== 200 || this.#signal.aborted) {
       return false;
     }
     const socket = new Socket(edge.replace(/^http/, "ws") + SOCKET_CHECK);

@@ -40,6 +40,8 @@ function firstEventOf(object) {
       },
     });
     subscription.closed.catch(reject);
+    // A subscription that goes on trying would keep this process alive after its test has failed.
+    AbortSignal.timeout(200_000).addEventListener("abort", () => subscription.close());
   });
 }
 
