@@ -26,6 +26,7 @@ Every socket then lacks an event that is no longer kept, which edges already ans
 ## Holding a copy's work
 
 The hold is a field of the map, so every host has it before it has any object. It holds new work too, since a call that is made only to look might set an alarm.
+It began as a flag that was off, and [is now the default](bugs/restored-copy-repeats-payments.md).
 
 ## Logs
 

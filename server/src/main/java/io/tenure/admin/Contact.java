@@ -1,5 +1,7 @@
 package io.tenure.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tenure.security.Reloading;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -165,14 +167,14 @@ final class Contact {
               .timeout(TIMEOUT)
               .method(verb, HttpRequest.BodyPublishers.ofByteArray(body));
       token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
-      HttpResponse<String> response =
-          client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      HttpResponse<byte[]> response = StallWatch.send(client, request.build());
+      String answer = new String(response.body(), UTF_8);
       if (response.statusCode() != 200) {
         throw new Failure(
-            JsonMapper.shared().readTree(response.body()).required("detail").asString(),
+            JsonMapper.shared().readTree(answer).required("detail").asString(),
             response.statusCode());
       }
-      return response.body();
+      return answer;
     } catch (SSLHandshakeException e) {
       throw new Failure(
           "cannot trust the certificate at %s (%s); give --ca".formatted(url, e.getMessage()));

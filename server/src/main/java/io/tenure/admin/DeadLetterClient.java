@@ -5,15 +5,9 @@ import static io.tenure.admin.Contact.escaped;
 import java.time.Duration;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.cfg.JsonNodeFeature;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Makes the HTTP requests of {@code ./tenure dead-letters}, page after page. */
 record DeadLetterClient(Contact contact) {
-  /** A payload's decimals must not be rounded on their way to the operator. */
-  private static final JsonMapper JSON =
-      JsonMapper.builder().enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
-
   /** Every request is safe to repeat. These outlast a failover, and wait for room in an outbox. */
   private static final int MOST_ATTEMPTS = 30;
 
@@ -82,7 +76,7 @@ record DeadLetterClient(Contact contact) {
   private JsonNode send(String verb, String path) throws Contact.Failure, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return JSON.readTree(contact.send(verb, path));
+        return LetterPages.parse(contact.send(verb, path));
       } catch (Contact.Failure e) {
         if (!e.isPassing() || attempt == MOST_ATTEMPTS) {
           throw e;

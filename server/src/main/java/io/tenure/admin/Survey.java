@@ -65,7 +65,8 @@ final class Survey {
     var problems = new Problems(nodes, groups, isLive, Generations.awaitsRestore(map));
     if (map.getRestore().getHoldsWork()) {
       problems.addWarning(
-          "Alarms, messages and effects are held until ./tenure restore --release.");
+          "%s and effects are held until ./tenure restore --release."
+              .formatted(map.getRestore().getLetsMessagesPass() ? "Alarms" : "Alarms, messages"));
     }
     var deadLetters = DeadLetterTotals.of(sightings.values(), leaders);
     deadLetters.warning().ifPresent(problems::addWarning);

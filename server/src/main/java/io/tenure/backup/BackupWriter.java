@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -59,11 +60,13 @@ final class BackupWriter {
     List<Group> groups = Stream.concat(partitions.stream(), shards.stream()).toList();
     List<Manifest.Source> sources;
     int format;
+    String idSecret;
     try (var snapshot = new ClusterSnapshot(cluster)) {
       snapshot.takeOfShards(shards);
       snapshot.takeOf(partitions);
       Layout afterSnapshots = cluster.currentLayout();
       format = Formats.of(afterSnapshots.map().getFormat());
+      idSecret = HexFormat.of().formatHex(afterSnapshots.map().getIdSecret().toByteArray());
       // The snapshots may already show messages as delivered to a shard that has none.
       if (!idsOf(openShardsIn(afterSnapshots)).equals(idsOf(shards))) {
         throw BackupException.overtaken("a shard has only just opened or retired");
@@ -84,6 +87,7 @@ final class BackupWriter {
             takenAt.toString(),
             layout.map().getCluster(),
             layout.map().getGeneration(),
+            idSecret,
             sources);
     if (!storage.create(Manifest.FILE, manifest.encode())) {
       var refusal =

@@ -2,6 +2,7 @@ package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
 import io.tenure.admin.BackupRelay;
+import io.tenure.admin.StallWatch;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Formats;
 import io.tenure.wire.MapOffered;
@@ -99,8 +100,7 @@ final class HttpRelay {
     token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
     try {
       request.uri(url.resolve("/v1/admin/backup/" + path)).timeout(TIMEOUT);
-      HttpResponse<byte[]> response =
-          client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      HttpResponse<byte[]> response = StallWatch.send(client, request.build());
       int status = response.statusCode();
       if (status == 200) {
         return response.body();

@@ -2,10 +2,15 @@ package io.tenure.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
+import io.tenure.wire.Restore;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,9 +26,16 @@ import tools.jackson.databind.node.ObjectNode;
  * @param format the one of the {@link Formats} that the cluster had. It is in the first line
  * @param id the folder that holds the files, so that those of two attempts never mix
  * @param takenAt every write that was acknowledged before this time is in the backup
+ * @param idSecret the secret behind {@code randomId()}, in hex. Empty if the backup lacks it
  */
 public record Manifest(
-    int format, String id, String takenAt, String cluster, long generation, List<Source> sources) {
+    int format,
+    String id,
+    String takenAt,
+    String cluster,
+    long generation,
+    String idSecret,
+    List<Source> sources) {
   static final String FILE = "MANIFEST";
 
   private static final Pattern FIRST_LINE =
@@ -36,6 +48,7 @@ public record Manifest(
       throw new IllegalArgumentException("its id or its groups make no sense");
     }
     millisOf(takenAt);
+    var _ = HexFormat.of().parseHex(idSecret);
     Objects.requireNonNull(cluster);
     sources = List.copyOf(sources);
   }
@@ -78,6 +91,32 @@ public record Manifest(
 
   List<Source> partitions() {
     return sources.stream().filter(source -> !source.isShard()).toList();
+  }
+
+  List<Restore.Position> positions() {
+    return shards().stream()
+        .map(
+            it ->
+                Restore.Position.newBuilder()
+                    .setShard(it.group())
+                    .setLogIndex(it.logIndex())
+                    .build())
+        .toList();
+  }
+
+  /**
+   * Whether this cluster is known to have been through all that the backup holds. It then knows
+   * every idempotency key and message that has gone into the backup's states.
+   */
+  boolean isInThePastOf(ClusterMap map) {
+    Restore origin = map.getRestore();
+    Map<Integer, Long> reached = new HashMap<>();
+    origin.getSourcePositionsList().forEach(it -> reached.put(it.getShard(), it.getLogIndex()));
+    return cluster.equals(map.getCluster())
+        || id.equals(origin.getBackup())
+        || (cluster.equals(origin.getSourceCluster())
+            && shards().stream()
+                .allMatch(it -> it.logIndex() <= reached.getOrDefault(it.group(), -1L)));
   }
 
   String summary() {
@@ -124,6 +163,7 @@ public record Manifest(
     }
     try {
       if (JsonMapper.shared().readTree(json) instanceof ObjectNode members) {
+        members.putIfAbsent("idSecret", members.stringNode(""));
         return JsonMapper.shared()
             .readerFor(Manifest.class)
             .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)

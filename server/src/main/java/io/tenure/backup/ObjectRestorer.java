@@ -2,7 +2,8 @@ package io.tenure.backup;
 
 import io.tenure.admin.RestoreClient;
 import io.tenure.runtime.alarms.AlarmTable;
-import io.tenure.wire.Entry;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestoreHead.Stage;
 import io.tenure.wire.RestorePieces;
@@ -30,41 +31,63 @@ record ObjectRestorer(
     DROP
   }
 
-  void restore() throws BackupException, IOException, InterruptedException {
+  void restore(boolean forgetsKeys) throws BackupException, IOException, InterruptedException {
+    ClusterMap cluster = ClusterMap.parseFrom(awaitEndOfCopying().getHistory());
+    if (cluster.getCluster().isEmpty()) {
+      throw new BackupException(
+          "this command is newer than the object's host. Upgrade all nodes, or use their release");
+    } else if (!forgetsKeys && !backup.manifest.isInThePastOf(cluster)) {
+      throw new BackupException(
+          "this backup may hold calls and messages that this cluster has never seen, and a repeat of"
+              + " one would apply twice. Nothing was changed. Restore the whole backup, or give"
+              + " --forget-keys if none of them can come again");
+    }
+    RestoreRequest.Builder request = RestoreRequest.newBuilder();
     var object = new BackedUpObject(backup, target.object());
     progress.accept("The backup is sound: " + backup.manifest.summary() + ".");
     try (var files = new PieceFiles()) {
-      object.forEachRow(files.scratch(), row -> add(row, files));
+      object.forEachRow(
+          files.scratch(),
+          row -> {
+            if (row.getKey().equals(AlarmTable.KEY)) {
+              provideFor(AlarmTable.decode(row.getValue()), request);
+            }
+            files.add(row);
+          });
       int pieces = files.finish();
       if (pieces == 0) {
         throw new BackupException(
             "%s has no state in this backup, so nothing was changed".formatted(target.object()));
       } else if (pieces > RestorePieces.MOST) {
         throw new BackupException("the object is too large to be restored by itself");
+      } else if (RestorePieces.needsFourthFormat(request) && cluster.getFormat() < Formats.FOURTH) {
+        throw new BackupException(RestorePieces.NEEDS_FOURTH_FORMAT);
       }
-      upload(files, pieces, object.lastEvent());
+      upload(files, request.setPieces(pieces).setLastEvent(object.lastEvent()));
     }
     progress.accept("Restored %s as of %s.".formatted(target.object(), backup.manifest.takenAt()));
   }
 
-  private void add(Entry row, PieceFiles files) throws BackupException, IOException {
-    if (!row.getKey().equals(AlarmTable.KEY)) {
-      files.add(row);
-      return;
+  /** Alarms go on ringing during the upload, so only the host can tell which are due at its end. */
+  private void provideFor(AlarmTable alarms, RestoreRequest.Builder request)
+      throws BackupException {
+    if (dueAlarms == DueAlarms.DROP) {
+      request.setDropsDueAlarms(true);
+    } else if (dueAlarms == null) {
+      List<AlarmTable.Entry> due = alarms.dueAt(System.currentTimeMillis());
+      if (!due.isEmpty()) {
+        throw mayHaveRung(describe(due));
+      }
+      alarms.dueAt(Long.MAX_VALUE).stream()
+          .findFirst()
+          .ifPresent(first -> request.setGiveUpAtMillis(first.nextMillis()));
     }
-    AlarmTable alarms = AlarmTable.decode(row.getValue());
-    List<AlarmTable.Entry> due = alarms.dueAt(System.currentTimeMillis());
-    if (!due.isEmpty() && dueAlarms == null) {
-      throw new BackupException(
-          "in the backup the object has alarms that may have rung since: %s. Give --due-alarms=ring or --due-alarms=drop"
-              .formatted(describe(due)));
-    }
-    for (AlarmTable.Entry alarm : dueAlarms == DueAlarms.DROP ? due : List.<AlarmTable.Entry>of()) {
-      alarms = alarms.without(alarm.name());
-    }
-    if (!alarms.encode().isEmpty()) {
-      files.add(row.toBuilder().setValue(alarms.encode()).build());
-    }
+  }
+
+  private static BackupException mayHaveRung(String alarms) {
+    return new BackupException(
+        "in the backup the object has alarms that may have rung since: %s. Give --due-alarms=ring or --due-alarms=drop"
+            .formatted(alarms));
   }
 
   private static String describe(List<AlarmTable.Entry> alarms) {
@@ -75,14 +98,13 @@ record ObjectRestorer(
         .replaceAll("\\p{Cc}", "?");
   }
 
-  private void upload(PieceFiles files, int pieces, long lastEvent)
+  private void upload(PieceFiles files, RestoreRequest.Builder request)
       throws BackupException, IOException, InterruptedException {
+    int pieces = request.getPieces();
     RestoreRequest restore =
-        RestoreRequest.newBuilder()
-            .setNumber(ask(RestoreRequest.getDefaultInstance()).getNumber() + 1)
+        request
+            .setNumber(awaitEndOfCopying().getNumber() + 1)
             .setId(ThreadLocalRandom.current().nextLong())
-            .setPieces(pieces)
-            .setLastEvent(lastEvent)
             .build();
     var _ =
         Parallel.map(
@@ -96,6 +118,15 @@ record ObjectRestorer(
     }
   }
 
+  /** A host that is copying answers only when it has made progress, so this ends. */
+  private RestoreHead awaitEndOfCopying() throws BackupException, InterruptedException {
+    RestoreHead head;
+    do {
+      head = ask(RestoreRequest.getDefaultInstance());
+    } while (RestorePieces.isDecided(head));
+    return head;
+  }
+
   private RestoreHead send(RestoreRequest restore, PieceFiles files, int index)
       throws BackupException, IOException, InterruptedException {
     return requireOf(
@@ -104,7 +135,9 @@ record ObjectRestorer(
 
   private static RestoreHead requireOf(RestoreRequest restore, RestoreHead head)
       throws BackupException {
-    if (head.getNumber() != restore.getNumber()
+    if (head.getId() == restore.getId() && head.getMetDueAlarm()) {
+      throw mayHaveRung("the first at " + Instant.ofEpochMilli(restore.getGiveUpAtMillis()));
+    } else if (head.getNumber() != restore.getNumber()
         || head.getId() != restore.getId()
         || head.getStage() == Stage.NONE) {
       throw new BackupException("somebody else has deleted the object, or begun another restore");

@@ -44,12 +44,22 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Objects whose home was OLD get NEW. Several regions may go to one.")
   private Map<String, String> renaming = new LinkedHashMap<>();
 
-  // Keeps a copy from repeating what the live cluster has done, such as a payment. Off because a
-  // cluster that replaces a lost one has to do that work. Give it to look into a backup. See
+  // Lets the backup's pending work run at once. Off because a copy beside the live cluster would
+  // repeat its payments. Give it when that cluster is lost or stopped. See
+  // journal/bugs/restored-copy-repeats-payments.md.
+  @Option(
+      names = "--replace",
+      description =
+          "The old cluster is gone, so the new one rings alarms and starts effects. Otherwise they are held until --release.")
+  private boolean replaces;
+
+  // Keeps a copy's objects as they are in the backup. Off because messages only finish what objects
+  // have begun among themselves. Give it to look into a backup. See
   // journal/repairing-one-object.md.
   @Option(
       names = "--hold",
-      description = "The new cluster rings no alarm, delivers no message and starts no effect.")
+      description =
+          "The new cluster is a copy. It rings no alarm, delivers no message and starts no effect.")
   private boolean holds;
 
   // Lets the alarms, messages and effects of a held cluster run. Off because they may reach outside
@@ -74,6 +84,15 @@ public final class RestoreCommand implements Callable<Integer> {
       paramLabel = "ring|drop",
       description = "With --object: what becomes of its alarms whose time has passed since.")
   private ObjectRestorer.DueAlarms dueAlarms;
+
+  // Takes an object from a history that this cluster has not been through. Off because a call or
+  // message that is in that state would apply again. Give it once no client repeats such calls. See
+  // journal/bugs/object-from-a-later-backup-applies-a-key-twice.md.
+  @Option(
+      names = "--forget-keys",
+      description =
+          "With --object: accepts a backup whose idempotency keys and messages this cluster does not know. Their repeats apply again.")
+  private boolean forgetsKeys;
 
   @Spec private CommandSpec command;
 
@@ -100,12 +119,12 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
       } else if (object != null) {
         new ObjectRestorer(backup, clusterOptions.connectTo(object), dueAlarms, System.out::println)
-            .restore();
+            .restore(forgetsKeys);
       } else if (releases) {
         new Restorer(backup, clusterOptions.connect(), System.out::println).release();
       } else {
         new Restorer(backup, clusterOptions.connectToRestore(), System.out::println)
-            .restore(renaming, holds);
+            .restore(renaming, purpose());
       }
       return 0;
     } catch (BackupException e) {
@@ -116,12 +135,21 @@ public final class RestoreCommand implements Callable<Integer> {
     return 1;
   }
 
+  private Restorer.Purpose purpose() {
+    if (replaces) {
+      return Restorer.Purpose.REPLACEMENT;
+    }
+    return holds ? Restorer.Purpose.COPY : Restorer.Purpose.UNSTATED;
+  }
+
   private void checkOptions() {
-    boolean fillsCluster = holds || (!renaming.isEmpty() && !onlyVerifies);
+    boolean fillsCluster = holds || replaces || (!renaming.isEmpty() && !onlyVerifies);
     require(
         Stream.of(onlyVerifies, object != null, releases, fillsCluster).filter(it -> it).count()
             <= 1,
-        "--verify-only, --object and --release go neither together nor with --hold or --region.");
+        "--verify-only, --object and --release go neither together nor with --hold, --replace or --region.");
+    require(!holds || !replaces, "Give either --hold or --replace.");
+    require(!forgetsKeys || object != null, "--forget-keys goes only with --object.");
     require(object == null || object.matches("(?s)[^/]+/.+"), "Name the object as TYPE/NAME.");
     require(dueAlarms == null || object != null, "--due-alarms goes only with --object.");
   }

@@ -1,5 +1,6 @@
 package io.tenure.backup;
 
+import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ClusterMap;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -27,7 +29,15 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
   /** The coordinator makes its last shards up to 90 s after the first stores arrive. */
   private static final Duration LONGEST_WAIT_FOR_SHARDS = Duration.ofMinutes(2);
 
-  void restore(Map<String, String> renaming, boolean holds)
+  /** What the operator has said that the new cluster is for. */
+  enum Purpose {
+    /** It may be a copy beside the live cluster, so it rings no alarm and starts no effect. */
+    UNSTATED,
+    COPY,
+    REPLACEMENT
+  }
+
+  void restore(Map<String, String> renaming, Purpose stated)
       throws BackupException, IOException, InterruptedException {
     Manifest manifest = backup.manifest;
     cluster.awaitStart(progress);
@@ -38,18 +48,17 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
           "the backup has format %d, which this cluster has not reached. Upgrade all its nodes"
               .formatted(manifest.format()));
     }
-    if (holds && !layout.hasFormat(Formats.THIRD)) {
-      throw new BackupException("--hold needs format 3. Upgrade all of this cluster's nodes");
+
+    if (!layout.hasFormat(Formats.FOURTH)) {
+      throw new BackupException(
+          "this command is newer than the cluster. Upgrade all its nodes, or use their release");
     }
     Restore begun = layout.map().getRestore();
     boolean hasBegun = !begun.getBackup().isEmpty();
     Restore wanted = hasBegun ? begun : RestorePlan.propose(manifest, awaitShards(), renaming);
     RestorePlan.requireSame(wanted, manifest, renaming);
-    if (begun.getIsComplete() && holds && !begun.getHoldsWork()) {
-      throw new BackupException(
-          "this cluster took this backup earlier, and its alarms, messages and effects run already."
-              + " To hold them, start a new cluster with --await-restore");
-    } else if (begun.getIsComplete()) {
+    if (begun.getIsComplete()) {
+      settleHold(begun, stated);
       progress.accept(
           "Nothing was changed: this cluster took this backup earlier, and has kept what was written"
               + " since. To go back to the backup, start a new cluster with --await-restore.");
@@ -59,16 +68,21 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     // Nothing is begun with a damaged backup, so the cluster can still take another.
     MovedObjects moved = backup.verify();
     progress.accept("The backup is sound: " + manifest.summary() + ".");
+    Purpose purpose = safePurposeFor(stated);
     if (!hasBegun) {
       begun =
           request(
-              wanted.toBuilder().setHoldsWork(holds).build(),
+              withHoldFor(purpose, wanted)
+                  .setIdSecret(ByteString.fromHex(manifest.idSecret()))
+                  .setSourceCluster(manifest.cluster())
+                  .addAllSourcePositions(manifest.positions())
+                  .build(),
               state -> !state.getBackup().isEmpty());
     }
     RestorePlan.requireSame(begun, manifest, renaming);
     if (!begun.getIsComplete()) {
       fill(begun, moved);
-      Restore.Builder last = begun.toBuilder().setHoldsWork(holds || begun.getHoldsWork());
+      Restore.Builder last = withHoldFor(purpose, begun);
       begun = request(last.setIsComplete(true).build(), Restore::getIsComplete);
     }
     if (!await(Restorer::isStaffed, cluster.patience())) {
@@ -77,9 +91,45 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     progress.accept(
         "Restored. The cluster serves, as generation %d."
             .formatted(cluster.currentLayout().map().getGeneration()));
-    if (begun.getHoldsWork()) {
+    settleHold(begun, purpose);
+  }
+
+  private Purpose safePurposeFor(Purpose stated)
+      throws BackupException, IOException, InterruptedException {
+    Optional<String> danger = UnfinishedCalls.dangerIn(backup);
+    if (danger.isEmpty()) {
+      return stated;
+    }
+    progress.accept(danger.get());
+    if (stated == Purpose.REPLACEMENT) {
+      throw new BackupException(
+          "nothing was restored. Give --hold in place of --replace, look at those objects, and then give --release");
+    }
+    return Purpose.COPY;
+  }
+
+  /** A restore that was begun as a copy stays one, unless the operator says otherwise. */
+  private Restore.Builder withHoldFor(Purpose purpose, Restore earlier) {
+    boolean heldMessages = earlier.getHoldsWork() && !earlier.getLetsMessagesPass();
+    return earlier.toBuilder()
+        .setHoldsWork(purpose != Purpose.REPLACEMENT)
+        .setLetsMessagesPass(purpose == Purpose.UNSTATED && !heldMessages);
+  }
+
+  /** Another command may have completed the restore, for another purpose. */
+  private void settleHold(Restore complete, Purpose purpose)
+      throws BackupException, InterruptedException {
+    if (complete.getHoldsWork() && purpose == Purpose.REPLACEMENT) {
+      release();
+    } else if (purpose == Purpose.COPY
+        && (!complete.getHoldsWork() || complete.getLetsMessagesPass())) {
+      throw new BackupException(
+          "this cluster took this backup earlier, and some of its pending work has run already."
+              + " To hold all of it, start a new cluster with --await-restore");
+    } else if (complete.getHoldsWork()) {
       progress.accept(
-          "Its alarms, messages and effects are held until ./tenure restore --release.");
+          "Its %s and effects are held. If it replaces the cluster that was backed up, let them run with ./tenure restore PLACE --release."
+              .formatted(complete.getLetsMessagesPass() ? "alarms" : "alarms, messages"));
     }
   }
 

@@ -2,6 +2,7 @@ package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
 import io.tenure.backup.BackedUpObject.Visitor;
+import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.Entry;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestorePiece;
@@ -53,6 +54,24 @@ final class UnfinishedRestore {
 
   /** Visits the rows that the object has once this restore is done. */
   void forEachRow(Rows inPlace, Visitor visitor) throws BackupException, IOException {
+    forEachCopiedRow(
+        inPlace,
+        row -> {
+          if (!row.getKey().equals(AlarmTable.KEY) || !head.hasDropsAlarmsDueAtMillis()) {
+            visitor.visit(row);
+            return;
+          }
+          ByteString kept =
+              AlarmTable.decode(row.getValue())
+                  .withoutThoseDueAt(head.getDropsAlarmsDueAtMillis())
+                  .encode();
+          if (!kept.isEmpty()) {
+            visitor.visit(row.toBuilder().setValue(kept).build());
+          }
+        });
+  }
+
+  private void forEachCopiedRow(Rows inPlace, Visitor visitor) throws BackupException, IOException {
     // The old state is deleted together with the copying of the first piece.
     if (head.getCopied() > 0) {
       RestorePiece next = read(head.getCopied());

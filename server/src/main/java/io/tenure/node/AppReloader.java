@@ -1,7 +1,9 @@
 package io.tenure.node;
 
+import io.tenure.code.local.Applications;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.Environment;
 import io.tenure.runtime.loading.UnpackedLibraries;
 import io.tenure.yjs.Yjs;
 import java.io.IOException;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * So a host that reloads runs from private copies. A version that cannot be loaded is reported, and
  * the one before it carries on.
  */
-final class AppReloader {
+final class AppReloader implements Applications {
   private static final Logger log = LoggerFactory.getLogger(AppReloader.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -65,7 +67,13 @@ final class AppReloader {
     }
   }
 
-  Application loadFrom(List<Path> jars) {
+  @Override
+  public Environment readEnvironment() {
+    return options.readEnvironment();
+  }
+
+  @Override
+  public Application loadFrom(List<Path> jars) {
     Application loaded = Application.load(jars, options.readEnvironment());
     if (loaded.type(Yjs.TYPE).isPresent()) {
       throw new ApplicationException("the type 'yjs' is built in, so rename your class");

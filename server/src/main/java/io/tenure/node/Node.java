@@ -112,9 +112,7 @@ final class Node implements NodeControls {
     wiring = new Wiring(self, transport, meters, tracing, stalls);
     var registry = new Registry(security.deployTrust, () -> wiring.layout().map().getCluster());
     var yjs = new YjsType(() -> wiring.layout().hasFormat(Formats.THIRD));
-    code =
-        application.map(
-            own -> new LoadedCode(own, folder.code(), reloader::loadFrom, registry, yjs));
+    code = application.map(own -> new LoadedCode(own, folder.code(), reloader, registry, yjs));
     membership =
         new Membership(
             wiring,

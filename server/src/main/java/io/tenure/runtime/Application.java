@@ -132,6 +132,19 @@ public final class Application {
     return load(jars, Environment.EMPTY);
   }
 
+  /** Loads the same code for another environment, even if its files have changed meanwhile. */
+  public synchronized Application copyFor(Environment other) {
+    JarLoader fresh = loader.afresh();
+    List<Class<?>> classes =
+        types.values().stream().<Class<?>>map(type -> classNamed(type.className(), fresh)).toList();
+    var copy =
+        new Application(
+            classes, scripts.stream().map(it -> it.copyFor(other)).toList(), fresh, other);
+    copy.digest = digest;
+    copy.startScripts();
+    return copy;
+  }
+
   /** Serves classes that are loaded already, and whose loops therefore cannot be stopped. */
   public static Application of(Environment environment, Class<?>... classes) {
     return new Application(List.of(classes), List.of(), null, environment);
@@ -144,6 +157,11 @@ public final class Application {
   /** Differs between hosts whose jars differ. Empty if the classes did not come from jars. */
   public String digest() {
     return digest;
+  }
+
+  /** The configuration with which it was loaded. */
+  public Map<String, String> config() {
+    return environment.config();
   }
 
   /** The type as the present jars have it. It keeps to those jars when they are replaced. */

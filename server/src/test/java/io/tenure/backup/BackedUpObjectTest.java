@@ -52,6 +52,17 @@ class BackedUpObjectTest {
   }
 
   @Test
+  void itHasAnsweredAnUnfinishedTurn_onlyABackupWithoutTheSecretNamesIt() throws Exception {
+    ByteString answer = ByteString.copyFrom(new byte[] {StateKeys.KEPT_ANSWER, 'k'});
+    ObjectPiece card = piece("t/card", LEASE, Map.of(answer, ByteString.EMPTY));
+
+    assertThat(UnfinishedCalls.dangerIn(backupOf("", card, preparedCallee())).orElseThrow())
+        .endsWith("[t/card].");
+    assertThat(UnfinishedCalls.dangerIn(backupOf("c0ffee", card))).isEmpty();
+    assertThat(UnfinishedCalls.dangerIn(backupOf("", preparedCallee()))).isEmpty();
+  }
+
+  @Test
   void aMoveHasCopiedAPartOfIt_onlyTheOpenCopyCounts() throws Exception {
     Lease moving = LEASE.toBuilder().setMoves(1).build();
     ObjectPiece source = piece("t/callee", moving, Map.of(bytes("a"), bytes("new")));
@@ -125,7 +136,7 @@ class BackedUpObjectTest {
   }
 
   /** Each piece is in a shard of its own. */
-  private Map<String, String> stateIn(ObjectPiece... pieces) throws Exception {
+  private BackupReader backupOf(String idSecret, ObjectPiece... pieces) throws Exception {
     var storage = new FolderStorage(folder);
     List<Manifest.Source> shards = new ArrayList<>();
     for (ObjectPiece piece : pieces) {
@@ -136,9 +147,14 @@ class BackedUpObjectTest {
     }
     storage.write(
         Manifest.FILE,
-        new Manifest(Formats.NEWEST, "id", Instant.EPOCH.toString(), "", 0, shards).encode());
+        new Manifest(Formats.NEWEST, "id", Instant.EPOCH.toString(), "", 0, idSecret, shards)
+            .encode());
+    return new BackupReader(storage);
+  }
+
+  private Map<String, String> stateIn(ObjectPiece... pieces) throws Exception {
     Map<String, String> state = new HashMap<>();
-    new BackedUpObject(new BackupReader(storage), "t/callee")
+    new BackedUpObject(backupOf("", pieces), "t/callee")
         .forEachRow(
             folder.resolve("scratch"),
             row -> state.put(row.getKey().toStringUtf8(), row.getValue().toStringUtf8()));

@@ -2,6 +2,7 @@ package io.tenure.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -38,6 +39,7 @@ class BackupWriterTest {
   private static final ClusterMap MAP =
       ClusterMap.newBuilder()
           .setVersion(1)
+          .setIdSecret(ByteString.fromHex("c0ffee"))
           .addGroups(Group.newBuilder().addAllMembers(List.of("a", "b", "c")))
           .addGroups(
               Group.newBuilder()
@@ -67,6 +69,11 @@ class BackupWriterTest {
 
     assertThat(backUp().sources()).hasSize(1);
     assertThat(progress).hasSize(2).first().asString().startsWith("c lacks a snapshot");
+  }
+
+  @Test
+  void theClusterHasASecretForIds_theManifestKeepsIt() throws Exception {
+    assertThat(Manifest.decode(backUp().encode()).idSecret()).isEqualTo("c0ffee");
   }
 
   private Manifest backUp() throws Exception {

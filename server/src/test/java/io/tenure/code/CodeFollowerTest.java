@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.code.local.Applications;
 import io.tenure.code.local.JarBundles;
 import io.tenure.code.local.LoadedCode;
 import io.tenure.host.code.CodeVersion;
 import io.tenure.host.code.UnknownType;
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Environment;
 import io.tenure.runtime.Jars;
 import io.tenure.wire.Address;
 import io.tenure.wire.CallRouter;
@@ -30,6 +32,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -54,15 +57,18 @@ class CodeFollowerTest {
   private CodeFollower follower;
   private int readings;
 
+  private Map<String, String> config = Map.of();
+
   CodeFollowerTest() throws GeneralSecurityException {}
 
   @BeforeEach
   void start() {
+
     code =
         new LoadedCode(
             Application.load(List.of()),
             folder.resolve("code"),
-            Application::load,
+            new ConfiguredJars(),
             new UnknownType(),
             new UnknownType());
     ClusterMap.Builder map =
@@ -147,6 +153,59 @@ class CodeFollowerTest {
     assertThat(code.running().getFirst().typeNames()).containsExactly("good");
   }
 
+  @Test
+  void rolloutRestsOnJarsThatThisHostLacks_itRunsNothingUntilTheRolloutEnds() throws IOException {
+    JarBundles.Packed good = pack("Good");
+    Deployment rollout =
+        deployment(1, SignedBundle.getDefaultInstance()).toBuilder()
+            .setCandidate(deployer.sign(good.bundle()))
+            .setPercent(10)
+            .addOwnTypes("good")
+            .build();
+    follower.catchUp(() -> readings++);
+
+    assertRefused(deployer.sign(rollout), good, "lack the types [good]");
+
+    follow(2, good);
+    assertThat(follower.trouble()).isEmpty();
+  }
+
+  @Test
+  void configurationChanges_aRepeatedDeployAndARollbackTakeItUp() throws IOException {
+    JarBundles.Packed good = pack("Good");
+    follow(1, good);
+
+    config = Map.of("secret", "february");
+    follow(2, good);
+    assertThat(code.running().getFirst().config()).isEqualTo(config);
+
+    config = Map.of("secret", "march");
+    follower.catchUp(() -> readings++);
+    offer(deployer.sign(deployment(3, SignedBundle.getDefaultInstance())), good);
+    assertThat(code.running().getFirst().config()).isEqualTo(config);
+  }
+
+  @Test
+  void ownJarIsOverwrittenAndConfigurationChanges_aRollbackRunsWhatTheHostStartedWith()
+      throws IOException {
+    Path jar = Files.write(folder.resolve("own.jar"), pack("First").content().toByteArray());
+    var own =
+        new LoadedCode(
+            Application.load(List.of(jar)),
+            folder.resolve("other"),
+            new ConfiguredJars(),
+            new UnknownType(),
+            new UnknownType());
+    Files.delete(jar);
+    Files.write(jar, pack("Second").content().toByteArray());
+    config = Map.of("secret", "february");
+
+    own.install(deployment(1, SignedBundle.getDefaultInstance()), (_, _) -> null).join();
+
+    assertThat(own.running().getFirst().typeNames()).containsExactly("first");
+    assertThat(own.running().getFirst().config()).isEqualTo(config);
+  }
+
   private void follow(int number, JarBundles.Packed packed) {
     follower.catchUp(() -> readings++);
     offer(deployer.sign(deployment(number, deployer.sign(packed.bundle()))), packed);
@@ -174,6 +233,19 @@ class CodeFollowerTest {
         List.of(
             Jars.compile(
                 folder, "App", "public static class %s extends DurableObject {}".formatted(type))));
+  }
+
+  private final class ConfiguredJars implements Applications {
+
+    @Override
+    public Application loadFrom(List<Path> jars) {
+      return Application.load(jars, Environment.of(config));
+    }
+
+    @Override
+    public Environment readEnvironment() {
+      return Environment.of(config);
+    }
   }
 
   /** Waits for the loading, since no other thread may use a manual loop. */

@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.Alarm;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
@@ -16,6 +17,7 @@ import io.tenure.wire.Entry;
 import io.tenure.wire.Methods;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestorePiece;
+import io.tenure.wire.RestorePieces;
 import io.tenure.wire.RestoreRequest;
 import io.tenure.wire.StateKeys;
 import java.util.ArrayList;
@@ -40,6 +42,15 @@ class ObjectRestoreTest {
       for (int i = 0; i < rows; i++) {
         cells.put("row " + i, value);
       }
+    }
+
+    public void spoilIn(int seconds) {
+      setAlarm("in " + seconds, now().plusSeconds(seconds));
+    }
+
+    @Override
+    protected void onAlarm(Alarm alarm) {
+      fill(9, ROWS);
     }
 
     @ReadOnly
@@ -128,7 +139,89 @@ class ObjectRestoreTest {
     assertThat(summary()).isEqualTo("40 of [2]");
   }
 
-  private List<RestoreRequest> backUpAndChange(long seed) {
+  @Test
+  void anAlarmRingsDuringTheUpload_itIsDroppedAndALaterOneIsKept() {
+    List<RestoreRequest> pieces =
+        backUpAndChange(1, 20, 60).stream()
+            .map(it -> it.toBuilder().setDropsDueAlarms(true).build())
+            .toList();
+    pieces.subList(1, pieces.size()).forEach(this::insist);
+    bench.world.runFor(25_000);
+    assertThat(summary()).contains("9");
+
+    insist(pieces.getFirst());
+
+    assertThat(summary()).isEqualTo("30 of [1]");
+    bench.world.runFor(10_000);
+    assertThat(summary()).isEqualTo("30 of [1]");
+    bench.world.runFor(30_000);
+    assertThat(summary()).isEqualTo("30 of [9]");
+  }
+
+  @Test
+  void anAlarmRingsDuringTheUploadAndNobodyHasSaidWhatThen_theRestoreIsGivenUp() {
+    List<RestoreRequest> pieces = backUpAndChange(1, 20);
+    long dueMillis = stored.get(StateKeys.ALARMS).getValue().asReadOnlyByteBuffer().getLong();
+    pieces.replaceAll(it -> it.toBuilder().setGiveUpAtMillis(dueMillis).build());
+    pieces.subList(1, pieces.size()).forEach(this::insist);
+    bench.world.runFor(25_000);
+
+    assertThat(insist(pieces.getFirst()).getMetDueAlarm()).isTrue();
+
+    assertThat(summary()).startsWith("40 of");
+    assertThat(stored.keySet())
+        .filteredOn(StateKeys::isLasting)
+        .containsExactly(StateKeys.RESTORE_HEAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoredPieceOrTheHeadIsUnreadable_theObjectRefusesItsCalls(boolean isHead) {
+    List<RestoreRequest> pieces = backUpAndChange(1);
+    ByteString key = isHead ? StateKeys.RESTORE_HEAD : RestorePieces.keyOf(20);
+    bench.cluster.network.forger =
+        (_, _, message) -> message instanceof Batch batch ? withUnreadable(key, batch) : message;
+    pieces.forEach(this::insist);
+    bench.restartHosts();
+    bench.world.runFor(15_000);
+
+    List<Result> reads = new ArrayList<>();
+    bench.send(OBJECT, "summary", Map.of(), "", reads::add);
+    bench.world.runFor(30_000);
+
+    assertThat(reads.getFirst().value().toStringUtf8()).contains("record of a restore is damaged");
+  }
+
+  @Test
+  void theCopyOutlastsARequest_theCommandHearsOfItsProgress() {
+    List<RestoreRequest> rows = backUpAndChange(1);
+    int pieces = 4000;
+    for (int i = 0; i < pieces; i++) {
+      insist(rows.get(i % rows.size()).toBuilder().setPieces(pieces).setIndex(i).build());
+    }
+
+    List<Integer> copied = new ArrayList<>();
+    while (!copied.contains(pieces)) {
+      Result result = send(RestoreRequest.getDefaultInstance());
+      assertThat(result.code()).isEqualTo(Code.OK);
+      copied.add(Records.parse(RestoreHead.parser(), result.value()).getCopied());
+    }
+
+    assertThat(copied).hasSizeGreaterThan(2).isSorted().doesNotHaveDuplicates();
+    assertThat(summary()).isEqualTo("30 of [1]");
+  }
+
+  private static Batch withUnreadable(ByteString key, Batch batch) {
+    Batch.Builder forged = batch.toBuilder();
+    forged.getOperationsBuilderList().stream()
+        .filter(operation -> operation.hasCommit())
+        .flatMap(operation -> operation.getCommitBuilder().getWritesBuilderList().stream())
+        .filter(row -> row.getKey().equals(key))
+        .forEach(row -> row.setValue(ByteString.fromHex("ff")));
+    return forged.build();
+  }
+
+  private List<RestoreRequest> backUpAndChange(long seed, int... alarmSeconds) {
     bench = new Workbench(seed, Sheet.class);
     bench.cluster.network.forger =
         (_, _, message) -> {
@@ -141,6 +234,9 @@ class ObjectRestoreTest {
           return message;
         };
     bench.insist(OBJECT, "fill", Map.of("value", 1, "rows", ROWS));
+    for (int seconds : alarmSeconds) {
+      bench.insist(OBJECT, "spoilIn", Map.of("seconds", seconds));
+    }
     RestoreRequest.Builder request =
         RestoreRequest.newBuilder().setNumber(1).setId(7).setPieces(stored.size());
     List<RestoreRequest> pieces = new ArrayList<>();

@@ -80,7 +80,7 @@ final class S3Retries {
   }
 
   private boolean isWorthRepeating(Exception failure, Duration spent) {
-    if (spent.compareTo(patience) >= 0) {
+    if (spent.compareTo(patience) >= 0 || Thread.currentThread().isInterrupted()) {
       return false;
     } else if (failure instanceof AwsServiceException refusal) {
       return PASSING_STATUSES.contains(refusal.statusCode())

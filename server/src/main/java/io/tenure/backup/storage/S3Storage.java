@@ -1,7 +1,10 @@
 package io.tenure.backup.storage;
 
+import io.tenure.admin.StallWatch;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,6 +23,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -36,6 +40,10 @@ public final class S3Storage implements BackupStorage {
   /** How long one request is repeated. It outlasts the restart of a store or of a proxy. */
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
+  /** A little longer than the SDK waits for an answer. */
+  static final Duration LONGEST_STALL = Duration.ofSeconds(35);
+
+  private final Duration longestStall;
   private final S3Retries retries;
   private final S3Client client;
   private final String bucket;
@@ -43,10 +51,16 @@ public final class S3Storage implements BackupStorage {
 
   /** The path is a bucket and perhaps a prefix. Without an endpoint, the store is Amazon's. */
   public S3Storage(String path, Optional<URI> endpoint, String region) {
-    this(path, endpoint, region, new S3Retries(PATIENCE, System.err::println));
+    this(path, endpoint, region, new S3Retries(PATIENCE, System.err::println), LONGEST_STALL);
   }
 
-  S3Storage(String path, Optional<URI> endpoint, String region, S3Retries retries) {
+  S3Storage(
+      String path,
+      Optional<URI> endpoint,
+      String region,
+      S3Retries retries,
+      Duration longestStall) {
+    this.longestStall = longestStall;
     this.retries = retries;
     String[] parts = (path + "/").replaceAll("/+", "/").split("/", 2);
     this.bucket = parts[0];
@@ -86,7 +100,31 @@ public final class S3Storage implements BackupStorage {
   @Override
   public void write(String name, byte[] content) throws IOException {
     PutObjectRequest put = putOf(name, content).build();
-    retries.run("write " + name, () -> client.putObject(put, RequestBody.fromBytes(content)));
+    retries.run("write " + name, () -> upload(put, content));
+  }
+
+  private PutObjectResponse upload(PutObjectRequest put, byte[] content) throws IOException {
+    try {
+      return StallWatch.run(
+          longestStall, onProgress -> client.putObject(put, bodyOf(content, onProgress)));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  private static RequestBody bodyOf(byte[] content, Runnable onProgress) {
+    return RequestBody.fromContentProvider(
+        () ->
+            new ByteArrayInputStream(content) {
+              @Override
+              public synchronized int read(byte[] into, int offset, int length) {
+                onProgress.run();
+                return super.read(into, offset, length);
+              }
+            },
+        content.length,
+        "application/octet-stream");
   }
 
   /** A bucket with Object Lock refuses a put that has no checksum. */
@@ -172,10 +210,9 @@ public final class S3Storage implements BackupStorage {
   }
 
   /** Returns whether the store knows the condition. */
-  private boolean putIfAbsent(String name, byte[] content) {
+  private boolean putIfAbsent(String name, byte[] content) throws IOException {
     try {
-      client.putObject(
-          putOf(name, content).ifNoneMatch("*").build(), RequestBody.fromBytes(content));
+      upload(putOf(name, content).ifNoneMatch("*").build(), content);
       return true;
     } catch (S3Exception e) {
       if (e.statusCode() != NOT_IMPLEMENTED && e.statusCode() != PRECONDITION_FAILED) {

@@ -7,6 +7,7 @@ import io.tenure.code.Deployments;
 import io.tenure.code.Signer;
 import io.tenure.code.local.JarBundles;
 import io.tenure.wire.BundlePiece;
+import io.tenure.wire.CodeReply;
 import io.tenure.wire.CodeRequest;
 import io.tenure.wire.DeployReport;
 import io.tenure.wire.Deployment;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
@@ -86,12 +88,16 @@ public final class Deployer {
 
   private Done activate(Deployment.Builder next) {
     DeployReport report = check(Deployments.running(next.build()));
-    // Only the jars of --app can differ from one host to the next.
-    List<String> types =
-        report.getHostsMap().values().stream()
-            .<List<String>>map(host -> host.getTypesList().getLast().getNamesList())
-            .reduce((some, others) -> some.stream().filter(others::contains).toList())
-            .orElseThrow();
+    List<String> types = commonTo(typesByHost(report, List::getLast));
+    next.clearOwnTypes();
+    if (Bundles.isOwnJars(next.getBase())) {
+      List<List<String>> own = typesByHost(report, List::getFirst);
+      if (next.getPercent() > 0 && own.size() > 1) {
+        throw new CodeRefused(
+            "the hosts' --app jars have different types, so they would disagree on which names keep the old code. Deploy one version to all names first");
+      }
+      next.addAllOwnTypes(commonTo(own));
+    }
     requireStoredTypes(report, types);
     next.setCluster(report.getCluster())
         .setNumber(Math.max(next.getReplaces(), report.getHighestMark()) + 1);
@@ -105,6 +111,25 @@ public final class Deployer {
               .formatted(e.getMessage(), deployment.getNumber()));
     }
     return new Done(deployment, types, report.getHostsMap().keySet().stream().sorted().toList());
+  }
+
+  /**
+   * The different lists of types that hosts have found in one bundle. Only the jars of --app can
+   * differ. A host that has none does not count, because it serves nothing while they run.
+   */
+  private static List<List<String>> typesByHost(
+      DeployReport report, Function<List<CodeReply.Types>, CodeReply.Types> bundle) {
+    return report.getHostsMap().values().stream()
+        .map(host -> List.copyOf(bundle.apply(host.getTypesList()).getNamesList()))
+        .filter(names -> !names.isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> commonTo(List<List<String>> lists) {
+    return lists.stream()
+        .reduce((some, others) -> some.stream().filter(others::contains).toList())
+        .orElse(List.of());
   }
 
   /**

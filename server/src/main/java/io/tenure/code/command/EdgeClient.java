@@ -2,6 +2,7 @@ package io.tenure.code.command;
 
 import com.google.protobuf.ByteString;
 import io.tenure.admin.AdminCredentials;
+import io.tenure.admin.StallWatch;
 import io.tenure.code.CodeRefused;
 import java.io.IOException;
 import java.net.URI;
@@ -47,8 +48,7 @@ public final class EdgeClient implements AutoCloseable {
   ByteString send(String step, ByteString body) {
     while (true) {
       try {
-        HttpResponse<byte[]> response =
-            http.send(requestOf(step, body), HttpResponse.BodyHandlers.ofByteArray());
+        HttpResponse<byte[]> response = StallWatch.send(http, requestOf(step, body));
         hasBeenAnswered = true;
         int status = response.statusCode();
         if (status == 200) {

@@ -8,6 +8,7 @@ import io.tenure.host.code.CodeVersion;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ApplicationDescription;
 import io.tenure.runtime.ApplicationException;
+import io.tenure.runtime.Environment;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.loading.UnpackedLibraries;
 import io.tenure.wire.Bundle;
@@ -29,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,12 +51,15 @@ public final class LoadedCode implements CodeLoader {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("code").daemon().factory());
   private final BundleFiles files;
-  private final Function<List<Path>, Application> jarLoader;
+  private final Applications applications;
   private final ObjectType registry;
   private final ObjectType yjs;
 
-  /** Only the worker uses these three. */
+  /** Only the worker uses these four. */
   private final Map<Bundle, Application> loaded = new HashMap<>();
+
+  /** Their configuration is out of date, but they may run until the next deployment. */
+  private final List<Application> outdated = new ArrayList<>();
 
   private List<SignedBundle> prepared = List.of();
   private Application own;
@@ -67,12 +70,12 @@ public final class LoadedCode implements CodeLoader {
   public LoadedCode(
       Application own,
       Path folder,
-      Function<List<Path>, Application> jarLoader,
+      Applications applications,
       ObjectType registry,
       ObjectType yjs) {
     this.own = own;
     this.files = new BundleFiles(folder);
-    this.jarLoader = jarLoader;
+    this.applications = applications;
     this.registry = registry;
     this.yjs = yjs;
     this.state = stateOf(Deployment.getDefaultInstance(), List.of(own));
@@ -146,10 +149,27 @@ public final class LoadedCode implements CodeLoader {
   }
 
   private void run(Deployment deployment, Pieces pieces) {
-    state =
-        stateOf(
-            deployment,
-            Deployments.running(deployment).stream().map(it -> load(it, pieces)).toList());
+    List<Application> running =
+        Deployments.running(deployment).stream().map(it -> load(it, pieces)).toList();
+    if (Bundles.isOwnJars(deployment.getBase())) {
+      requireOwnTypes(deployment.getOwnTypesList(), running.getLast());
+    }
+    state = stateOf(deployment, running);
+  }
+
+  /** The candidate would get every name of a type that this host alone lacks in its base. */
+  private void requireOwnTypes(List<String> expected, Application candidate) {
+    Set<String> present = own.typeNames();
+    List<String> lacking =
+        expected.stream()
+            .filter(type -> !present.contains(type))
+            .filter(type -> present.isEmpty() || candidate.type(type).isPresent())
+            .toList();
+    if (!lacking.isEmpty()) {
+      throw new CodeRefused(
+          "it runs the jars of --app, and this host's lack the types %s. Start it with the others' --app, or deploy a jar to all names"
+              .formatted(lacking));
+    }
   }
 
   private State stateOf(Deployment deployment, List<Application> running) {
@@ -175,18 +195,33 @@ public final class LoadedCode implements CodeLoader {
     return new State(deployment, running, version);
   }
 
+  /** What is loaded already is used only if the configuration has not changed since. */
   private Application load(SignedBundle signed, Pieces pieces) {
-    return Bundles.isOwnJars(signed)
-        ? own
-        : loaded.computeIfAbsent(Bundles.open(signed), bundle -> fetchAndLoad(bundle, pieces));
+    if (Bundles.isOwnJars(signed)) {
+      own = withPresentConfig(own);
+      return own;
+    }
+    return loaded.compute(
+        Bundles.open(signed),
+        (bundle, known) -> known == null ? fetchAndLoad(bundle, pieces) : withPresentConfig(known));
+  }
+
+  private Application withPresentConfig(Application known) {
+    Environment present = applications.readEnvironment();
+    if (known.config().equals(present.config())) {
+      return known;
+    }
+    Application fresh = known.copyFor(present);
+    outdated.add(known);
+    return fresh;
   }
 
   private Application fetchAndLoad(Bundle bundle, Pieces pieces) {
     try {
       Path file = files.fetch(bundle, pieces);
       return switch (bundle.getKind()) {
-        case JAR -> jarLoader.apply(List.of(file));
-        case JARS -> jarLoader.apply(JarBundles.unpack(file));
+        case JAR -> applications.loadFrom(List.of(file));
+        case JARS -> applications.loadFrom(JarBundles.unpack(file));
         default -> throw new CodeRefused("this kind of bundle needs a later release");
       };
     } catch (ApplicationException e) {
@@ -208,6 +243,8 @@ public final class LoadedCode implements CodeLoader {
         retireLater(loaded.remove(bundle));
       }
     }
+    outdated.stream().filter(it -> !running().contains(it)).forEach(this::retireLater);
+    outdated.retainAll(running());
     try {
       files.keepOnly(used);
     } catch (IOException e) {

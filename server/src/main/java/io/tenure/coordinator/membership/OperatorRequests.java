@@ -3,6 +3,7 @@ package io.tenure.coordinator.membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.tenure.cluster.Duties;
 import io.tenure.cluster.Layout;
 import io.tenure.kv.Snapshot;
@@ -161,12 +162,16 @@ public final class OperatorRequests {
             ? !wantedRestore.getBackup().isEmpty() && !wantedRestore.getIsComplete()
             : wantedRestore.getIsComplete()
                 && wantedRestore.getBackup().equals(present.getBackup());
-    return isNextStep && Generations.awaitsRestore(map) && !Layout.awaitsDirectory(map)
-        ? map.toBuilder()
-            .setRestore(wantedRestore)
-            .setGeneration(Math.max(map.getGeneration(), wantedRestore.getGeneration()))
-            .build()
-        : map;
+    if (!isNextStep || !Generations.awaitsRestore(map) || Layout.awaitsDirectory(map)) {
+      return map;
+    }
+    // No turn has run here yet, so no id has been drawn under the secret that is replaced.
+    ByteString secret = wantedRestore.getIdSecret();
+    return map.toBuilder()
+        .setRestore(wantedRestore.toBuilder().clearIdSecret())
+        .setIdSecret(secret.isEmpty() ? map.getIdSecret() : secret)
+        .setGeneration(Math.max(map.getGeneration(), wantedRestore.getGeneration()))
+        .build();
   }
 
   /** To be called by every replica, as it applies a map. */

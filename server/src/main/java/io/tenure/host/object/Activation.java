@@ -434,6 +434,10 @@ public final class Activation extends Resident
     offer(Request.ofHost(call, new Work.Ring(attempt), then));
   }
 
+  boolean hasWonClaim() {
+    return hasWonClaim;
+  }
+
   /** The claim is committed. If the lease was inherited, the object has been running already. */
   public void claimWon(ClaimResult grant) {
     hasWonClaim = true;

@@ -94,7 +94,12 @@ public record HostContext(
         context.meters().counter("tenure.host.tenancies.lost"));
   }
 
-  /** Whether the cluster is a restored copy whose alarms, messages and effects must wait. */
+  /** Whether the cluster is a restored copy whose messages must wait. */
+  public boolean holdsSavedMessages() {
+    return holdsSavedWork() && !context.layout().map().getRestore().getLetsMessagesPass();
+  }
+
+  /** Whether the cluster is a restored copy whose alarms and effects must wait. */
   public boolean holdsSavedWork() {
     return context.layout().map().getRestore().getHoldsWork();
   }

@@ -3,10 +3,14 @@ package io.tenure.host.object;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.tenure.cluster.Layout;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Reply;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestoreHead.Stage;
@@ -33,14 +37,28 @@ import java.util.Optional;
  * fc index  RestorePiece. The index has 4 bytes
  * </pre>
  *
- * <p>Every method may throw {@link TurnState.NotLoaded}.
+ * <p>Every method may throw {@link TurnState.NotLoaded} or {@link Damaged}.
  */
 record RestoreRows(Turn turn) {
   private static final ByteString NO_EVENT = ByteString.copyFromUtf8("null");
 
+  /** It is retryable, so that messages and verdicts wait and are not lost. */
+  static final Reply REFUSAL =
+      Replies.error(
+              Status.OVERLOADED,
+              "the object's stored record of a restore is damaged, so it takes no calls")
+          .build();
+
+  /** A stored row is missing or unreadable, so the object's state may be incomplete. */
+  static final class Damaged extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   RestoreHead head() {
-    return parse(RestoreHead.parser(), turn.get(StateKeys.RESTORE_HEAD))
-        .orElse(RestoreHead.getDefaultInstance());
+    ByteString stored = turn.get(StateKeys.RESTORE_HEAD);
+    return stored == null
+        ? RestoreHead.getDefaultInstance()
+        : parse(RestoreHead.parser(), stored).orElseThrow(Damaged::new);
   }
 
   boolean isDecided() {
@@ -48,10 +66,12 @@ record RestoreRows(Turn turn) {
   }
 
   /** Answers with the head, from which the command sees whether its piece was taken. */
-  Reply.Builder serve(ByteString arguments) {
+  Reply.Builder serve(ByteString arguments, Layout layout, long nowMillis) {
     RestoreRequest request = parse(RestoreRequest.parser(), arguments).orElse(null);
     if (request == null || (request.getNumber() != 0 && !RestorePieces.isSound(request))) {
       return Replies.error(Status.BAD_REQUEST, "this is not a request of ./tenure restore");
+    } else if (RestorePieces.needsFourthFormat(request) && !layout.hasFormat(Formats.FOURTH)) {
+      return Replies.error(Status.BAD_REQUEST, RestorePieces.NEEDS_FOURTH_FORMAT);
     }
     if (request.getNumber() == head().getNumber() + 1) {
       discardUpload();
@@ -68,19 +88,44 @@ record RestoreRows(Turn turn) {
         && head.getNumber() == request.getNumber()
         && head.getId() == request.getId()
         && head.getPieces() == request.getPieces()) {
-      store(request, head.toBuilder());
+      store(request, head.toBuilder(), nowMillis);
     }
-    return Replies.ok().setValue(head().toBuilder().clearArrived().build().toByteString());
+    return request.getNumber() == 0 ? reportOf(head(), layout) : replyWith(head().toBuilder());
   }
 
-  private void store(RestoreRequest request, RestoreHead.Builder head) {
+  /** The answer to a request that only asks. An edge may not show the command the whole map. */
+  static Reply.Builder reportOf(RestoreHead head, Layout layout) {
+    ClusterMap map = layout.map();
+    ClusterMap history =
+        ClusterMap.newBuilder()
+            .setCluster(map.getCluster())
+            .setFormat(map.getFormat())
+            .setRestore(map.getRestore())
+            .build();
+    return replyWith(head.toBuilder().setHistory(history.toByteString()));
+  }
+
+  private static Reply.Builder replyWith(RestoreHead.Builder head) {
+    return Replies.ok().setValue(head.clearArrived().build().toByteString());
+  }
+
+  private void store(RestoreRequest request, RestoreHead.Builder head, long nowMillis) {
+    if (request.hasGiveUpAtMillis() && request.getGiveUpAtMillis() <= nowMillis) {
+      put(head.setMetDueAlarm(true));
+      discardUpload();
+      return;
+    }
     turn.put(RestorePieces.keyOf(request.getIndex()), request.getPiece().toByteString());
     BitSet arrived = BitSet.valueOf(head.getArrived().toByteArray());
     arrived.set(request.getIndex());
-    put(
-        arrived.cardinality() == head.getPieces()
-            ? head.clearArrived().setStage(Stage.DECIDED)
-            : head.setArrived(ByteString.copyFrom(arrived.toByteArray())));
+    if (arrived.cardinality() < head.getPieces()) {
+      put(head.setArrived(ByteString.copyFrom(arrived.toByteArray())));
+      return;
+    }
+    if (request.getDropsDueAlarms()) {
+      head.setDropsAlarmsDueAtMillis(nowMillis);
+    }
+    put(head.clearArrived().setStage(Stage.DECIDED));
   }
 
   /** Removes what a command has uploaded, if it has not finished. */
@@ -106,7 +151,7 @@ record RestoreRows(Turn turn) {
     int index = head.getCopied();
     RestorePiece piece =
         parse(RestorePiece.parser(), turn.get(RestorePieces.keyOf(index)))
-            .orElse(RestorePiece.getDefaultInstance());
+            .orElseThrow(Damaged::new);
     if (index == 0) {
       // The backup is ahead of this cluster if that has been restored from an older one.
       turn.deleteObjectAndSkipEventsThrough(head.getLastEvent() + 1);
@@ -117,14 +162,25 @@ record RestoreRows(Turn turn) {
     }
     turn.delete(RestorePieces.keyOf(index));
     head.setCopied(index + 1);
-    put(head.getCopied() < head.getPieces() ? head : head.setStage(Stage.DONE));
+    boolean isLast = head.getCopied() >= head.getPieces();
+    if (isLast && head.hasDropsAlarmsDueAtMillis()) {
+      dropAlarmsDueAt(head.getDropsAlarmsDueAtMillis());
+    }
+    put(isLast ? head.setStage(Stage.DONE) : head);
+  }
+
+  private void dropAlarmsDueAt(long millis) {
+    try {
+      AlarmTable.readFrom(turn).withoutThoseDueAt(millis).writeTo(turn);
+    } catch (AlarmTable.Damaged _) {
+      throw new Damaged();
+    }
   }
 
   private void put(RestoreHead.Builder head) {
     turn.put(StateKeys.RESTORE_HEAD, head.build().toByteString());
   }
 
-  /** Storage has checksums, so only a forged row is unreadable. It must not stop the host. */
   private static <T> Optional<T> parse(Parser<T> parser, ByteString bytes) {
     try {
       return bytes == null ? Optional.empty() : Optional.of(parser.parseFrom(bytes));

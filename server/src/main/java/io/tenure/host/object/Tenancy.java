@@ -124,6 +124,11 @@ public final class Tenancy implements TenancyView {
     return shared.holdsSavedWork();
   }
 
+  @Override
+  public boolean holdsSavedMessages() {
+    return shared.holdsSavedMessages();
+  }
+
   public long nanoTime() {
     return shared.context().nanoTime();
   }

@@ -45,6 +45,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** More would hold up the commits of the host's other objects. */
   private static final int RESTORED_PIECES_IN_FLIGHT = 4;
 
+  private static final long RESTORE_REPORT_NANOS = 1_000_000_000;
+
   private static final Outcome WRITES_TOO_MUCH =
       new Outcome.Failed(
           "together, the calls of one turn to this object write more than a turn may");
@@ -163,6 +165,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         return;
       } else if (request.isExpired(tenancy.nanoTime())) {
         dropExpired();
+      } else if (live.isBeingRestored && !activation.hasWonClaim()) {
+        // The last step gives up the lease, which must be in the log by then.
+        return;
       } else if (live.isBeingRestored) {
         restoreOn(request);
       } else if (!start(request)) {
@@ -179,6 +184,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     try {
       live.isBeingRestored = new RestoreRows(look).isDecided();
       TransactionRows.recover(activation, look);
+    } catch (RestoreRows.Damaged _) {
+      activation.refuseWaiting(RestoreRows.REFUSAL);
+      return;
     } catch (TurnState.NotLoaded _) {
       load(look);
       return;
@@ -196,6 +204,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     var rows = new RestoreRows(turn);
     try {
       rows.copyOn();
+    } catch (RestoreRows.Damaged _) {
+      activation.refuseWaiting(RestoreRows.REFUSAL);
+      return;
     } catch (TurnState.NotLoaded _) {
       load(turn);
       return;
@@ -208,8 +219,22 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (head.getCopied() % RESTORED_PIECES_IN_FLIGHT == 0) {
       phase = Phase.WORKING;
       activation.onceDurable(
-          OutputGate.Output.running(() -> tenancy.shared.context().loop().execute(this::resume)));
+          OutputGate.Output.running(
+              () -> tenancy.shared.context().loop().execute(() -> reportAndResume(head))));
     }
+  }
+
+  /** The command would take a long copy for an outage if it heard nothing of its progress. */
+  private void reportAndResume(RestoreHead durable) {
+    long askedBeforeNanos = tenancy.nanoTime() - RESTORE_REPORT_NANOS;
+    waiting
+        .takeOut(
+            it ->
+                it.work instanceof Work.Restore
+                    && it.call.getArguments().isEmpty()
+                    && it.queuedNanos() - askedBeforeNanos < 0)
+        .forEach(it -> it.reply(RestoreRows.reportOf(durable, tenancy.shared.context().layout())));
+    resume();
   }
 
   private void answerSignal(Request request) {

@@ -1,6 +1,7 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.outbox.DeadLetterWork;
@@ -279,7 +280,9 @@ public sealed interface Work {
                 Status.BAD_REQUEST, "an object is restored only once every node has format 3"));
       }
       var rows = new RestoreRows(turn);
-      Reply.Builder reply = rows.serve(request.call.getArguments());
+      Context context = activation.tenancy.shared.context();
+      Reply.Builder reply =
+          rows.serve(request.call.getArguments(), context.layout(), context.loop().wallMillis());
       activation.live().isBeingRestored = rows.isDecided();
       return Start.answer(reply);
     }

@@ -196,7 +196,7 @@ public final class OutboxDispatcher {
   boolean maySend() {
     return isOwner()
         && !activation.tenancy().holdsMessages()
-        && !activation.tenancy().holdsSavedWork();
+        && !activation.tenancy().holdsSavedMessages();
   }
 
   /** How full the stored outbox was at the last bookkeeping, which follows every addition. */

@@ -16,6 +16,9 @@ public interface TenancyView {
   /** For a moment of each backup, nothing may pass from these objects to others. */
   boolean holdsMessages();
 
-  /** Whether the cluster is a restored copy whose alarms, messages and effects must wait. */
+  /** Whether the cluster is a restored copy whose messages must wait. */
+  boolean holdsSavedMessages();
+
+  /** Whether the cluster is a restored copy whose alarms and effects must wait. */
   boolean holdsSavedWork();
 }

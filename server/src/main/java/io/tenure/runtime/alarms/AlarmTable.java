@@ -156,6 +156,10 @@ public final class AlarmTable {
     return entries.stream().takeWhile(entry -> entry.nextMillis <= nowMillis).toList();
   }
 
+  public AlarmTable withoutThoseDueAt(long millis) {
+    return new AlarmTable(entries.subList(dueAt(millis).size(), entries.size()));
+  }
+
   public AlarmTable with(String name, Instant time) {
     if (name.length() > MAX_NAME_CHARS) {
       throw new Violation("the alarm '" + Limits.shorten(name) + "' has too long a name");

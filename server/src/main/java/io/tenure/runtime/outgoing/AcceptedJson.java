@@ -17,7 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
  * limited when it was accepted, and it is too late to refuse it. So no limit on depth or on lengths
  * applies, and a member may occur twice.
  */
-final class AcceptedJson {
+public final class AcceptedJson {
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -33,6 +33,10 @@ final class AcceptedJson {
           .build();
 
   private AcceptedJson() {}
+
+  public static JsonParser parserOf(String json) {
+    return MAPPER.createParser(json);
+  }
 
   static Json value(String json) {
     return MAPPER.readValue(json, Json.class);

@@ -29,6 +29,8 @@ public final class ScriptBundle {
   /** Clusters store bundles, so every later release must go on speaking this version. */
   private static final int PROTOCOL = 1;
 
+  private final Path file;
+  private final ByteString code;
   private final JsonNode manifest;
   private final Workers workers;
   private final EffectWorkers effects;
@@ -40,6 +42,8 @@ public final class ScriptBundle {
     }
     var sql = new TypeSql(file.toString(), manifest.path("usesSql").asBoolean(false));
     var program = NodeProgram.find(code);
+    this.file = file;
+    this.code = code;
     this.manifest = manifest;
     this.workers = new Workers(program);
     this.effects = new EffectWorkers(program, environment);
@@ -78,6 +82,11 @@ public final class ScriptBundle {
     } catch (IOException | JacksonException e) {
       throw new ApplicationException("cannot read " + file + ": " + e.getMessage(), e);
     }
+  }
+
+  /** The same code with processes of its own. The file is not read again. */
+  public ScriptBundle copyFor(Environment environment) {
+    return new ScriptBundle(file, manifest, code, environment);
   }
 
   /** Names all the types that are deployed with it. This comes before any turn. */

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -57,8 +58,12 @@ class S3FailuresTest {
   }
 
   private S3Storage open(S3Retries retries) {
+    return open(retries, S3Storage.LONGEST_STALL);
+  }
+
+  private S3Storage open(S3Retries retries, Duration longestStall) {
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    return new S3Storage("bucket", Optional.of(url), "us-east-1", retries);
+    return new S3Storage("bucket", Optional.of(url), "us-east-1", retries, longestStall);
   }
 
   @AfterEach
@@ -117,6 +122,21 @@ class S3FailuresTest {
     storage.write("chunk", CONTENT);
 
     assertThat(storage.read("chunk")).contains(CONTENT);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void theStoreStopsReadingAnUpload_theUploadIsRepeated() throws IOException {
+    byte[] moreThanSocketsBuffer = new byte[16 << 20];
+    fault = _ -> fault = null;
+
+    try (S3Storage watchful =
+        open(new S3Retries(Duration.ofMinutes(1), warnings::add), Duration.ofSeconds(2))) {
+      watchful.write("chunk", moreThanSocketsBuffer);
+    }
+
+    assertThat(objects.get("/bucket/chunk")).hasSameSizeAs(moreThanSocketsBuffer);
+    assertThat(warnings).first().asString().contains("without progress");
   }
 
   @Test

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
 import io.tenure.kv.MemoryTable;
@@ -208,6 +209,28 @@ class OperatorRequestsTest {
     assertThat(operatorRequests.answer(begin, new Layout(map), census)).isPresent();
     plan();
     assertThat(map.getRestore().getBackup()).isEqualTo("monday");
+  }
+
+  @Test
+  void aRestoreBringsASecretForIds_onlyAClusterThatAwaitsItTakesThat() {
+    ByteString own = ByteString.copyFromUtf8("own");
+    ByteString saved = ByteString.copyFromUtf8("saved");
+    Question begin =
+        Question.newBuilder()
+            .setRestore(Restore.newBuilder().setBackup("monday").setIdSecret(saved))
+            .build();
+
+    map = map.toBuilder().setIdSecret(own).build();
+    changeGroup(map.getGroups(0).toBuilder().setKind(Group.Kind.PARTITION).setFounded(true));
+    assertThat(operatorRequests.answer(begin, new Layout(map), census)).isPresent();
+    plan();
+    assertThat(map.getIdSecret()).isEqualTo(own);
+
+    map = map.toBuilder().setGeneration(1).build();
+    assertThat(operatorRequests.answer(begin, new Layout(map), census)).isPresent();
+    plan();
+    assertThat(map.getIdSecret()).isEqualTo(saved);
+    assertThat(map.getRestore().getIdSecret()).isEmpty();
   }
 
   /** Ten seconds on, and the first of them says that it leads. */

@@ -116,7 +116,7 @@ class DeadLettersTest {
     cluster.close();
     cluster =
         Clusters.start("dead-letters-restored", "--secure", "--app=" + app, "--await-restore");
-    tenure(0, "restore", backup);
+    tenure(0, "restore", backup, "--replace");
 
     awaitCount(LETTERS);
     assertThat(tenure(0, "status")).contains("1 object has 300 dead letters");

@@ -158,6 +158,7 @@ class RepairTest {
   void backupIsOpenedWithAHold_nothingRingsOrLeavesUntilItIsReleased() {
     cluster.close();
     cluster = Clusters.start("repair-copy", "--secure", "--app=" + app, "--await-restore");
+
     tenure(0, "restore", backup, "--hold");
     write("setOff", "");
     tenure(0, "backup", backup + "-with-alarm");
@@ -196,12 +197,33 @@ class RepairTest {
 
     try (Socket open = edge().open(ann)) {
       assertThat(open.nextInFeed().get("t").asString()).isEqualTo("hello");
-      tenure(0, "restore", backup + "-later", "--object", OBJECT);
+      assertThat(tenure(1, "restore", backup + "-later", "--object", OBJECT)).contains("twice");
+      tenure(0, "restore", backup + "-later", "--object", OBJECT, "--forget-keys");
       write("pay", "{\"cents\": 1}");
 
       assertThat(open.nextInFeed().get("t").asString()).isEqualTo("reset");
       assertThat(open.nextInFeed().get("seq").asLong()).isEqualTo(lastEventOfTheOriginal + 2);
     }
+  }
+
+  @Test
+  @Order(20)
+  void restoreIsNotToldWhatItIsFor_noAlarmRingsAndNoEffectStartsUntilItIs() {
+    cluster.close();
+    cluster = Clusters.start("repair-untold", "--secure", "--app=" + app, "--await-restore");
+
+    assertThat(tenure(0, "restore", backup + "-with-alarm"))
+        .contains("alarms and effects are held");
+
+    Patience.await("the message").until(() -> diary().contains("message"));
+    Patience.letPass(Duration.ofSeconds(2));
+    assertThat(diary()).containsExactly("joined", "message");
+    assertThat(tenure(0, "status")).contains("Alarms and effects are held");
+    assertThat(tenure(1, "restore", backup + "-with-alarm", "--hold")).contains("run already");
+
+    tenure(0, "restore", backup + "-with-alarm", "--replace");
+
+    Patience.await("the held work").until(() -> diary().size() == 4);
   }
 
   private long lastEvent() {

@@ -202,7 +202,8 @@ class BackupTest {
     try (Program _ =
         Program.start(work.resolve("pipe.log"), List.of("sh", "-c", feedOnce, "" + partition))) {
       Patience.await("the pipe").until(() -> Files.exists(Path.of(partition + ".ready")));
-      try (Program restore = command(restored, "restore", copy.toString(), "--region=c=b")) {
+      try (Program restore =
+          command(restored, "restore", copy.toString(), "--region=c=b", "--replace")) {
         Patience.await("the objects")
             .failFast(() -> !restore.isAlive())
             .until(restore::output, output -> output.contains("objects are in place"));
@@ -214,7 +215,7 @@ class BackupTest {
     assertThat(failure(restored, "restore", PLACE)).contains("begun with --region c=b");
 
     for (int repeats = 0; repeats < 2; repeats++) {
-      try (Program restore = command(restored, "restore", PLACE, "--region=c=b")) {
+      try (Program restore = command(restored, "restore", PLACE, "--region=c=b", "--replace")) {
         assertThat(restore.awaitExit()).as(restore.output()).isZero();
       }
     }

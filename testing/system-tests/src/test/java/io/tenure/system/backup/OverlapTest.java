@@ -81,7 +81,7 @@ class OverlapTest {
   void standbyWasFoundedEarly_itsEpochsOutrankThoseOfAnyClusterBeforeItsRestore() {
     long floorOfThisSecond = Instant.now().getEpochSecond() * 1_000_000;
 
-    assertThat(succeed(standby, "restore", S3_PLACE)).contains("Restored.");
+    assertThat(succeed(standby, "restore", S3_PLACE, "--replace")).contains("Restored.");
 
     assertThat(totalOf(counter, standby.edge("a"))).isEqualTo(2);
     assertThat(standby.edge("a").insist(add(counter, 1).withKey("new")).epoch())
@@ -91,7 +91,7 @@ class OverlapTest {
   @Test
   @Order(3)
   void restoreIsRunAgainAfterTheClusterHasServed_itSaysThatItChangedNothing() {
-    assertThat(succeed(standby, "restore", S3_PLACE))
+    assertThat(succeed(standby, "restore", S3_PLACE, "--replace"))
         .contains("Nothing was changed")
         .doesNotContain("Restored");
     assertThat(totalOf(counter, standby.edge("a"))).isEqualTo(3);

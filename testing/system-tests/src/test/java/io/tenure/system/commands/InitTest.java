@@ -133,7 +133,7 @@ class InitTest {
     assertThat(first.client().send(add(counter, 1)).status()).isEqualTo(503);
     nodes.forEach(node -> assertThat(node.data().resolve("groups/0")).doesNotExist());
 
-    String output = outputOf(start(first, "restore", place), 0);
+    String output = outputOf(start(first, "restore", place, "--replace"), 0);
 
     assertThat(output).contains("--cluster-id=" + idAt(first)).doesNotContain(lost);
     assertNextCount(2);

@@ -194,7 +194,7 @@ class DeployTest {
 
     try (Cluster restored = Clusters.start("deploy-restored", "--await-restore")) {
       var there = new Editions(restored.folder(), restored.edge("a"));
-      there.succeed("restore", folder.resolve("backup"));
+      there.succeed("restore", folder.resolve("backup"), "--replace");
       assertThat(restored.edge("b").insist(NAMES.getLast().get("count")).value().intValue())
           .isOne();
 

@@ -1,0 +1,55 @@
+package io.tenure.backup;
+
+import io.tenure.store.shard.PieceState;
+import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
+import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.StateKeys;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * Finds the independent calls that a restore may repeat because its backup lacks the secret behind
+ * {@code randomId()}. A callee keeps its answer until the alarm, hook or message that has called it
+ * is finished. Such a turn runs again, and an id among its call's arguments is then another.
+ */
+final class UnfinishedCalls {
+  private static final int MOST_NAMED = 1000;
+
+  private UnfinishedCalls() {}
+
+  /** Empty if the backup has the secret, is older than random ids, or has no such call. */
+  static Optional<String> dangerIn(BackupReader backup)
+      throws BackupException, IOException, InterruptedException {
+    Manifest manifest = backup.manifest;
+    if (!manifest.idSecret().isEmpty() || manifest.format() < Formats.THIRD) {
+      return Optional.empty();
+    }
+    Set<String> callees = new ConcurrentSkipListSet<>();
+    backup.forEachPage(
+        manifest.shards(),
+        (_, page) ->
+            page.getPiecesList().stream()
+                .filter(UnfinishedCalls::keepsAnAnswer)
+                .map(ObjectPiece::getObject)
+                .forEach(callees::add));
+    if (callees.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "This backup lacks the secret behind randomId(), and unfinished turns have made independent calls to %d objects. A call that passes such an id would apply again. The objects are %s."
+            .formatted(callees.size(), callees.stream().limit(MOST_NAMED).toList())
+            .replaceAll("\\p{Cc}", "?"));
+  }
+
+  private static boolean keepsAnAnswer(ObjectPiece piece) {
+    for (Entry row : PieceState.of(piece)) {
+      if (StateKeys.isLasting(row.getKey()) && row.getKey().byteAt(0) == StateKeys.KEPT_ANSWER) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
