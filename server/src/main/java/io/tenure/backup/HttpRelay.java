@@ -1,7 +1,6 @@
 package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
-import io.tenure.admin.BackupRelay;
 import io.tenure.admin.StallWatch;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Formats;
@@ -16,7 +15,6 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLHandshakeException;
@@ -34,10 +32,7 @@ final class HttpRelay {
   /** Well within the limit on a request's body. */
   private static final int PART_BYTES = 768 << 10;
 
-  /** The rest of what a node keeps is for the parts of questions that have been given up. */
-  private static final int MOST_BYTES_IN_PARTS = BackupRelay.MOST_UPLOADED_BYTES * 3 / 4;
-
-  private final Semaphore roomForParts = new Semaphore(MOST_BYTES_IN_PARTS, /* fair= */ true);
+  private final UploadRoom room = new UploadRoom(System::nanoTime);
   private final List<URI> urls;
   private final HttpClient client;
   private final Optional<String> token;
@@ -68,16 +63,7 @@ final class HttpRelay {
             .setNode(node)
             .setTotalBytes(bytes.size())
             .setUpload(ThreadLocalRandom.current().nextLong());
-    if (bytes.size() <= PART_BYTES) {
-      return sendInParts(request, bytes);
-    }
-    int permits = Math.min(bytes.size(), MOST_BYTES_IN_PARTS);
-    roomForParts.acquire(permits);
-    try {
-      return sendInParts(request, bytes);
-    } finally {
-      roomForParts.release(permits);
-    }
+    return room.upload(request, bytes.size(), it -> sendInParts(it, bytes));
   }
 
   private Answer sendInParts(RelayRequest.Builder request, ByteString bytes)

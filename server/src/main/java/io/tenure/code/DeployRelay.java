@@ -13,7 +13,6 @@ import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
-import io.tenure.wire.ListNames;
 import io.tenure.wire.MarkStatus;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Question;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
@@ -43,15 +43,17 @@ public final class DeployRelay implements Receiver {
   private static final long SILENCE_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
 
-  /** This sorts just after the slash, so "type0" comes after all of a type's objects. */
-  private static final String AFTER_ALL_NAMES = "0";
-
   private final Context context;
   private final GroupClient asker;
+  private final BiFunction<Context, GroupClient, CompletableFuture<Set<String>>> storedTypes;
   private final Map<Long, BiConsumer<String, CodeReply>> awaitingReplies = new HashMap<>();
   private long lastId;
 
-  public DeployRelay(Context context) {
+  /** {@code storedTypes} finds the types that have objects, or fails in bounded time. */
+  public DeployRelay(
+      Context context,
+      BiFunction<Context, GroupClient, CompletableFuture<Set<String>>> storedTypes) {
+    this.storedTypes = storedTypes;
     this.context = context;
     this.asker = new GroupClient(context);
     this.lastId = context.firstId();
@@ -100,7 +102,7 @@ public final class DeployRelay implements Receiver {
     final CompletableFuture<DeployReport> result = new CompletableFuture<>();
     private final DeployReport.Builder report = DeployReport.newBuilder();
     private final Set<Integer> awaitedShards = new TreeSet<>();
-    private final Set<String> storedTypes = new TreeSet<>();
+    private boolean isListing;
     private long deadlineNanos;
     private int longestTenancyMillis;
 
@@ -116,7 +118,7 @@ public final class DeployRelay implements Receiver {
 
     private void tick() {
       asker.tick();
-      if (context.nanoTime() - deadlineNanos > 0) {
+      if (!isListing && context.nanoTime() - deadlineNanos > 0) {
         giveUp(
             awaitedShards.isEmpty()
                 ? "no coordinator answers"
@@ -148,6 +150,8 @@ public final class DeployRelay implements Receiver {
 
     void check(List<SignedBundle> bundles) {
       report.setCluster(context.layout().map().getCluster());
+      // A shard that is not founded has no objects, and may have no leader until it is repaired.
+      awaitedShards.removeIf(shard -> !context.layout().group(shard).getFounded());
       askHosts(
           allHosts(),
           CodeRequest.newBuilder().addAllBundles(bundles),
@@ -159,26 +163,25 @@ public final class DeployRelay implements Receiver {
           shard,
           mark -> {
             report.setHighestMark(Math.max(report.getHighestMark(), mark.getDeploymentMark()));
-            listTypes(shard, "");
+            if (awaitedShards.remove(shard) && awaitedShards.isEmpty()) {
+              listTypes();
+            }
           });
     }
 
-    /** Takes one question for each type that the shard has, however many objects those have. */
-    private void listTypes(int shard, String after) {
-      ListNames.Builder names = ListNames.newBuilder().setAfter(after).setLimit(1);
-      ask(
-          shard,
-          Question.newBuilder().setListNames(names),
-          answer -> {
-            if (answer.getNames().getObjectsCount() > 0) {
-              String type = answer.getNames().getObjects(0).split("/", 2)[0];
-              storedTypes.add(type);
-              deadlineNanos = context.nanoTime() + PATIENCE_NANOS;
-              listTypes(shard, type + AFTER_ALL_NAMES);
-            } else if (awaitedShards.remove(shard) && awaitedShards.isEmpty()) {
-              result.complete(report.addAllStoredTypes(storedTypes).build());
-            }
-          });
+    private void listTypes() {
+      isListing = true;
+      var _ =
+          storedTypes
+              .apply(context, asker)
+              .whenComplete(
+                  (types, failure) -> {
+                    if (failure == null) {
+                      result.complete(report.addAllStoredTypes(types).build());
+                    } else {
+                      giveUp("the shards do not all list their objects");
+                    }
+                  });
     }
 
     /** Hosts come first, because one that learns of a deployment from a mark has to pause. */

@@ -7,6 +7,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Bundle;
 import io.tenure.wire.BundlePiece;
+import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Deployment;
 import io.tenure.wire.MissingPieces;
 import io.tenure.wire.RegistryCalls;
@@ -31,17 +32,21 @@ import java.util.stream.IntStream;
  * bundle never changes.
  */
 public final class Registry implements ObjectType {
-  private static final Set<String> READS = Set.of(RegistryCalls.CURRENT, RegistryCalls.PIECE);
+  private static final Set<String> READS =
+      Set.of(RegistryCalls.CURRENT, RegistryCalls.PIECE, RegistryCalls.CONFIRMED);
   private static final Set<String> METHODS =
       Set.of(
           RegistryCalls.CURRENT,
           RegistryCalls.PIECE,
           RegistryCalls.STAGE,
           RegistryCalls.PUT,
-          RegistryCalls.ACTIVATE);
+          RegistryCalls.ACTIVATE,
+          RegistryCalls.CONFIRM,
+          RegistryCalls.CONFIRMED);
 
   private static final ByteString DEPLOYMENT = ByteString.copyFromUtf8("deployment");
   private static final ByteString STAGED = ByteString.copyFromUtf8("staged");
+  private static final ByteString CONFIRMED = ByteString.copyFromUtf8("confirmed");
 
   /** These two are followed by the bundle's hash and the piece's index. */
   private static final ByteString CONTENT = ByteString.copyFromUtf8("~content");
@@ -94,8 +99,18 @@ public final class Registry implements ObjectType {
       case RegistryCalls.PUT -> put(Bundles.parse(BundlePiece.parser(), argument), state);
       case RegistryCalls.ACTIVATE ->
           activate(Bundles.parse(SignedDeployment.parser(), argument), state);
+      case RegistryCalls.CONFIRM -> confirm(argument, state);
+      case RegistryCalls.CONFIRMED -> row(CONFIRMED, state);
       default -> throw new CodeRefused("the registry has no method " + method);
     };
+  }
+
+  private static ByteString confirm(ByteString argument, TurnState state) {
+    long number = Bundles.parse(CodeRequest.parser(), argument).getDeployment();
+    if (number > 0 && number == present(state).getNumber()) {
+      state.put(CONFIRMED, CodeRequest.newBuilder().setDeployment(number).build().toByteString());
+    }
+    return ByteString.EMPTY;
   }
 
   private static ByteString piece(BundlePiece wanted, TurnState state) {

@@ -49,6 +49,9 @@ public final class ObjectLister {
   /** Bounds the memory that the answers on their way can take. */
   private static final int QUESTIONS_AT_ONCE = 32;
 
+  /** This sorts just after the slash, so "type0" comes after all of a type's objects. */
+  private static final String AFTER_ALL_NAMES = "0";
+
   /**
    * Some names, in the order of their UTF-8 bytes.
    *
@@ -58,8 +61,14 @@ public final class ObjectLister {
 
   private final Context context;
   private final GroupClient groupClient;
+  private final boolean awaitsVerdicts;
 
   ObjectLister(Context context, GroupClient groupClient) {
+    this(context, groupClient, /* awaitsVerdicts= */ true);
+  }
+
+  private ObjectLister(Context context, GroupClient groupClient, boolean awaitsVerdicts) {
+    this.awaitsVerdicts = awaitsVerdicts;
     this.context = context;
     this.groupClient = groupClient;
   }
@@ -73,6 +82,38 @@ public final class ObjectLister {
   /** Lists the objects of all types that have dead letters, deleted ones too, as "type/name". */
   public CompletableFuture<Page> listWithDeadLetters(String after, int limit) {
     return list("", ListNames.newBuilder().setAfter(after).setHasDeadLetters(true), limit);
+  }
+
+  /** For a caller that has no {@link Lane}. */
+  public static CompletableFuture<Set<String>> storedTypes(
+      Context context, GroupClient groupClient) {
+    return new ObjectLister(context, groupClient).types();
+  }
+
+  /**
+   * Finds the types that have objects or dead letters, with one listing for each type. It waits for
+   * no verdict, since that may need a host which serves nothing until the deploy that asks this.
+   */
+  public CompletableFuture<Set<String>> types() {
+    var lister = new ObjectLister(context, groupClient, /* awaitsVerdicts= */ false);
+    Set<String> types = new TreeSet<>();
+    return CompletableFuture.allOf(
+            lister.addTypes(ListNames.newBuilder(), types),
+            lister.addTypes(ListNames.newBuilder().setHasDeadLetters(true), types))
+        .thenApply(_ -> types);
+  }
+
+  private CompletableFuture<Void> addTypes(ListNames.Builder wanted, Set<String> types) {
+    return list("", wanted, 1)
+        .thenCompose(
+            page -> {
+              if (page.names().isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              String type = page.names().getFirst().split("/", 2)[0];
+              types.add(type);
+              return addTypes(wanted.setAfter(type + AFTER_ALL_NAMES), types);
+            });
   }
 
   private CompletableFuture<Page> list(String typePrefix, ListNames.Builder wanted, int limit) {
@@ -135,7 +176,7 @@ public final class ObjectLister {
     private void askEveryShard() {
       context.layout().groups(Group.Kind.SHARD).stream()
           .filter(Group::getFounded)
-          .forEach(shard -> askForNames(shard.getId(), _ -> true));
+          .forEach(shard -> askForNames(shard.getId(), _ -> awaitsVerdicts));
     }
 
     private void askForNames(int shard, LongPredicate isAwaited) {
@@ -181,7 +222,7 @@ public final class ObjectLister {
         return;
       }
       names.getObjectsList().asByteStringList().forEach(this::add);
-      names.getDepartedList().forEach(object -> follow(object, shard, _ -> true));
+      names.getDepartedList().forEach(object -> follow(object, shard, _ -> awaitsVerdicts));
     }
 
     private void beginAgain() {

@@ -8,6 +8,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
 import io.tenure.code.DeployRelay;
 import io.tenure.coordinator.Planner;
+import io.tenure.edge.ObjectLister;
 import io.tenure.loop.Loop;
 import io.tenure.loop.ThreadLoop;
 import io.tenure.wire.Address;
@@ -123,7 +124,10 @@ final class Membership implements Member.Owner {
   }
 
   DeployRelay startDeployRelay() {
-    return wiring.start(Address.deployRelay(wiring.self.getId()), loop, DeployRelay::new);
+    return wiring.start(
+        Address.deployRelay(wiring.self.getId()),
+        loop,
+        context -> new DeployRelay(context, ObjectLister::storedTypes));
   }
 
   BackupRelay startBackupRelay() {

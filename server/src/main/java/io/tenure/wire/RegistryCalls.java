@@ -23,6 +23,12 @@ public final class RegistryCalls {
   /** Makes a {@link SignedDeployment} the present one. */
   public static final String ACTIVATE = "activate";
 
+  /** Notes that a command has seen the deployment of a {@link CodeRequest} come into force. */
+  public static final String CONFIRM = "confirm";
+
+  /** Gives the highest deployment that has been confirmed, as a {@link CodeRequest}. */
+  public static final String CONFIRMED = "confirmed";
+
   /** A host that cannot take up what the registry gave it reports this, followed by the reason. */
   public static final String CANNOT_RUN = "this host cannot run the cluster's deployment: ";
 

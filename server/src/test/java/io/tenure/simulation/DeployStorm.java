@@ -12,6 +12,7 @@ import io.tenure.code.Signer;
 import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
+import io.tenure.edge.ObjectLister;
 import io.tenure.edge.Result;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -224,7 +225,7 @@ public final class DeployStorm {
           .filter(node -> node.getId().contains("host"))
           .forEach(node -> node.addRoles(Role.HOST));
       cluster.laterLayouts.put(edge.id(), new Layout(map.build()));
-      var relay = new DeployRelay(cluster.context(edge, address));
+      var relay = new DeployRelay(cluster.context(edge, address), ObjectLister::storedTypes);
       edge.mailboxes.put(address.mailbox(), relay);
       edge.mailboxes.put(
           Address.replica(edge.id(), Layout.MAP_GROUP).mailbox(),

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,23 @@ class StaleAnswersTest {
     assertThat(moves).filteredOn(Code.OK::equals).hasSizeGreaterThan(20);
     assertThat(whole).map(CompletableFuture::join).containsOnly(new Page(names, null));
     assertThat(middle).map(CompletableFuture::join).containsOnly(new Page(List.of("q", "r"), "r"));
+  }
+
+  @Test
+  void theOnlyObjectOfATypeMovesToAndFro_everyDeployFindsTheType() {
+    bench.call(X, "put", Map.of("id", "a"));
+    List<Code> moves = new ArrayList<>();
+    keepMoving(lane, X, "c", moves);
+
+    List<CompletableFuture<Set<String>>> found = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      found.add(Listings.at(bench.cluster, bench.world.pick(bench.cluster.edges)).types());
+      bench.world.runFor(30);
+    }
+    bench.world.runFor(10_000);
+
+    assertThat(moves).filteredOn(Code.OK::equals).hasSizeGreaterThan(3);
+    assertThat(found).map(CompletableFuture::resultNow).containsOnly(Set.of("shelf"));
   }
 
   private static void keepMoving(Lane lane, String object, String home, List<Code> answers) {

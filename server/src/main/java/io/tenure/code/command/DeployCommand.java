@@ -159,8 +159,9 @@ public final class DeployCommand implements Callable<Integer> {
         deployer.settle(present);
         return present;
       }
-      return (rollsBack ? deployer.rollBack() : deployer.deploy(JarBundles.pack(jars), percent))
-          .deployment();
+      return rollsBack
+          ? deployer.rollBack()
+          : deployer.deploy(JarBundles.pack(jars), percent).deployment();
     }
   }
 

@@ -18,6 +18,7 @@ import io.tenure.wire.SignedDeployment;
 import io.tenure.yjs.Yjs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,11 +62,34 @@ public final class Deployer {
     SignedBundle bundle = signer.sign(packed.bundle());
     Deployment.Builder next = Deployments.rollOut(present(), bundle, percent);
     upload(bundle, packed);
-    return activate(next);
+    return activate(next, /* awaitsConfirmation= */ false);
   }
 
-  public Done rollBack() {
-    return activate(Deployments.rollBack(present()));
+  /** A repeat of a rollback that was interrupted finishes that one, and goes back no further. */
+  public Deployment rollBack() {
+    Deployment present = present();
+    OptionalLong confirmed = lastConfirmed();
+    if (isRollback(present) && confirmed.orElse(Long.MAX_VALUE) < present.getNumber()) {
+      progress.accept(
+          "Finishing the rollback that was interrupted. To go further back, repeat the command.");
+      settle(present);
+      return present;
+    }
+    return activate(Deployments.rollBack(present), confirmed.isPresent()).deployment();
+  }
+
+  private static boolean isRollback(Deployment deployment) {
+    return deployment.getNumber() > 0 && deployment.getLastRollback() == deployment.getNumber();
+  }
+
+  /** Empty if the registry's host runs an earlier release, which lacks the method. */
+  private OptionalLong lastConfirmed() {
+    try {
+      ByteString answer = edge.send(RegistryCalls.CONFIRMED, ByteString.EMPTY);
+      return OptionalLong.of(Bundles.parse(CodeRequest.parser(), answer).getDeployment());
+    } catch (CodeRefused _) {
+      return OptionalLong.empty();
+    }
   }
 
   private void upload(SignedBundle signed, JarBundles.Packed packed) {
@@ -86,7 +110,7 @@ public final class Deployer {
         "Stored %s, of %d bytes.".formatted(Bundles.nameOf(signed), packed.content().size()));
   }
 
-  private Done activate(Deployment.Builder next) {
+  private Done activate(Deployment.Builder next, boolean awaitsConfirmation) {
     DeployReport report = check(Deployments.running(next.build()));
     List<String> types = commonTo(typesByHost(report, List::getLast));
     next.clearOwnTypes();
@@ -101,7 +125,7 @@ public final class Deployer {
     requireStoredTypes(report, types);
     next.setCluster(report.getCluster())
         .setNumber(Math.max(next.getReplaces(), report.getHighestMark()) + 1);
-    Deployment deployment = next.build();
+    Deployment deployment = next.setLastRollback(awaitsConfirmation ? next.getNumber() : 0).build();
     try {
       deployment = store(deployment);
       settle(deployment);
@@ -198,13 +222,14 @@ public final class Deployer {
 
   /** Returns once no later call can run an earlier deployment. */
   public void settle(Deployment deployment) {
-    while (true) {
-      DeployReport report =
-          ask("settle", CodeRequest.newBuilder().setDeployment(deployment.getNumber()));
-      if (report.getObstacle().isEmpty()) {
-        return;
-      }
-      edge.pauseFor(report.getObstacle());
+    CodeRequest.Builder request = CodeRequest.newBuilder().setDeployment(deployment.getNumber());
+    String obstacle = ask("settle", request).getObstacle();
+    while (!obstacle.isEmpty()) {
+      edge.pauseFor(obstacle);
+      obstacle = ask("settle", request).getObstacle();
+    }
+    if (isRollback(deployment) && lastConfirmed().isPresent()) {
+      var _ = edge.send(RegistryCalls.CONFIRM, request.build().toByteString());
     }
   }
 

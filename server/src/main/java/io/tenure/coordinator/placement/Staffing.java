@@ -159,9 +159,16 @@ public final class Staffing {
     }
   }
 
+  /** A silent host keeps its place for a while, but is no successor to one that drains. */
+  private boolean dropsTheLastThatCanServe(Group.Builder shard, Set<String> listed) {
+    return listed.stream().noneMatch(workforce::isAlive)
+        && shard.getHostsList().stream()
+            .anyMatch(host -> !workforce.isGone(host) && !layout.isServing(host));
+  }
+
   private void list(Group.Builder shard) {
     NavigableMap<String, Integer> listed = weights.get(shard.getId());
-    if (!listed.isEmpty()) {
+    if (!listed.isEmpty() && !dropsTheLastThatCanServe(shard, listed.keySet())) {
       List<String> hosts =
           listed.keySet().stream()
               .sorted(comparing(layout::regionOf, layout.lineOfSuccession(shard)))

@@ -17,6 +17,8 @@ import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.jar.Attributes;
@@ -42,6 +44,10 @@ public final class JarLoader extends SecureClassLoader implements ConstantOwners
   static {
     // A turn that is stopped or slowed while it loads a class must not hold up all other loading.
     registerAsParallelCapable();
+    // The JDK starts its one thread for timeouts at their first use. If that were in object code,
+    // the
+    // thread would inherit that code's loader, and be stopped with it. See OwnThreads.
+    CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS).execute(() -> {});
   }
 
   private static final AtomicLong LOADERS_MADE = new AtomicLong();
@@ -77,7 +83,8 @@ public final class JarLoader extends SecureClassLoader implements ConstantOwners
 
   /** The first use reads all the jars. A class that cannot be loaded is left out. */
   public List<Class<?>> subclassesOf(Class<?> type) {
-    Map<String, List<String>> known = subclasses != null ? subclasses : JarScan.subclasses(paths);
+    Map<String, List<String>> known =
+        subclasses != null ? subclasses : JarScan.subclasses(paths, jars);
     subclasses = known;
     List<Class<?>> found = new ArrayList<>();
     for (String name : known.getOrDefault(type.getName(), List.of())) {

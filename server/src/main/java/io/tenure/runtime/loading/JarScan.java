@@ -12,7 +12,6 @@ import java.lang.reflect.AccessFlag;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +27,10 @@ import java.util.zip.ZipInputStream;
  */
 public final class JarScan {
   private record Found(Path jar, String superclass, boolean publicAndConcrete) {}
+
+  private interface Contents {
+    InputStream open(ZipEntry entry) throws IOException;
+  }
 
   private final Map<String, Found> classes = new HashMap<>();
   private final Map<String, Path> shadowed = new HashMap<>();
@@ -49,10 +52,20 @@ public final class JarScan {
     return names;
   }
 
-  /** For each class, the names of those that extend it, directly or not. */
-  static Map<String, List<String>> subclasses(List<Path> jars) {
+  /**
+   * For each class, the names of those that extend it, directly or not. It reads the jars that are
+   * open, since a deploy or a build may have removed their files.
+   */
+  static Map<String, List<String>> subclasses(List<Path> paths, ClassPath jars) {
     var scan = new JarScan();
-    jars.forEach(scan::read);
+    for (Path path : paths) {
+      OpenJar jar = jars.given(path);
+      try {
+        scan.read(path, jar.entries().toList(), entry -> jar.read(entry.getName()));
+      } catch (IOException e) {
+        throw unreadable(path, e);
+      }
+    }
     Map<String, List<String>> subclasses = new HashMap<>();
     for (String name : scan.classes.keySet()) {
       for (String ancestor : scan.ancestorsOf(name)) {
@@ -67,23 +80,32 @@ public final class JarScan {
       throw new ApplicationException("there is no jar at " + jar);
     }
     try (var zip = new ZipFile(jar.toFile())) {
-      for (ZipEntry entry : Collections.list(zip.entries())) {
-        if (ClassPath.isLibrary(entry.getName())) {
-          try (var library =
-              new ZipInputStream(new BufferedInputStream(zip.getInputStream(entry)))) {
-            readLibrary(jar.resolve(entry.getName()), library);
-          }
-        } else if (isClass(entry)) {
-          try (InputStream in = zip.getInputStream(entry)) {
-            add(jar, ClassFile.of().parse(in.readAllBytes()));
-          } catch (IllegalArgumentException e) {
-            throw new ApplicationException(
-                "cannot read %s in %s: %s".formatted(entry.getName(), jar, e.getMessage()), e);
-          }
+      read(jar, zip.stream().toList(), zip::getInputStream);
+    } catch (IOException e) {
+      throw unreadable(jar, e);
+    }
+  }
+
+  private static ApplicationException unreadable(Path jar, IOException cause) {
+    return new ApplicationException(
+        "cannot read " + jar + " as a jar: " + cause.getMessage(), cause);
+  }
+
+  private void read(Path jar, List<? extends ZipEntry> entries, Contents contents)
+      throws IOException {
+    for (ZipEntry entry : entries) {
+      if (ClassPath.isLibrary(entry.getName())) {
+        try (var library = new ZipInputStream(new BufferedInputStream(contents.open(entry)))) {
+          readLibrary(jar.resolve(entry.getName()), library);
+        }
+      } else if (isClass(entry)) {
+        try (InputStream in = contents.open(entry)) {
+          add(jar, ClassFile.of().parse(in.readAllBytes()));
+        } catch (IllegalArgumentException e) {
+          throw new ApplicationException(
+              "cannot read %s in %s: %s".formatted(entry.getName(), jar, e.getMessage()), e);
         }
       }
-    } catch (IOException e) {
-      throw new ApplicationException("cannot read " + jar + " as a jar: " + e.getMessage(), e);
     }
   }
 

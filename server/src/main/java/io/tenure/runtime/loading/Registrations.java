@@ -3,8 +3,6 @@ package io.tenure.runtime.loading;
 import io.tenure.runtime.sandbox.StopCheck;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.security.Provider;
-import java.security.Security;
 import java.sql.Driver;
 import java.time.Duration;
 import java.util.Collections;
@@ -65,15 +63,13 @@ public final class Registrations {
     this.loader = loader;
   }
 
-  /** Removes older loaders' entries that would be in the way, and notes that the list is used. */
+  /** Removes older loaders' MBeans, which would be in the way, and notes that the list is used. */
   public void prepare(Registry registry) {
     if (prepared.contains(registry)) {
       return;
     }
-    switch (registry) {
-      case SECURITY_PROVIDERS -> removeProviders(loader::isNewerThan);
-      case MBEANS -> removeMBeans(loader::isNewerThan);
-      case JDBC_DRIVERS, SHUTDOWN_HOOKS -> {} // Their entries have no names to collide.
+    if (registry == Registry.MBEANS) {
+      removeMBeans(loader::isNewerThan);
     }
     if (prepared.add(registry) && loader.isRetired()) {
       releaseSoon();
@@ -98,7 +94,7 @@ public final class Registrations {
       try {
         switch (registry) {
           case JDBC_DRIVERS -> loader.copyOf(DriverRemoval.class).run();
-          case SECURITY_PROVIDERS -> removeProviders(loader::equals);
+          case SECURITY_PROVIDERS -> SharedProviders.removeAllOf(loader);
           case MBEANS -> removeMBeans(loader::equals);
           case SHUTDOWN_HOOKS -> hooks.forEach(Runtime.getRuntime()::removeShutdownHook);
         }
@@ -131,19 +127,6 @@ public final class Registrations {
       }
     }
     hasLoadedDrivers = true;
-  }
-
-  @SuppressWarnings("LockOnNonEnclosingClassLiteral")
-  private static void removeProviders(Predicate<ClassLoader> isOutdated) {
-    // Providers are removed by name. Under the JDK's own lock, the name cannot pass to a new one
-    // between the test and the removal.
-    synchronized (Security.class) {
-      for (Provider provider : Security.getProviders()) {
-        if (isOutdated.test(provider.getClass().getClassLoader())) {
-          Security.removeProvider(provider.getName());
-        }
-      }
-    }
   }
 
   private static void removeMBeans(Predicate<ClassLoader> isOutdated) {

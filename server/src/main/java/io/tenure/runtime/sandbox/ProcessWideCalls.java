@@ -5,10 +5,15 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.Registrations;
 import io.tenure.runtime.loading.Registrations.Registry;
+import io.tenure.runtime.loading.SharedProviders;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.security.Provider;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -22,7 +27,28 @@ public final class ProcessWideCalls {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  private static final Set<String> PROVIDER_METHODS =
+      Set.of(
+          "addProvider(Ljava/security/Provider;)I",
+          "insertProviderAt(Ljava/security/Provider;I)I",
+          "removeProvider(Ljava/lang/String;)V",
+          "getProvider(Ljava/lang/String;)Ljava/security/Provider;",
+          "getProviders()[Ljava/security/Provider;");
+
   private ProcessWideCalls() {}
+
+  /**
+   * Sends the element to {@link SharedProviders} if it uses their list, and says whether it does.
+   */
+  static boolean emitStandIn(CodeBuilder code, CodeElement element) {
+    if (element instanceof InvokeInstruction call
+        && call.owner().asInternalName().equals("java/security/Security")
+        && PROVIDER_METHODS.contains(call.name().stringValue() + call.type().stringValue())) {
+      code.invokestatic(SELF, call.name().stringValue(), call.typeSymbol());
+      return true;
+    }
+    return false;
+  }
 
   /** What has to come before a call of this method. It leaves the stack as it was. */
   static Optional<Consumer<CodeBuilder>> noticeOf(String method) {
@@ -34,6 +60,7 @@ public final class ProcessWideCalls {
           callOf("beforeDrivers");
       case "java/security/Security.addProvider",
           "java/security/Security.insertProviderAt",
+          "java/security/Security.removeProvider",
           "java/security/Security.getProvider",
           "java/security/Security.getProviders" ->
           callOf("beforeProviders");
@@ -62,6 +89,26 @@ public final class ProcessWideCalls {
     registrationsOf(STACK.getCallerClass()).prepare(Registry.SECURITY_PROVIDERS);
   }
 
+  public static int addProvider(Provider provider) {
+    return SharedProviders.insert(loaderOf(STACK.getCallerClass()), provider, /* position= */ 0);
+  }
+
+  public static int insertProviderAt(Provider provider, int position) {
+    return SharedProviders.insert(loaderOf(STACK.getCallerClass()), provider, position);
+  }
+
+  public static void removeProvider(String name) {
+    SharedProviders.remove(loaderOf(STACK.getCallerClass()), name);
+  }
+
+  public static Provider getProvider(String name) {
+    return SharedProviders.get(loaderOf(STACK.getCallerClass()), name);
+  }
+
+  public static Provider[] getProviders() {
+    return SharedProviders.getAll(loaderOf(STACK.getCallerClass()));
+  }
+
   public static void beforeMBeans() {
     registrationsOf(STACK.getCallerClass()).prepare(Registry.MBEANS);
   }
@@ -71,6 +118,10 @@ public final class ProcessWideCalls {
   }
 
   private static Registrations registrationsOf(Class<?> woven) {
-    return ((JarLoader) woven.getClassLoader()).registrations();
+    return loaderOf(woven).registrations();
+  }
+
+  private static JarLoader loaderOf(Class<?> woven) {
+    return (JarLoader) woven.getClassLoader();
   }
 }

@@ -90,7 +90,10 @@ final class SizedReferences {
       code.loadLocal(TypeKind.from(bridge.type.parameterType(i)), code.parameterSlot(i));
     }
     AllocationChecks.emitBefore(code, bridge.call);
-    code.with(bridge.call).return_(TypeKind.from(bridge.type.returnType()));
+    if (!ProcessWideCalls.emitStandIn(code, bridge.call)) {
+      code.with(bridge.call);
+    }
+    code.return_(TypeKind.from(bridge.type.returnType()));
   }
 
   /** Null for the kinds of method of which none is told a size. */

@@ -82,6 +82,7 @@ public final class Weaver implements CodeTransform {
     AllocationChecks.emitBefore(code, element);
     if (!references.emitStandIn(code, element)
         && !ContextLoaders.emitStandIn(code, element)
+        && !ProcessWideCalls.emitStandIn(code, element)
         && !BareInstances.emitStandIn(code, element, original)) {
       ForbiddenCalls.emit(code, element);
     }

@@ -132,6 +132,25 @@ class StaffingTest {
         .allMatch(shard -> shard.getHindrance().contains("no other host"));
   }
 
+  @Test
+  void whenTheLastLivingHostDrains_itStaysUntilTheSilentOneIsBack() {
+    startWithEach(1, "store");
+    fleet.join("a-host-1", "b-host-1");
+    fleet.run(5);
+    fleet.running.remove("b-host-1");
+    fleet.run(10);
+    fleet.mark("a-host-1", DRAINING);
+
+    fleet.run(5);
+    assertThat(fleet.shards())
+        .allMatch(shard -> shard.getHostsList().contains("a-host-1"))
+        .allMatch(shard -> shard.getHindrance().contains("no other host"));
+
+    fleet.join("b-host-1");
+    fleet.run(5);
+    assertThat(fleet.shards()).allMatch(shard -> shard.getHostsList().equals(List.of("b-host-1")));
+  }
+
   private void assertStandsStillFor(int seconds) {
     fleet.quietSeconds = 0;
     fleet.run(seconds);

@@ -16,11 +16,14 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 /** What libraries expect of their class loader. ReleaseArchiveTest runs real ones on a cluster. */
@@ -172,6 +175,55 @@ class LibrariesTest {
               System.gc();
               return loaders.stream().allMatch(loader -> loader.refersTo(null));
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Security.addProvider(own);",
+        "if (Security.getProvider(own.getName()) == null) Security.insertProviderAt(own, 1);",
+        "Security.removeProvider(own.getName()); Security.addProvider(own);",
+        "if (!Arrays.toString(Security.getProviders()).contains(own.getName())) Security.addProvider(own);",
+        "List.of(own).forEach(Security::addProvider);"
+      })
+  void aCandidateIsRolledBack_theBasesProviderIsListedWhicheverCameFirst(String registration)
+      throws Exception {
+    Path app =
+        jar(
+            "App",
+            """
+        public static Object run() {
+          var own = new java.security.Provider("rolled", "1", "") {};
+          %s
+          return own;
+        }
+        """
+                .formatted(registration.replace("Security", "java.security.Security")));
+    for (boolean isBaseFirst : List.of(true, false)) {
+      var base = JarLoader.of(List.of(app));
+      List<JarLoader> versions = List.of(base, base.afresh(), base.afresh());
+      for (JarLoader version : isBaseFirst ? versions : versions.reversed()) {
+        run(version);
+      }
+
+      versions.stream().skip(1).forEach(candidate -> candidate.registrations().release());
+
+      assertThat((Object) Security.getProvider("rolled"))
+          .extracting(it -> it.getClass().getClassLoader())
+          .isSameAs(base);
+      base.registrations().release();
+      assertThat((Object) Security.getProvider("rolled")).isNull();
+    }
+  }
+
+  @Test
+  void aDeployDeletesTheJarOfRunningCode_itsSubclassesAreStillFound() throws Exception {
+    Path app = jar("App", "public static class Child extends App {}");
+    var loader = JarLoader.of(List.of(app));
+    Files.delete(app);
+
+    assertThat(loader.subclassesOf(loader.loadClass("App")))
+        .containsExactly(loader.loadClass("App$Child"));
   }
 
   @Test
