@@ -12,7 +12,7 @@ With a forged row in the simulation, the object served a state that lacked that 
 
 ## Fix
 
-The object refuses its calls with a retryable error. The same review saw that a restore's last step could release a lease whose claim was not yet committed. Nobody could show that, but the copy now waits for the claim.
+The object refuses its calls with a retryable error.
 
 ## Cost
 

@@ -165,9 +165,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         return;
       } else if (request.isExpired(tenancy.nanoTime())) {
         dropExpired();
-      } else if (live.isBeingRestored && !activation.hasWonClaim()) {
-        // The last step gives up the lease, which must be in the log by then.
-        return;
       } else if (live.isBeingRestored) {
         restoreOn(request);
       } else if (!start(request)) {
