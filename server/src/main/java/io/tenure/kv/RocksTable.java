@@ -86,6 +86,11 @@ public final class RocksTable implements Table, AutoCloseable {
     }
   }
 
+  /** Throws unless the folder has a table, of which little is read. It changes no file. */
+  public static void requireExists(Rocks rocks, Path folder) {
+    peek(rocks, folder, APPLIED_KEY);
+  }
+
   /** One row of a closed table or a checkpoint, or null. It changes no file. */
   public static byte[] peek(Rocks rocks, Path folder, byte[] key) {
     try (Database database = rocks.openTableToRead(folder)) {
@@ -302,7 +307,8 @@ public final class RocksTable implements Table, AutoCloseable {
     }
   }
 
-  private void flushWithBuffers() {
+  /** Puts every commit so far into files. Any thread may call this. */
+  public void flushWithBuffers() {
     writeBuffers(/* willFlush= */ true);
     flush();
   }

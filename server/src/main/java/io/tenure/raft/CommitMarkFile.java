@@ -49,6 +49,11 @@ final class CommitMarkFile {
     return mark;
   }
 
+  /** How much a replica that is not running had noted as committed. */
+  static long indexIn(Path replicaFolder) {
+    return new CommitMarkFile(replicaFolder, Runnable::run, 0).load().index();
+  }
+
   Mark load() {
     try {
       byte[] bytes = Files.readAllBytes(file);
@@ -66,22 +71,24 @@ final class CommitMarkFile {
     return Mark.NONE;
   }
 
-  void saveIfDue(Mark mark, long nowNanos) {
+  /** If the mark is saved, the same thread then runs the other work. */
+  void saveIfDue(Mark mark, long nowNanos, Runnable alongWithIt) {
     if (mark.index() > savedIndex
         && nowNanos - savedNanos >= SAVE_EVERY_NANOS
         && !isSaving.getAndSet(true)) {
       savedIndex = mark.index();
       savedNanos = nowNanos;
-      background.execute(() -> save(mark));
+      background.execute(() -> save(mark, alongWithIt));
     }
   }
 
-  private void save(Mark mark) {
+  private void save(Mark mark, Runnable alongWithIt) {
     ByteBuffer fields = ByteBuffer.allocate(CONTENT_BYTES + Integer.BYTES);
     fields.putLong(mark.index()).putLong(mark.highestTerm()).putInt(checksum(fields.array()));
     try {
       // In place, since some file systems flush a file that is truncated or renamed.
       Files.write(file, fields.array(), CREATE, WRITE);
+      alongWithIt.run();
     } catch (IOException _) {
       // The log's next write will show what is wrong with the disk.
     } finally {

@@ -97,6 +97,7 @@ public final class Engine implements AutoCloseable {
             context.folder().resolve("log"),
             new PrecedingTerms(context.folder().resolve("meta")),
             Math.clamp(context.shared().settings().checkpointBytes() / 4, 1, MOST_SEGMENT_BYTES),
+            CommitMarkFile.indexIn(context.folder()),
             latch,
             context.shared().background(),
             syncs);
@@ -146,6 +147,24 @@ public final class Engine implements AutoCloseable {
   boolean tryToCheckpointEarly() {
     log.endFileSoon();
     return schedule.tryToBringForward(() -> raft.lastApplied() > raft.checkpointIndex());
+  }
+
+  void noteCommitPoint(long index) {
+    raft.commitPointAt(index).ifPresent(new CommitPointFile(context.folder())::save);
+  }
+
+  /**
+   * For an engine that has run, and has met damage. What its table holds in memory may be the last
+   * sound copy of some entries.
+   */
+  void saveTable() {
+    context.runner().stop();
+    try {
+      applier.table().flushWithBuffers();
+      noteCommitPoint(appliedIndex());
+    } catch (RuntimeException e) {
+      LOG.warn("Group {}: could not save its table: {}", context.group(), e.toString());
+    }
   }
 
   /** See {@link VoteFile#savingOnce}. */

@@ -7,6 +7,7 @@ import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.Testimony;
+import io.tenure.raft.log.LogSurvey;
 import io.tenure.raft.log.PrecedingTerms;
 import io.tenure.raft.log.SetAsideLog;
 import io.tenure.wire.RaftMessage;
@@ -27,12 +28,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sound end of the log of a replica that was set aside because it was beyond repair.
+ * The sound end of a log that a {@link Salvage} has set aside.
  *
- * <p>That log is useless to its own replica, which starts empty. But if a quorum has been emptied,
- * it may have the only copy of the last writes, and a peer that is behind may have all that came
- * before them. So the replica sends its entries to such a peer. And once some voter's log is as
- * high as the former one, this replica has lost nothing, and no longer counts as emptied.
+ * <p>That log is useless to its own replica, which lacks what came before it. But if a quorum has
+ * been emptied, it may have the only copy of the last writes, and a peer that is behind may have
+ * all that came before them. So the replica sends its entries to such a peer. And once some voter's
+ * log is as high as the former one, this replica has lost nothing, and no longer counts as emptied.
  *
  * <p>Where the log ended is noted in the name of an empty file, until the replica has caught up.
  * That file is set aside with the folder, so that no crash can part them, and the next start moves
@@ -78,26 +79,29 @@ final class FormerLog implements AutoCloseable {
   }
 
   /**
-   * Call this just before the folder is set aside. It does nothing unless the log there ends with
-   * the last entry that the replica had acknowledged, as far as its other files can tell.
+   * Where a closed replica's log ends. Empty unless that is the last entry that it had
+   * acknowledged, as far as its other files can tell.
    */
-  static void noteIfWhole(Path folder, long checkpointIndex) throws IOException {
+  static Optional<Position> endIfWhole(Path folder, LogSurvey log, long checkpointIndex) {
+    long index = log.end().lastIndex();
+    var end = new Position(log.end().termAt(index), index);
+    boolean isWhole =
+        !log.isEndInDoubt()
+            && end.term() > 0
+            && index >= Math.max(checkpointIndex, CommitMarkFile.indexIn(folder))
+            && !new RefillMarker(folder, end).isEmptied();
+    return isWhole ? Optional.of(end) : Optional.empty();
+  }
+
+  /** Leaves a note of just this end in the folder, or none. */
+  static void noteIn(Path folder, Optional<Position> end) throws IOException {
     for (Position outdated : endsNotedIn(folder)) {
       Files.delete(markerIn(folder, outdated));
     }
-    long committedIndex = new CommitMarkFile(folder, Runnable::run, 0).load().index();
-    try (SetAsideLog log = open(folder)) {
-      var end = new Position(log.termAt(log.lastIndex()), log.lastIndex());
-      if (end.term() > 0
-          && end.index() >= Math.max(checkpointIndex, committedIndex)
-          && !new RefillMarker(folder, end).isEmptied()) {
-        Folders.sync(Files.createFile(markerIn(folder, end)).getParent());
-      }
-    } catch (DiskException e) {
-      if (!e.isDamage()) {
-        throw e;
-      }
+    if (end.isPresent()) {
+      Files.createFile(markerIn(folder, end.get()));
     }
+    Folders.sync(folder);
   }
 
   Optional<Position> end() {

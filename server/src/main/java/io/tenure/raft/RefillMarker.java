@@ -8,6 +8,7 @@ import io.tenure.raft.election.RestartGate.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -36,6 +37,13 @@ final class RefillMarker {
     isEmptied =
         (refilling.isSet && !hasReachedNotedFloor(logAtStart))
             || (logAtStart.equals(Position.EMPTY) && !founding.isSet);
+  }
+
+  /** Makes a closed replica count as emptied, at most until its log is back at its former end. */
+  static void markAsEmptied(Path replicaFolder, Optional<Position> formerEnd) {
+    var marker = new RefillMarker(replicaFolder, Position.EMPTY);
+    marker.refilling.set(true);
+    marker.write(formerEnd.map(RefillMarker::noteOf).orElse(""));
   }
 
   private boolean hasReachedNotedFloor(Position log) {
@@ -73,12 +81,20 @@ final class RefillMarker {
   /** Call this after {@link #update}, with the floor that the gate has set. */
   void noteFloor(Position floor) {
     if (isEmptied && !floor.equals(notedFloor)) {
-      try {
-        Folders.sync(Files.writeString(refilling.file, floor.term() + " " + floor.index() + "\n"));
-      } catch (IOException e) {
-        throw DiskException.of(e);
-      }
+      write(noteOf(floor));
       notedFloor = floor;
+    }
+  }
+
+  private static String noteOf(Position floor) {
+    return floor.term() + " " + floor.index() + "\n";
+  }
+
+  private void write(String note) {
+    try {
+      Folders.sync(Files.writeString(refilling.file, note));
+    } catch (IOException e) {
+      throw DiskException.of(e);
     }
   }
 

@@ -216,6 +216,9 @@ final class Replica {
     boolean ranForLong = hasRunForLong();
     failuresInARow = ranForLong ? 1 : failuresInARow + 1;
     pauseNanos = ranForLong ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+    if (mayBeDamaged && member != null) {
+      engine.saveTable();
+    }
     closeEngine();
     if (mayBeDamaged) {
       salvage();
@@ -226,9 +229,9 @@ final class Replica {
   private void salvage() {
     try {
       if (Salvage.run(context.shared().rocks(), context.folder())) {
-        LOG.warn("Group {}: its log is sound, and it rebuilds its table", context.group());
+        LOG.warn("Group {}: it goes on from its own files", context.group());
       } else {
-        LOG.error("Group {}: it has set its files aside, and starts empty", context.group());
+        LOG.error("Group {}: it has set damaged files aside, and needs its peers", context.group());
       }
     } catch (IOException | RuntimeException e) {
       LOG.error("Group {}: could not check its files: {}", context.group(), e.toString());

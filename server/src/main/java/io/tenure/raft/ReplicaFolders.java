@@ -2,7 +2,7 @@ package io.tenure.raft;
 
 import io.tenure.kv.Folders;
 import io.tenure.raft.election.RestartGate;
-import io.tenure.raft.log.LogRepair;
+import io.tenure.raft.log.LogSurvey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,6 +30,11 @@ record ReplicaFolders(Path root) {
 
   static Path damaged(Path folder) {
     return folder.resolveSibling(folder.getFileName() + ".damaged");
+  }
+
+  /** What was set aside before that, if the replica had not caught up in between. */
+  static Path damagedEarlier(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".damaged_earlier");
   }
 
   Path of(Key replica) {
@@ -67,7 +72,7 @@ record ReplicaFolders(Path root) {
       // It may hold the only copy of some writes, so it is for an operator to delete.
       Folders.rename(of(replica), root.resolve("diverged-" + of(replica).getFileName()));
     }
-    for (Path folder : List.of(of(replica), damaged(of(replica)))) {
+    for (Path folder : List.of(of(replica), damaged(of(replica)), damagedEarlier(of(replica)))) {
       keepIfItMissedAVouch(folder, roundedTerm);
     }
     if (Files.exists(of(replica))) {
@@ -79,13 +84,14 @@ record ReplicaFolders(Path root) {
       Folders.delete(file);
     }
     Folders.delete(damaged(of(replica)));
+    Folders.delete(damagedEarlier(of(replica)));
   }
 
   /** No leader has compared such a log with its own, so it may be the only copy of some writes. */
   private void keepIfItMissedAVouch(Path folder, long roundedTerm) throws IOException {
     if (roundedTerm > 0
         && Files.exists(folder.resolve("log"))
-        && LogRepair.lastTerm(folder.resolve("log")).stream()
+        && LogSurvey.of(folder.resolve("log")).lastTerm().stream()
             .anyMatch(term -> RestartGate.wasVouchedForBetween(term, roundedTerm))) {
       String name = "before-vouch-%s-term-%d".formatted(folder.getFileName(), roundedTerm);
       Folders.rename(folder, root.resolve(name));

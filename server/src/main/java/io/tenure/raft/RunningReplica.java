@@ -147,7 +147,8 @@ final class RunningReplica {
   long tick() {
     long now = context.loop().nanoTime();
     engine.tick(now);
-    commitMarks.saveIfDue(new Mark(engine.raft.committedIndex(), engine.term()), now);
+    var mark = new Mark(engine.raft.committedIndex(), engine.term());
+    commitMarks.saveIfDue(mark, now, () -> engine.noteCommitPoint(mark.index()));
     updateGate();
     if (voter != null) {
       voter.tick();
@@ -329,6 +330,11 @@ final class RunningReplica {
             .setPlacementRevision(placement.get().revision())
             .setNewestRevision(Math.max(placement.get().revision(), heardRevision))
             .setProbeRevision(probe.getPlacementRevision());
+    if (!gate.mayStand()) {
+      answer
+          .setHeardCommitted(gate.hearsay().committed().toLogEnd())
+          .setFloor(gate.hearsay().floor().toLogEnd());
+    }
     engine.formerLog.end().map(Position::toLogEnd).ifPresent(answer::setFormerLogEnd);
     engine.formerLog.unmetLogs().stream()
         .sorted()

@@ -65,6 +65,7 @@ class DamageTest extends GroupTestBase {
     group.awaitAllSavedOn("b");
     group.stop("b");
     scribbleOn(files("b", folder, ending));
+    scribbleOn(files("b", "table", "CURRENT"));
 
     group.start("b");
 
@@ -81,7 +82,8 @@ class DamageTest extends GroupTestBase {
     group.awaitAllSavedOn("b");
     await().until(() -> files("b", "log", ".log").size() > 1);
     group.stop("b");
-    // A checkpoint, if there is one already, would make that file unnecessary.
+    // A checkpoint or a table, if there is one already, would make that file unnecessary.
+    Folders.delete(group.folder("b").resolve("table"));
     Folders.delete(group.folder("b").resolve("checkpoints"));
     scribbleOn(files("b", "log", ".log").subList(0, 1));
 
@@ -101,6 +103,7 @@ class DamageTest extends GroupTestBase {
       group.awaitAllSavedOn("b");
     }
     group.stop("b");
+    Folders.delete(group.folder("b").resolve("table"));
     List<Path> files = files("b", "log", ".log");
     for (Path file : files.subList(0, files.size() - 1)) {
       Files.delete(file);

@@ -4,7 +4,7 @@ import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.Folders;
-import io.tenure.raft.log.LogRepair;
+import io.tenure.raft.log.LogSurvey;
 import io.tenure.wire.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -174,7 +174,7 @@ class FalseVouchTest extends GroupTestBase {
   }
 
   private void assertHasEntries(Path log) throws IOException {
-    assertThat(LogRepair.lastTerm(log).orElse(0)).isPositive();
+    assertThat(LogSurvey.of(log).lastTerm().orElse(0)).isPositive();
   }
 
   /** Starts the group again from the copy alone. */

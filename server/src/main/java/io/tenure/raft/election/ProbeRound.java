@@ -174,6 +174,25 @@ final class ProbeRound {
         : List.of();
   }
 
+  /**
+   * The emptied voters, if no voter's log reaches another voter's floor any more. That voter may
+   * have acknowledged those entries before it restarted, and an emptied one may have had the other
+   * copy.
+   */
+  List<ReplicaId> emptiedBelowAFloor(Position ownFloor) {
+    Position highest = highestAmongVoters();
+    Predicate<ReplicaId> hasLostFloor =
+        voter ->
+            voter.equals(self)
+                ? highest.isBelow(ownFloor)
+                : says(voter, it -> highest.isBelow(it.hearsay().floor()));
+    return voters()
+        .distinct()
+        .filter(voter -> says(voter, it -> it.mayHaveLostMoreThan(highest)))
+        .filter(emptied -> voters().anyMatch(hasLostFloor.and(other -> !other.equals(emptied))))
+        .toList();
+  }
+
   private boolean hasAnyVoterHad(Predicate<Position> log) {
     Predicate<Testimony> hasHad =
         it -> log.test(it.standing().log()) || it.formerLog().filter(log).isPresent();

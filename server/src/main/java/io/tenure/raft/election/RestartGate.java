@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
+import io.tenure.raft.election.Testimony.Hearsay;
 import io.tenure.wire.RaftMessage.LogEnd;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,8 @@ import java.util.stream.Stream;
  * called a <em>witness</em>. If some quorum has no witness, all of it may have forgotten, and not
  * even the voters that its logs name can be trusted. The gate then hears from every replica that
  * the cluster map lets vote, and has the coordinators confirm that map. It stays shut if the
- * answers show that committed entries may be missing from all those logs.
+ * answers show that committed entries may be missing from all those logs. A replica that is not at
+ * its floor yet passes on what it has heard, since those who told it may forget.
  *
  * <p>A peer's word counts only under its {@link ReplicaId}. A node that has deleted its replica and
  * been given another is a stranger to the quorums that the first was in.
@@ -103,6 +105,7 @@ public final class RestartGate {
     UNCOUNTED_COPY,
     COMMITTED_ENTRIES_MISSING,
     EMPTIED_BELOW_THE_THIRD,
+    EMPTIED_BELOW_A_FLOOR,
     UNCONFIRMED_MAP,
     NONE
   }
@@ -307,6 +310,15 @@ public final class RestartGate {
     return floor;
   }
 
+  /** What to pass on in answers until it {@link #mayStand}, since its own log does not show it. */
+  public Hearsay hearsay() {
+    return new Hearsay(committed(), floor);
+  }
+
+  private Position committed() {
+    return new Position(committedTerm, committedIndex);
+  }
+
   /** Whether Raft may consider this request for a vote or a pre-vote. */
   public boolean mayVote(long term, Position candidate) {
     return admitted && term > highestTerm && !candidate.isBelow(floor);
@@ -367,8 +379,9 @@ public final class RestartGate {
           areAllLogsEmpty()
               ? "The group has held data, but every replica's disk is empty. Restore them, or run"
                   + " ./tenure vouch to start again with nothing."
-              : describeEmptied(round.emptiedQuorum());
+              : describeEmptiedQuorum();
       case EMPTIED_BELOW_THE_THIRD -> describeEmptied(round.emptiedBelowTheThird());
+      case EMPTIED_BELOW_A_FLOOR -> describeEmptied(round.emptiedBelowAFloor(floor));
       case LENDING -> describeLending();
       case UNCOUNTED_COPY -> describe(copies.highestToWaitFor(round).orElseThrow());
       case COMMITTED_ENTRIES_MISSING ->
@@ -415,6 +428,13 @@ public final class RestartGate {
     return probesWithoutProgress > LENDING_PATIENCE_PROBES;
   }
 
+  /** A voter that has set only the end of its log aside did not start empty. */
+  private String describeEmptiedQuorum() {
+    return round.logs().contains(Position.EMPTY) || round.doVotersReach(committed())
+        ? describeEmptied(round.emptiedQuorum())
+        : describe(Obstacle.COMMITTED_ENTRIES_MISSING);
+  }
+
   private static String describeEmptied(List<ReplicaId> voters) {
     return "Waiting for the disks of %s, which started empty and may have had the only copies of"
             .formatted(nodesOf(voters))
@@ -437,8 +457,9 @@ public final class RestartGate {
   private void note(Testimony testimony) {
     known.addAll(testimony.standing().voters);
     known.addAll(testimony.standing().oldVoters);
-    committedIndex = Math.max(committedIndex, testimony.committedIndex());
-    committedTerm = Math.max(committedTerm, testimony.committedTerm());
+    Position heard = testimony.hearsay().committed();
+    committedIndex = Math.max(committedIndex, Math.max(testimony.committedIndex(), heard.index));
+    committedTerm = Math.max(committedTerm, Math.max(testimony.committedTerm(), heard.term));
     if (!admitted) {
       highestTerm = Math.max(highestTerm, testimony.standing().term);
     }
@@ -487,6 +508,9 @@ public final class RestartGate {
       wasOpenedByOperator |= !admitted;
       highestTerm += TERMS_SKIPPED_BY_VOUCH + Math.floorMod(nonce, TERMS_SKIPPED_BY_VOUCH);
     }
+    // Entries that an operator has given up must not hold back the peers that restart later.
+    committedIndex = Math.min(committedIndex, highest.index);
+    committedTerm = Math.min(committedTerm, highest.term);
     floor = highest;
     admitted = true;
   }
@@ -515,10 +539,12 @@ public final class RestartGate {
       return copies.highestToWaitFor(round).isPresent() ? Obstacle.UNCOUNTED_COPY : Obstacle.NONE;
     } else if (hasHeldData() && (areAllLogsEmpty() || !round.emptiedQuorum().isEmpty())) {
       return Obstacle.EMPTIED_QUORUM;
-    } else if (!round.doVotersReach(new Position(committedTerm, committedIndex))) {
+    } else if (!round.doVotersReach(committed())) {
       return Obstacle.COMMITTED_ENTRIES_MISSING;
     } else if (!round.emptiedBelowTheThird().isEmpty()) {
       return Obstacle.EMPTIED_BELOW_THE_THIRD;
+    } else if (!round.emptiedBelowAFloor(floor).isEmpty()) {
+      return Obstacle.EMPTIED_BELOW_A_FLOOR;
     }
     return members().filter(round::hasHeard).allMatch(round::isMapConfirmedAfterHearing)
         ? Obstacle.NONE

@@ -28,7 +28,36 @@ public record Testimony(
     long committedTerm,
     Map<ReplicaId, Long> incarnations,
     Optional<Position> formerLog,
-    Set<Position> unmetLogs) {
+    Set<Position> unmetLogs,
+    Hearsay hearsay) {
+  /**
+   * What a replica's gate has heard from peers, which may have forgotten it since.
+   *
+   * @param committed the highest index and the highest term that were said to be committed
+   * @param floor the log that the replica has yet to catch up with
+   */
+  public record Hearsay(Position committed, Position floor) {
+    public static final Hearsay NONE = new Hearsay(Position.EMPTY, Position.EMPTY);
+  }
+
+  public Testimony(
+      Standing standing,
+      Memory memory,
+      long committedIndex,
+      long committedTerm,
+      Map<ReplicaId, Long> incarnations,
+      Optional<Position> formerLog,
+      Set<Position> unmetLogs) {
+    this(
+        standing,
+        memory,
+        committedIndex,
+        committedTerm,
+        incarnations,
+        formerLog,
+        unmetLogs,
+        Hearsay.NONE);
+  }
 
   public Testimony(
       Standing standing,
@@ -51,7 +80,7 @@ public record Testimony(
     COMPLETE,
     /** It has restarted, and its disk may be old. */
     UNPROVEN,
-    /** It started with an empty log, and has not reached a floor since. */
+    /** It started with an empty log or has set entries aside, and has not reached a floor since. */
     EMPTIED
   }
 
@@ -69,7 +98,8 @@ public record Testimony(
         answer.getCommittedTerm(),
         Incarnations.numbersIn(message.getIncarnationsList()),
         Optional.of(Position.of(answer.getFormerLogEnd())).filter(_ -> answer.hasFormerLogEnd()),
-        answer.getUnmetLogsList().stream().map(Position::of).collect(toSet()));
+        answer.getUnmetLogsList().stream().map(Position::of).collect(toSet()),
+        new Hearsay(Position.of(answer.getHeardCommitted()), Position.of(answer.getFloor())));
   }
 
   private static Memory memory(boolean isWitness, boolean isEmptied) {

@@ -31,9 +31,11 @@ import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.snapshot.CommitPoint;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
 
@@ -217,6 +219,11 @@ public final class RaftNode {
   /** 0 if the log does not hold that entry. */
   public long termAt(long index) {
     return log.getTerm(index);
+  }
+
+  /** Empty if the log does not hold that entry, which must be committed. */
+  public Optional<CommitPoint> commitPointAt(long index) {
+    return CommitPoint.of(index, termAt(index), log.getConfiguration(index));
   }
 
   /** The last entry that the newest checkpoint stands for, or 0 if there is none. */

@@ -1,6 +1,10 @@
 package io.tenure.raft.log;
 
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import io.tenure.kv.Scratch;
@@ -9,6 +13,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** An entry on disk: the body's length (4 bytes), its CRC-32C (4), and a body in JRaft's format. */
@@ -54,13 +59,52 @@ public final class LogRecords {
 
   /** Null unless these bytes are a sound record of the entry with this index. */
   static LogEntry decode(byte[] record, long index) {
+    LogEntry entry = decode(record);
+    return entry != null && entry.getId().getIndex() == index ? entry : null;
+  }
+
+  private static LogEntry decode(byte[] record) {
     if (record.length < HEADER_BYTES) {
       return null;
     }
     byte[] body = Arrays.copyOfRange(record, HEADER_BYTES, record.length);
     boolean sound = ByteBuffer.wrap(record).getInt(Integer.BYTES) == checksum(body);
-    LogEntry entry = sound ? CODEC.decoder().decode(body) : null;
-    return entry != null && entry.getId().getIndex() == index ? entry : null;
+    return sound ? CODEC.decoder().decode(body) : null;
+  }
+
+  /** Empty unless the entry names voters. */
+  static Optional<ConfigurationEntry> votersIn(LogEntry entry) {
+    if (entry.getType() != EntryType.ENTRY_TYPE_CONFIGURATION) {
+      return Optional.empty();
+    }
+    List<PeerId> old = entry.getOldPeers();
+    return Optional.of(
+        new ConfigurationEntry(
+            entry.getId(),
+            new Configuration(entry.getPeers()),
+            old == null ? new Configuration() : new Configuration(old)));
+  }
+
+  /** A sound record that was found among damaged bytes. */
+  record Found(int offset, long index) {}
+
+  /** The first sound record from this offset on that has a later entry than the given one. */
+  static Optional<Found> findAfter(long index, byte[] file, int fromOffset) {
+    ByteBuffer fields = ByteBuffer.wrap(file);
+    byte[] magic = LogEntryV2CodecFactory.MAGIC_BYTES;
+    for (int at = fromOffset; at + HEADER_BYTES < file.length; at++) {
+      int body = at + HEADER_BYTES;
+      int bodyBytes = fields.getInt(at);
+      if (bodyBytes >= magic.length
+          && bodyBytes <= file.length - body
+          && Arrays.equals(file, body, body + magic.length, magic, 0, magic.length)) {
+        LogEntry entry = decode(Arrays.copyOfRange(file, at, body + bodyBytes));
+        if (entry != null && entry.getId().getIndex() > index) {
+          return Optional.of(new Found(at, entry.getId().getIndex()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private static int checksum(byte[] body) {

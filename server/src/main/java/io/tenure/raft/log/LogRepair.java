@@ -1,66 +1,49 @@
 package io.tenure.raft.log;
 
-import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
+import io.tenure.raft.log.Stretch.Part;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Arrays;
 
-/** Checks a closed replica's log. */
+/** Makes a sound log out of one {@link Stretch} of a closed replica's log. */
 public final class LogRepair {
-  private record Extent(long firstIndex, long nextIndex, long lastTerm) {}
-
   private LogRepair() {}
 
   /**
-   * Whether the log is sound from the entry after the one index on, and has every entry up to the
-   * other. If there is damage, the files that hold only earlier entries are deleted, oldest first,
-   * until it is gone.
+   * Deletes all but the log's last stretch. After a crash, a new survey ends with the same entries.
    */
-  public static boolean covers(long afterIndex, long upToIndex, Path folder) throws IOException {
-    Optional<Extent> extent = extentIfSound(folder);
-    while (extent.isEmpty() && deleteOldestUpTo(afterIndex, folder)) {
-      extent = extentIfSound(folder);
-    }
-    return extent
-        .filter(log -> log.firstIndex <= afterIndex + 1)
-        .filter(log -> upToIndex <= afterIndex || upToIndex < log.nextIndex)
-        .isPresent();
-  }
-
-  /** The last entry's term, or 0 if the log does not show it. Empty if there never was an entry. */
-  public static OptionalLong lastTerm(Path folder) throws IOException {
-    Optional<Extent> extent = extentIfSound(folder);
-    return extent.filter(log -> log.nextIndex == 1).isPresent()
-        ? OptionalLong.empty()
-        : OptionalLong.of(extent.map(Extent::lastTerm).orElse(0L));
-  }
-
-  private static Optional<Extent> extentIfSound(Path folder) throws IOException {
-    try (Segments segments = new Segments(folder, Long.MAX_VALUE)) {
-      AtomicLong lastTerm = new AtomicLong();
-      segments.load(entry -> lastTerm.set(entry.getId().getTerm()));
-      return Optional.of(new Extent(segments.firstIndex(), segments.nextIndex(), lastTerm.get()));
-    } catch (DiskException e) {
-      if (e.isDamage()) {
-        return Optional.empty();
+  public static void keepOnlyTheEnd(LogSurvey survey, Path folder) throws IOException {
+    Path copy = folder.resolve("part.next");
+    for (Part part : survey.end().parts) {
+      if (!isWholeFile(part)) {
+        copy(part, copy);
+        Folders.rename(copy, Segments.fileIn(folder, part.firstIndex()));
       }
-      throw e;
+    }
+    for (Path file : LogSurvey.filesIn(folder)) {
+      if (Segments.firstIndexOf(file).orElseThrow() < survey.end().firstIndex()) {
+        Files.delete(file);
+        Folders.sync(folder);
+      }
     }
   }
 
-  private static boolean deleteOldestUpTo(long index, Path folder) throws IOException {
-    List<Path> files =
-        Folders.list(folder).stream().filter(it -> Segments.firstIndexOf(it).isPresent()).toList();
-    if (files.size() < 2 || Segments.firstIndexOf(files.get(1)).getAsLong() > index + 1) {
-      return false;
+  /** Fills an empty folder with a log of just these entries, and leaves their own log as it is. */
+  public static void copyTo(Path folder, Stretch stretch) throws IOException {
+    for (Part part : stretch.parts) {
+      copy(part, Segments.fileIn(folder, part.firstIndex()));
     }
-    Files.delete(files.getFirst());
     Folders.sync(folder);
-    return true;
+  }
+
+  private static boolean isWholeFile(Part part) throws IOException {
+    return part.startOffset() == 0 && part.endOffset() == Files.size(part.file());
+  }
+
+  private static void copy(Part part, Path to) throws IOException {
+    byte[] file = Files.readAllBytes(part.file());
+    Folders.sync(Files.write(to, Arrays.copyOfRange(file, part.startOffset(), part.endOffset())));
   }
 }

@@ -39,6 +39,14 @@ public record PrecedingTerms(Path folder) {
         .orElse(term);
   }
 
+  /** Puts the same notes into a new folder. */
+  public void copyTo(Path other) throws IOException {
+    Folders.create(other);
+    for (Note note : notes()) {
+      new PrecedingTerms(other).note(note.index, note.term, note.precedingTerm);
+    }
+  }
+
   void forgetBefore(long index) throws IOException {
     for (Note note : notes()) {
       if (note.index < index) {

@@ -1,11 +1,8 @@
 package io.tenure.raft.log;
 
-import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import io.tenure.kv.DiskException;
@@ -60,6 +57,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
       Path folder,
       PrecedingTerms precedingTerms,
       long segmentBytes,
+      long committedIndex,
       FailureLatch latch,
       Executor background,
       GroupCommit syncs) {
@@ -69,7 +67,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     this.background = background;
     this.syncs = syncs;
     try {
-      segments.load(this::loaded);
+      segments.load(committedIndex, this::loaded);
     } catch (IOException | DiskException e) {
       close();
       throw failure(e);
@@ -256,14 +254,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
 
   private void loaded(LogEntry entry) {
     last = new Last(entry);
-    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-      List<PeerId> old = entry.getOldPeers();
-      configurationsAtOpen.add(
-          new ConfigurationEntry(
-              entry.getId(),
-              new Configuration(entry.getPeers()),
-              old == null ? new Configuration() : new Configuration(old)));
-    }
+    LogRecords.votersIn(entry).ifPresent(configurationsAtOpen::add);
   }
 
   private static DiskException failure(Exception e) {

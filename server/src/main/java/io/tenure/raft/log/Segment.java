@@ -1,6 +1,7 @@
 package io.tenure.raft.log;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -13,6 +14,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -38,9 +40,19 @@ final class Segment implements Closeable {
 
   /** Creates the file if need be. It counts as empty until it is loaded. */
   Segment(Path path, long firstIndex) throws IOException {
+    this(path, firstIndex, 0, CREATE, WRITE);
+  }
+
+  /** The part of a file from this offset on, which cannot be changed through the result. */
+  static Segment toRead(Path path, long firstIndex, int offset) throws IOException {
+    return new Segment(path, firstIndex, offset, READ);
+  }
+
+  private Segment(Path path, long firstIndex, int offset, OpenOption... access) throws IOException {
     this.path = path;
     this.firstIndex = firstIndex;
-    this.writer = FileChannel.open(path, CREATE, WRITE);
+    this.offsets[0] = offset;
+    this.writer = FileChannel.open(path, access);
     try {
       this.reader = new RandomAccessFile(path.toFile(), "r");
     } catch (IOException e) {
@@ -53,6 +65,7 @@ final class Segment implements Closeable {
   void load(Consumer<LogEntry> each) throws IOException {
     long fileBytes = writer.size();
     try (InputStream in = new BufferedInputStream(Files.newInputStream(path), 1 << 16)) {
+      in.skipNBytes(sizeBytes());
       while (true) {
         byte[] record = LogRecords.next(in, fileBytes - sizeBytes());
         LogEntry entry = LogRecords.decode(record, nextIndex());

@@ -47,48 +47,39 @@ final class Segments implements Closeable {
     this.segmentBytes = segmentBytes;
   }
 
+  static Path fileIn(Path folder, long firstIndex) {
+    String digits = Long.toString(firstIndex);
+    return folder.resolve("0".repeat(20 - digits.length()) + digits + ".log");
+  }
+
   /** Empty if the file is not a segment. */
   static OptionalLong firstIndexOf(Path file) {
     Matcher name = NAME.matcher(file.getFileName().toString());
     return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
   }
 
-  /** Shows every entry to the caller, oldest first. Close this even if it throws. */
-  void load(Consumer<LogEntry> each) throws IOException {
-    load(each, /* skipsDamage= */ false);
-  }
-
   /**
-   * Takes in only the files after the last one that is damaged or missing. The others stay on disk.
-   * Beside such damage, a newest file that ends badly is not taken for merely torn.
+   * Shows every entry to the caller, oldest first, and cuts a torn tail off. Close this even if it
+   * throws.
+   *
+   * @param committedIndex a bad record up to this one is damage, and not a torn tail
    */
-  void loadSoundEnd() throws IOException {
-    load(_ -> {}, /* skipsDamage= */ true);
-  }
-
-  private void load(Consumer<LogEntry> each, boolean skipsDamage) throws IOException {
+  void load(long committedIndex, Consumer<LogEntry> each) throws IOException {
     Folders.create(folder);
-    boolean hasSkipped = false;
     for (Path path : Folders.list(folder)) {
       OptionalLong named = firstIndexOf(path);
       if (named.isPresent()) {
-        long firstIndex = named.getAsLong();
-        if (!segments.isEmpty() && nextIndex() != firstIndex) {
-          if (!skipsDamage) {
-            throw damageAtTheEnd();
-          }
-          hasSkipped = true;
-          closeFiles();
-          segments.clear();
+        if (!segments.isEmpty() && nextIndex() != named.getAsLong()) {
+          throw damageAtTheEnd();
         }
-        open(firstIndex).load(each);
+        open(named.getAsLong()).load(each);
       }
     }
     if (segments.isEmpty()) {
       open(1);
     }
     long unsoundBytes = Files.size(newest().path) - newest().sizeBytes();
-    if (unsoundBytes > 0 && hasSkipped) {
+    if (unsoundBytes > 0 && nextIndex() <= committedIndex) {
       throw damageAtTheEnd();
     } else if (unsoundBytes > 0) {
       LOG.warn("Dropping {} torn or damaged bytes at the end of {}", unsoundBytes, newest().path);
@@ -96,6 +87,15 @@ final class Segments implements Closeable {
     // The last process may have died before it synced these, and we are about to vouch for them.
     newest().truncateFrom(nextIndex());
     Folders.sync(folder);
+  }
+
+  /** Takes in just these entries, to be read. Close this even if it throws. */
+  void loadToRead(Stretch stretch) throws IOException {
+    for (Stretch.Part part : stretch.parts) {
+      Segment segment = Segment.toRead(part.file(), part.firstIndex(), part.startOffset());
+      segments.put(part.firstIndex(), segment);
+      segment.load(_ -> {});
+    }
   }
 
   private DiskException damageAtTheEnd() {
@@ -210,9 +210,7 @@ final class Segments implements Closeable {
   }
 
   private Segment open(long firstIndex) throws IOException {
-    String digits = Long.toString(firstIndex);
-    Path path = folder.resolve("0".repeat(20 - digits.length()) + digits + ".log");
-    Segment segment = new Segment(path, firstIndex);
+    Segment segment = new Segment(fileIn(folder, firstIndex), firstIndex);
     segments.put(firstIndex, segment);
     return segment;
   }

@@ -3,6 +3,7 @@ package io.tenure.raft.log;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.google.protobuf.ByteString;
+import io.tenure.kv.DiskException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads a log that no replica runs on. One thread may use it. */
+/** Reads a log that no replica runs on, and changes no file. One thread may use it. */
 public final class SetAsideLog implements Closeable {
   private final Segments segments;
   private final PrecedingTerms precedingTerms;
@@ -21,12 +22,17 @@ public final class SetAsideLog implements Closeable {
   }
 
   /**
-   * Reads all of it. It begins after its last damaged file, and this throws if its end is in doubt.
+   * Reads all of it. It begins after its last damaged entry, and this throws if its end is in
+   * doubt.
    */
   public static SetAsideLog open(Path folder, PrecedingTerms precedingTerms) throws IOException {
+    LogSurvey survey = LogSurvey.of(folder);
+    if (survey.isEndInDoubt() || survey.end().parts.isEmpty()) {
+      throw DiskException.damaged("nothing shows where the log in " + folder + " ended");
+    }
     Segments segments = new Segments(folder, Long.MAX_VALUE);
     try {
-      segments.loadSoundEnd();
+      segments.loadToRead(survey.end());
     } catch (IOException | RuntimeException e) {
       segments.close();
       throw e;

@@ -66,7 +66,7 @@ public final class CheckpointRepair {
       if (!e.isDamage() || RocksTable.verify(rocks, table) < index) {
         throw e;
       }
-      makeAgain(folder, list.getMeta());
+      makeFromTable(list.getMeta());
     }
     return index;
   }
@@ -101,37 +101,53 @@ public final class CheckpointRepair {
     }
   }
 
-  /** A crash leaves a listed file missing, which is damage that the same table mends again. */
-  private void makeAgain(Path folder, SnapshotMeta meta) throws IOException {
-    Path work = table.resolveSibling("checkpoint.next");
-    Folders.delete(work);
-    Folders.create(work);
-    Path made = work.resolve("table");
+  /**
+   * Makes a checkpoint of the table, which must be sound and have reached that index. A crash may
+   * leave a listed file missing, which is damage that the same table mends again.
+   */
+  public void makeFromTable(SnapshotMeta meta) throws IOException {
+    Path made = table.resolveSibling("checkpoint.next");
+    Folders.delete(made);
     try (RocksTable source = RocksTable.open(rocks, table)) {
       source.checkpoint(made);
     }
-    for (Path file : Folders.list(folder)) {
-      if (!Set.of(CheckpointFiles.SEAL, JRAFT_SNAPSHOT_META_FILE).contains(nameOf(file))) {
-        Folders.delete(file);
-      }
-    }
+    Folders.sync(Files.write(made.resolve(CheckpointFiles.SEAL), meta.toByteArray()));
     var list = new LocalSnapshotMetaTable(new RaftOptions());
     list.setMeta(meta);
-    list.addFile(CheckpointFiles.SEAL, LocalFileMeta.getDefaultInstance());
     for (Path file : Folders.list(made)) {
       list.addFile(nameOf(file), LocalFileMeta.getDefaultInstance());
     }
-    Path nextList = work.resolve(JRAFT_SNAPSHOT_META_FILE);
-    if (!list.saveToFile(nextList.toString())) {
-      throw new IOException("cannot write " + nextList);
+    Path listFile = made.resolve(JRAFT_SNAPSHOT_META_FILE);
+    if (!list.saveToFile(listFile.toString())) {
+      throw new IOException("cannot write " + listFile);
     }
-    Folders.sync(nextList);
-    Folders.rename(nextList, folder.resolve(JRAFT_SNAPSHOT_META_FILE));
+    Folders.sync(listFile);
+    Folders.sync(made);
+
+    Path folder = checkpoints.resolve(JRAFT_SNAPSHOT_PREFIX + meta.getLastIncludedIndex());
+    if (Files.notExists(folder)) {
+      Folders.rename(made, folder);
+    } else {
+      replaceFiles(folder, made);
+    }
+  }
+
+  /** The seal and the list are there throughout, since they may be all that names the voters. */
+  private static void replaceFiles(Path folder, Path made) throws IOException {
+    List<String> descriptions = List.of(CheckpointFiles.SEAL, JRAFT_SNAPSHOT_META_FILE);
+    for (Path file : Folders.list(folder)) {
+      if (!descriptions.contains(nameOf(file))) {
+        Folders.delete(file);
+      }
+    }
+    for (String name : descriptions) {
+      Folders.rename(made.resolve(name), folder.resolve(name));
+    }
     for (Path file : Folders.list(made)) {
       Files.move(file, folder.resolve(file.getFileName()));
     }
     Folders.sync(folder);
-    Folders.delete(work);
+    Folders.delete(made);
   }
 
   private static String nameOf(Path path) {

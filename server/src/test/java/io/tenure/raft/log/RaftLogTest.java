@@ -38,6 +38,7 @@ class RaftLogTest {
   @TempDir Path meta;
   private final List<Throwable> failures = new ArrayList<>();
   private final List<Runnable> background = new ArrayList<>();
+  private long committedIndex;
   private RaftLog log;
   private ConfigurationManager configurations;
 
@@ -299,6 +300,24 @@ class RaftLogTest {
         .matches(RaftLogTest::isDamage);
   }
 
+  @Test
+  void anyByteOfACommittedRecordIsWrong_thatIsDamage_andReadersFindWhatFollowsAndCutNothing()
+      throws IOException {
+    committedIndex = 5;
+    Path newest = file(2);
+    byte[] whole = Files.readAllBytes(newest);
+    for (int at = 0; at < whole.length / 2; at++) {
+      Files.write(newest, flipped(whole, at));
+
+      assertThatThrownBy(this::reopen).matches(RaftLogTest::isDamage);
+      try (SetAsideLog setAside = SetAsideLog.open(folder, new PrecedingTerms(meta))) {
+        assertThat(SetAsideLog.entriesIn(setAside.recordsAfter(5, 1), 5))
+            .containsExactly(data(6, 1));
+      }
+      assertThat(newest).hasBinaryContent(flipped(whole, at));
+    }
+  }
+
   private long termBeforeTheNewestFile() throws IOException {
     log.close();
     while (Folders.list(folder).size() > 1) {
@@ -319,7 +338,14 @@ class RaftLogTest {
     GroupCommit syncs =
         new GroupCommit(latch, Thread::startVirtualThread, () -> 0, () -> true, Duration.ZERO);
     log =
-        new RaftLog(folder, new PrecedingTerms(meta), SEGMENT_BYTES, latch, background::add, syncs);
+        new RaftLog(
+            folder,
+            new PrecedingTerms(meta),
+            SEGMENT_BYTES,
+            committedIndex,
+            latch,
+            background::add,
+            syncs);
     configurations = new ConfigurationManager();
     LogStorageOptions options = new LogStorageOptions();
     options.setConfigurationManager(configurations);

@@ -1,0 +1,152 @@
+package io.tenure.raft;
+
+import static io.tenure.raft.Group.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.kv.Folders;
+import io.tenure.wire.RaftMessage;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a and b get the last writes, and b loses them. Whatever a still has of them must count. */
+class LastCopyTest extends GroupTestBase {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void runningReplicaFindsAnEntryDamaged_itsTableStandsInForIt(int line) throws IOException {
+    writeTwoLinesToAllAndThreeWithoutC();
+    group.stop("b");
+    group.wipe("b");
+    damageLine("a", line);
+
+    group.start("b", "c");
+
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  @Test
+  void startingReplicaFindsAnEntryDamaged_theThirdHasThatOne_andIsLentTheRest() throws IOException {
+    writeTwoLinesToAllAndThreeWithoutC();
+    group.stop("a", "b");
+    group.wipe("b");
+    damageLine("a", 0);
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  @Test
+  void twoLogsAreDamagedInDifferentEntries_togetherTheyAreWhole() throws IOException {
+    writeTwoLinesToAllAndThreeWithoutC();
+    group.stop("a", "b");
+    damageLine("a", 2);
+    damageLine("b", 3);
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void tableOnDiskIsAheadOfTheDamage_itStandsInForTheLog(int line) throws IOException {
+    writeTwoLinesToAllAndThreeWithoutC();
+    group.flushTable("a");
+    group.stop("a", "b");
+    group.wipe("b");
+    damageLine("a", line);
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seal", "__raft_snapshot_meta"})
+  void descriptionOfTheCheckpointIsDamagedAfterTheLogWasCut_anotherIsMade(String name)
+      throws IOException {
+    group.stop("c");
+    while (Files.exists(group.folder("a").resolve("log/00000000000000000001.log"))) {
+      group.writePastCheckpoints("a", 1);
+    }
+    awaitCommitMark();
+    group.stop("a", "b");
+    group.wipe("b");
+    for (Path checkpoint : Folders.list(group.folder("a").resolve("checkpoints"))) {
+      flip(checkpoint.resolve(name), 1);
+    }
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "b", "a");
+    assertThat(ReplicaFolders.damaged(group.folder("a"))).doesNotExist();
+  }
+
+  @Test
+  void holderRestartsWithoutItsVolumeBeforeAnOldDiskHasCaughtUp_theGroupWaitsForIt()
+      throws IOException {
+    group.stop("b");
+    group.backUp("b");
+    group.start("b");
+    await().until(() -> group.status("b").admitted());
+    group.network.isolate("c");
+    group.write("a", 3);
+    group.stop("b");
+    group.rollBack("b");
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft && raft.hasCall()
+                ? raft.toBuilder().clearCall().build()
+                : message);
+    group.network.rejoin("c");
+    group.start("b");
+    group.awaitWaitingFor("b", "Catching up");
+
+    group.stop("a");
+    group.backUp("a");
+    group.wipe("a");
+    group.network.tamper(message -> message);
+    group.start("a");
+    group.awaitWaitingFor("a", "were committed");
+
+    group.stop("a");
+    group.rollBack("a");
+    group.start("a");
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  private void writeTwoLinesToAllAndThreeWithoutC() {
+    group.write("a", 2);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("c");
+    group.write("a", 3);
+    group.awaitAllSavedOn("b");
+    awaitCommitMark();
+  }
+
+  private void awaitCommitMark() {
+    long index = group.notebook("a").parts.table().appliedIndex();
+    var marks = new CommitMarkFile(group.folder("a"), Runnable::run, 0);
+    await().until(() -> marks.load().index() >= index);
+  }
+
+  private void damageLine(String node, int line) throws IOException {
+    Path file = Folders.list(group.folder(node).resolve("log")).getLast();
+    flip(file, Files.readString(file, ISO_8859_1).indexOf(group.saved.get(line)));
+  }
+
+  private static void flip(Path path, int offset) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(offset);
+      int sound = file.read();
+      file.seek(offset);
+      file.write(sound ^ 1);
+    }
+  }
+}
