@@ -1,5 +1,6 @@
 package io.tenure.group;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 
 /** The group's replicated log. */
@@ -19,4 +20,7 @@ public interface Log {
   default long lastArrivalNanos(long nowNanos) {
     return nowNanos;
   }
+
+/** What the wall clocks of the other replicas show now, as far as a leader has heard. */
+default List<Long> peersWallMillis() { return List.of(); }
 }

@@ -44,8 +44,9 @@ public final class StampedMachine implements Machine {
 
           @Override
           public long lastArrivalNanos(long nowNanos) {
-            return parts.log().lastArrivalNanos(nowNanos);
-          }
+            return parts.log().lastArrivalNanos(nowNanos); }
+
+@Override public List<Long> peersWallMillis() { return parts.log().peersWallMillis(); }
         };
     this.machine =
         machines.create(

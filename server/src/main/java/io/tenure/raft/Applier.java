@@ -1,5 +1,6 @@
 package io.tenure.raft;
 
+import io.tenure.raft.jraft.PeerClocks;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -53,7 +54,7 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
       RaftNode raft,
       CheckpointSchedule schedule,
       LogRetention retention,
-      RaftLog log) {
+      RaftLog log, PeerClocks peerClocks) {
     this.retention = retention;
     this.context = context;
     this.latch = latch;
@@ -61,9 +62,8 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
     this.schedule = schedule;
     this.log = log;
     this.firstLogIndex = log.getFirstLogIndex();
-    this.proposals = new Proposals(raft::propose, System::nanoTime);
-    this.tableFolder = context.folder().resolve("table");
-    openTable();
+    this.tableFolder = context.folder().resolve("table"); openTable();
+this.proposals = new Proposals(raft::propose, System::nanoTime, peerClocks, context.shared().memory().proposed());
   }
 
   /** Call once JRaft has started, and so has brought the table up to the last checkpoint. */

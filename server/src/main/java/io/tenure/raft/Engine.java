@@ -102,13 +102,13 @@ public final class Engine implements AutoCloseable {
             context.shared().background(),
             syncs);
     schedule.stagger(context.group(), members.indexOf(context.self()));
-    applier = new Applier(context, latch, raft, schedule, retention, log);
+    applier = new Applier(context, latch, raft, schedule, retention, log, calls.peerClocks);
 
     Tuning tuning = new Tuning(calls, electionNanos);
     tuning.setFsm(applier);
     tuning.setSnapshotUri(checkpoints.toString());
     tuning.setServiceFactory(new Storage());
-    raft.start(tuning, members);
+    raft.start(tuning, members, context.shared().memory().received());
     long lastLogTerm = raft.standing(term(), members).log().term();
     if (term() < lastLogTerm) {
       raft.stepDown(lastLogTerm, "the file with its term was lost");
@@ -136,7 +136,10 @@ public final class Engine implements AutoCloseable {
   void tick(long nowNanos) {
     calls.expire(nowNanos);
     calls.replaceStalledReplicators(nowNanos);
-    transfers.tick();
+    raft.freeMemoryIfShort();
+transfers.tick();
+if (log.isStuck()) { context.shared().writeCheck().doubt(); }
+context.shared().writeCheck().tick(nowNanos, context.shared().background());
     context.shared().rocks().noteProgressOfReads();
     retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
     spareSpace.tick(applier.table());
@@ -210,11 +213,10 @@ public final class Engine implements AutoCloseable {
   public void close() {
     latch.pull();
     context.runner().stop();
-    stopRaft();
-    transfers.close();
+    stopRaft(); calls.close(); transfers.close();
     if (applier != null) {
-      applier.close();
-    }
+      applier.proposals.share.close();
+applier.close(); }
     if (formerLog != null) {
       formerLog.close();
     }

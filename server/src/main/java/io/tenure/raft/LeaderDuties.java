@@ -104,10 +104,10 @@ final class LeaderDuties {
     silence.heard(peer);
   }
 
-  /** However late the reply is, the peer is there. */
-  void replied(String peer, long nowNanos) {
+  /** However late the reply is, the peer is there. But one that cannot save is as good as lost. */
+void replied(String peer, boolean canSave, long nowNanos) {
     checkQuorum.heard(peer, nowNanos);
-    silence.replied(peer);
+    if (canSave) { silence.replied(peer); }
   }
 
   /**

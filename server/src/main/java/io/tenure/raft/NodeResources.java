@@ -26,5 +26,5 @@ public record NodeResources(
     ExecutorService background,
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,
-    ByteBudget inboxBudget,
+    ByteBudget inboxBudget, LogMemory memory, WriteCheck writeCheck,
     AtomicBoolean stopping) {}

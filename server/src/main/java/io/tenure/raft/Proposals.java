@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import java.util.List;
+import io.tenure.raft.jraft.PeerClocks;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
@@ -30,6 +32,8 @@ public final class Proposals implements Log {
 
   private final Consumer<Task> raft;
   private final LongSupplier nanoTime;
+private final PeerClocks peerClocks;
+final SharedRoom.Share share;
 
   /**
    * When each pending entry was proposed, oldest first. Entries end in the same order. This kind of
@@ -41,7 +45,8 @@ public final class Proposals implements Log {
   private final AtomicLong lastArrivalNanos = new AtomicLong(System.nanoTime());
   private volatile long leadingTerm;
 
-  Proposals(Consumer<Task> raft, LongSupplier nanoTime) {
+  Proposals(Consumer<Task> raft, LongSupplier nanoTime, PeerClocks peerClocks, SharedRoom room) {
+this.peerClocks = peerClocks; this.share = room.join(pendingBytes::get);
     this.raft = raft;
     this.nanoTime = nanoTime;
   }
@@ -69,10 +74,11 @@ public final class Proposals implements Log {
     return lastArrivalNanos.get();
   }
 
-  @Override
-  public void propose(ByteString entry) {
+  @Override public List<Long> peersWallMillis() { return peerClocks.wallMillis(nanoTime.getAsLong()); }
+
+@Override public void propose(ByteString entry) {
     long term = leadingTerm;
-    if (term == 0 || isFull()) {
+    if (term == 0 || isFull() || !share.hasRoomFor(entry.size())) {
       return;
     }
     int bytes = entry.size();

@@ -213,7 +213,8 @@ final class Replica {
     } else {
       LOG.error("Group {}: {}", context.group(), status.waitingFor(), cause);
     }
-    boolean ranForLong = hasRunForLong();
+    context.shared().writeCheck().doubt();
+boolean ranForLong = hasRunForLong();
     failuresInARow = ranForLong ? 1 : failuresInARow + 1;
     pauseNanos = ranForLong ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     if (mayBeDamaged && member != null) {

@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import java.util.stream.Stream;
+import io.tenure.raft.jraft.PeerClocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.Status;
@@ -15,7 +17,8 @@ class ProposalsTest {
 
   private final List<Task> proposed = new ArrayList<>();
   private long nowNanos;
-  private final Proposals proposals = new Proposals(proposed::add, () -> nowNanos);
+  private final SharedRoom room = new SharedRoom(2 * Proposals.MOST_BYTES);
+private final Proposals proposals = new Proposals(proposed::add, () -> nowNanos, new PeerClocks(), room);
 
   @Test
   void tooManyBytesAreUnapplied_proposalsAreDropped_untilOneIsApplied() {
@@ -74,4 +77,17 @@ class ProposalsTest {
       proposals.propose(entry);
     }
   }
+
+@Test
+void manyGroupsProposeLargeEntries_togetherTheyStayWithinTheNodesRoom_andSmallOnesStillPass() {
+List<Proposals> groups = Stream.generate(() -> new Proposals(proposed::add, () -> nowNanos, new PeerClocks(), room)).limit(20).toList();
+ByteString large = ByteString.copyFrom(new byte[15 << 20]);
+groups.forEach(group -> group.open(1));
+
+groups.forEach(group -> group.propose(large));
+assertThat(proposed).hasSize(5);
+
+groups.getLast().propose(ByteString.copyFromUtf8("renewal"));
+assertThat(proposed).hasSize(6);
+}
 }

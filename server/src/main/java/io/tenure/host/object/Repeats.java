@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.KeyClock;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Fingerprints;
@@ -71,10 +72,22 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
   }
 
   private FoundKey check(Request request) {
-    long horizonMillis =
-        Math.max(tenancy.keyClock().getHorizonMillis(), tenancy.keyClock().getRefusedUntilMillis());
-    return keys.check(request, tenancy.recentKeys, horizonMillis);
-  }
+FoundKey found = keys.check(request, tenancy.recentKeys, tenancy.keyClock().getHorizonMillis());
+return found != null && !found.hasRecord() && isStale(request) ? FoundKey.newBuilder().setExpired(true).build() : found;
+}
+
+/** Whether a client's UUIDv7 is older than the window, by the stores' wall clocks and by ours. */
+private boolean isStale(Request request) {
+KeyClock clock = tenancy.keyClock();
+return request.keyMillis() != Keys.NO_TIME && request.keyMillis() < clock.getStaleBeforeMillis() && !request.call.hasOrigin()
+ && request.keyMillis() < activation.wallMillis() - clock.getWindowMillis();
+}
+
+/** A time that a fresh key may safely carry. */
+private long shardMillis() {
+KeyClock clock = tenancy.keyClock();
+return Math.max(clock.getNowMillis(), clock.getStaleBeforeMillis() + clock.getWindowMillis());
+}
 
   /** Results may be large, so a call that is not yet first is looked up only if there is room. */
   public void lookUpIfNeeded(Request request, boolean isFirst) {
@@ -174,7 +187,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
               : first.getValue().toStringUtf8();
       return Replies.error(Status.KEY_EXPIRED, why)
           .setIsRepeat(request.call.hasOrigin())
-          .setKeyClockMillis(tenancy.keyClock().getNowMillis());
+          .setKeyClockMillis(shardMillis());
     }
     Status status = first.hasAnsweredStatus() ? first.getAnsweredStatus() : first.getStatus();
     Reply.Builder reply =

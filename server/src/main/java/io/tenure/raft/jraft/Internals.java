@@ -1,5 +1,6 @@
 package io.tenure.raft.jraft;
 
+import java.lang.reflect.Modifier;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.Task;
@@ -54,7 +55,13 @@ public final class Internals {
     }
   }
 
-  static Method method(Class<?> owner, String name, Class<?>... parameters) {
+  /** The second must be of a subclass of the first one's class. */
+static void copyFields(Object from, Object to) {
+for (Field field : from.getClass().getDeclaredFields()) {
+if (!Modifier.isStatic(field.getModifiers())) { set(from.getClass(), to, field.getName(), field(from, field.getName())); }
+}}
+
+static Method method(Class<?> owner, String name, Class<?>... parameters) {
     try {
       Method method = owner.getDeclaredMethod(name, parameters);
       method.setAccessible(true);

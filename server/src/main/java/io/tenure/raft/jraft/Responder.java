@@ -32,15 +32,14 @@ public record Responder(ReplicaContext seat, FailureLatch fuse, String peer, lon
 
   @Override
   public void sendResponse(Object response) {
-    Message said = fuse.isBlown() ? refusal("the replica is closing") : (Message) response;
-    seat.send(peer, reply(callId, said));
+    sendResponse((Message) response, Reply.newBuilder());
   }
 
   /** Answers with what JRaft's own response has no place for. */
   public void sendResponse(Message response, Reply.Builder details) {
     Message said = fuse.isBlown() ? refusal("the replica is closing") : response;
     RaftMessage.Builder message = reply(callId, said);
-    message.getReplyBuilder().mergeFrom(details.build());
+    message.getReplyBuilder().mergeFrom(details.build()).setWallMillis(seat.loop().wallMillis());
     seat.send(peer, message);
   }
 

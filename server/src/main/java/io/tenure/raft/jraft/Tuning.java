@@ -16,7 +16,9 @@ public final class Tuning extends NodeOptions {
   /** How long a vote may take. A new election need not wait so long: see {@link RaftNode}. */
   static final int VOTE_WAIT_ELECTION_TIMEOUTS = 16;
 
-  final RaftCalls calls;
+  static final long MOST_UNAPPLIED_BYTES = 3 * Proposals.MOST_BYTES;
+
+final RaftCalls calls;
 
   public Tuning(RaftCalls calls, long electionNanos) {
     this.calls = calls;
@@ -41,7 +43,7 @@ public final class Tuning extends NodeOptions {
     raft.setDisruptorBufferSize(2 * Proposals.MOST_ENTRIES);
     // Slows the leader down for a follower that applies slowly. One that has nothing to apply
     // is not held to this: see EntriesInMemory.
-    raft.setMaxLogsInMemoryBytes(3 * Proposals.MOST_BYTES);
+    raft.setMaxLogsInMemoryBytes(MOST_UNAPPLIED_BYTES);
     calls.onOutstandingLimit(raft::setMaxReplicatorInflightMsgs);
     raft.setMaxBodySize(64 << 10);
     raft.setMaxAppendBufferSize(1 << 20);

@@ -125,6 +125,13 @@ public final class RaftLog implements LogStorage, AutoCloseable {
 
   @Override
   public LogEntry getEntry(long index) {
+Segment.Large large = segments.largeAt(index);
+return large == null ? read(index) : new UnreadEntry(new LogId(index, large.term()), large.sizeBytes(), () -> read(index), () -> latch.blow(new IOException("entry " + index + " has left the log")));
+}
+
+private void keepAsLast(LogEntry entry) { last = segments.largeAt(entry.getId().getIndex()) == null ? new Last(entry) : null; }
+
+private LogEntry read(long index) {
     Last known = last;
     try {
       return known != null && known.index() == index ? known.entry() : segments.read(index);
@@ -155,7 +162,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     if (!entries.isEmpty()) {
       syncs.awaitTurn(entries.stream().mapToLong(entry -> entry.getData().remaining()).sum());
       change(() -> append(entries));
-      last = new Last(entries.getLast());
+      keepAsLast(entries.getLast());
     }
     return entries.size();
   }
@@ -253,8 +260,8 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   }
 
   private void loaded(LogEntry entry) {
-    last = new Last(entry);
-    LogRecords.votersIn(entry).ifPresent(configurationsAtOpen::add);
+    keepAsLast(entry);
+LogRecords.votersIn(entry).ifPresent(configurationsAtOpen::add);
   }
 
   private static DiskException failure(Exception e) {

@@ -1,5 +1,7 @@
 package io.tenure.raft.log;
 
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -25,7 +27,13 @@ import java.util.function.Consumer;
  * changes it. Any may read, and never waits for a write.
  */
 final class Segment implements Closeable {
-  final Path path;
+  /** An entry that is larger than this is not read just for its term. */
+private static final int LARGE_BYTES = 256 << 10;
+
+/** What is known of such an entry without reading it. */
+record Large(long term, int sizeBytes) {}
+
+final Path path;
   final long firstIndex;
 
   private final FileChannel writer;
@@ -37,6 +45,8 @@ final class Segment implements Closeable {
   private int[] offsets = new int[64];
 
   private int count;
+
+private final NavigableMap<Long, Large> largeEntries = new ConcurrentSkipListMap<>();
 
   /** Creates the file if need be. It counts as empty until it is loaded. */
   Segment(Path path, long firstIndex) throws IOException {
@@ -72,7 +82,7 @@ final class Segment implements Closeable {
         if (entry == null) {
           return;
         }
-        added(record.length);
+        added(entry, record.length);
         each.accept(entry);
       }
     }
@@ -86,7 +96,10 @@ final class Segment implements Closeable {
     return offsets[count];
   }
 
-  /** Null if the entry is not here, or the file has been closed. */
+  /** Null unless the entry is here, and is large. */
+Large largeAt(long index) { return largeEntries.get(index); }
+
+/** Null if the entry is not here, or the file has been closed. */
   synchronized LogEntry read(long index) throws IOException {
     if (index < firstIndex || index >= nextIndex() || !writer.isOpen()) {
       return null;
@@ -111,15 +124,14 @@ final class Segment implements Closeable {
       writer.write(records, start + records.position());
     }
     syncs.sync(path, writer, start);
-    for (int length : lengths) {
-      added(length);
-    }
+    for (int i = 0; i < lengths.length; i++) { added(entries.get(i), lengths[i]); }
   }
 
   /** Cuts the file off before this entry, and syncs what is left. */
   void truncateFrom(long index) throws IOException {
     synchronized (this) {
       count = Math.clamp(index - firstIndex, 0, count);
+largeEntries.tailMap(index).clear();
     }
     writer.truncate(sizeBytes());
     writer.force(true);
@@ -132,7 +144,8 @@ final class Segment implements Closeable {
     }
   }
 
-  private synchronized void added(int recordBytes) {
+  private synchronized void added(LogEntry entry, int recordBytes) {
+if (recordBytes > LARGE_BYTES) { largeEntries.put(nextIndex(), new Large(entry.getId().getTerm(), recordBytes)); }
     if (count + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
     }

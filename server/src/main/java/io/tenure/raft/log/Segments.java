@@ -125,7 +125,13 @@ final class Segments implements Closeable {
     return newest().nextIndex();
   }
 
-  /** Null if there is no such entry. */
+  /** Null unless there is such an entry, and it is large. */
+Segment.Large largeAt(long index) {
+Map.Entry<Long, Segment> holder = segments.floorEntry(index);
+return holder == null ? null : holder.getValue().largeAt(index);
+}
+
+/** Null if there is no such entry. */
   LogEntry read(long index) throws IOException {
     Map.Entry<Long, Segment> holder = segments.floorEntry(index);
     return holder == null ? null : holder.getValue().read(index);

@@ -51,7 +51,7 @@ final class Ledger {
     this.tenancies = new Tenancies(table);
     this.heirs = new Heirs(table, tenancies);
     this.contents = new Contents(table, eventsKept);
-    this.keys = new KeyRecords(table);
+    this.keys = new KeyRecords(table, this::lease);
     this.alarms = new AlarmIndex(table);
     this.names = new NameIndex(table);
     this.deadLetters = new DeadLetterIndex(table);

@@ -465,7 +465,7 @@ public final class Shard implements Machine {
           .forEach(end -> batcher.add(Command.newBuilder().setEnd(end)));
       expiry.nanosUntilNext(ledger.tenancies.alive(), nowNanos).ifPresent(this::tickEarlyIfNeeded);
       keyClock
-          .due(ledger.keys.clock())
+          .due(ledger.keys, parts.log().peersWallMillis())
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
       alarms.tick();
       moves.tick();

@@ -27,7 +27,7 @@ class KeyExpiryTest {
 
   private ManualLoop loop = new ManualLoop();
   private MemoryTable table = new MemoryTable();
-  private KeyRecords keys = new KeyRecords(table);
+  private KeyRecords keys = new KeyRecords(table, _ -> Lease.getDefaultInstance());
   private KeyClockKeeper leader;
 
   @ParameterizedTest
@@ -139,7 +139,7 @@ class KeyExpiryTest {
     for (int seed = 0; seed < 200; seed++) {
       loop = new ManualLoop();
       table = new MemoryTable();
-      keys = new KeyRecords(table);
+      keys = new KeyRecords(table, _ -> Lease.getDefaultInstance());
       playHistory(new SplittableRandom(seed), "seed " + seed);
     }
   }
@@ -189,7 +189,7 @@ class KeyExpiryTest {
 
   private void tick() {
     loop.runFor(100);
-    leader.due(keys.clock()).ifPresent(keys::move);
+    leader.due(keys, List.of()).ifPresent(keys::move);
     leader.observe(keys.clock());
     table.commit(table.appliedIndex() + 1);
   }

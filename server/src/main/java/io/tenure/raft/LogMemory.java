@@ -1,0 +1,17 @@
+package io.tenure.raft;
+
+import io.tenure.raft.jraft.SendBudget;
+
+/**
+ * How much of the heap the log entries of all of a node's groups may take.
+ *
+ * @param proposed for those that a leader has yet to apply
+ * @param received for those that a follower has yet to write or apply
+ * @param sent for those that a leader has read for a peer, which has yet to answer
+ */
+public record LogMemory(SharedRoom proposed, SharedRoom received, SendBudget sent) {
+/** An entry that is being written or sent is in memory two or three times. */
+static LogMemory of(long heapBytes) {
+return new LogMemory(new SharedRoom(heapBytes / 8), new SharedRoom(heapBytes / 16), new SendBudget(heapBytes / 16));
+}
+}
