@@ -1,7 +1,7 @@
 package io.tenure.group;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /** The group's replicated log. */
 @FunctionalInterface
@@ -21,6 +21,8 @@ public interface Log {
     return nowNanos;
   }
 
-/** What the wall clocks of the other replicas show now, as far as a leader has heard. */
-default List<Long> peersWallMillis() { return List.of(); }
+  /** What the wall clocks of the other replicas show now, as far as a leader has heard. */
+  default List<Long> peersWallMillis() {
+    return List.of();
+  }
 }

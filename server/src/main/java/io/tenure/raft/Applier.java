@@ -1,6 +1,5 @@
 package io.tenure.raft;
 
-import io.tenure.raft.jraft.PeerClocks;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -16,6 +15,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.group.Machine;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.RocksTable;
+import io.tenure.raft.jraft.PeerClocks;
 import io.tenure.raft.jraft.RaftNode;
 import io.tenure.raft.log.GradualDeleter;
 import io.tenure.raft.log.RaftLog;
@@ -54,7 +54,8 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
       RaftNode raft,
       CheckpointSchedule schedule,
       LogRetention retention,
-      RaftLog log, PeerClocks peerClocks) {
+      RaftLog log,
+      PeerClocks peerClocks) {
     this.retention = retention;
     this.context = context;
     this.latch = latch;
@@ -62,8 +63,11 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
     this.schedule = schedule;
     this.log = log;
     this.firstLogIndex = log.getFirstLogIndex();
-    this.tableFolder = context.folder().resolve("table"); openTable();
-this.proposals = new Proposals(raft::propose, System::nanoTime, peerClocks, context.shared().memory().proposed());
+    this.tableFolder = context.folder().resolve("table");
+    openTable();
+    this.proposals =
+        new Proposals(
+            raft::propose, System::nanoTime, peerClocks, context.shared().memory().proposed());
   }
 
   /** Call once JRaft has started, and so has brought the table up to the last checkpoint. */

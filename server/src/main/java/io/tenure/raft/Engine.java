@@ -137,9 +137,11 @@ public final class Engine implements AutoCloseable {
     calls.expire(nowNanos);
     calls.replaceStalledReplicators(nowNanos);
     raft.freeMemoryIfShort();
-transfers.tick();
-if (log.isStuck()) { context.shared().writeCheck().doubt(); }
-context.shared().writeCheck().tick(nowNanos, context.shared().background());
+    transfers.tick();
+    if (log.isStuck()) {
+      context.shared().writeCheck().doubt();
+    }
+    context.shared().writeCheck().tick(nowNanos, context.shared().background());
     context.shared().rocks().noteProgressOfReads();
     retention.observe(slack.takeNewlySaved(), raft.lastApplied(), nowNanos);
     spareSpace.tick(applier.table());
@@ -213,10 +215,13 @@ context.shared().writeCheck().tick(nowNanos, context.shared().background());
   public void close() {
     latch.pull();
     context.runner().stop();
-    stopRaft(); calls.close(); transfers.close();
+    stopRaft();
+    calls.close();
+    transfers.close();
     if (applier != null) {
       applier.proposals.share.close();
-applier.close(); }
+      applier.close();
+    }
     if (formerLog != null) {
       formerLog.close();
     }

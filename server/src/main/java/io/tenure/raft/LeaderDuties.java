@@ -105,9 +105,11 @@ final class LeaderDuties {
   }
 
   /** However late the reply is, the peer is there. But one that cannot save is as good as lost. */
-void replied(String peer, boolean canSave, long nowNanos) {
+  void replied(String peer, boolean canSave, long nowNanos) {
     checkQuorum.heard(peer, nowNanos);
-    if (canSave) { silence.replied(peer); }
+    if (canSave) {
+      silence.replied(peer);
+    }
   }
 
   /**

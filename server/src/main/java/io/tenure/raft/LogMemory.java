@@ -10,8 +10,11 @@ import io.tenure.raft.jraft.SendBudget;
  * @param sent for those that a leader has read for a peer, which has yet to answer
  */
 public record LogMemory(SharedRoom proposed, SharedRoom received, SendBudget sent) {
-/** An entry that is being written or sent is in memory two or three times. */
-static LogMemory of(long heapBytes) {
-return new LogMemory(new SharedRoom(heapBytes / 8), new SharedRoom(heapBytes / 16), new SendBudget(heapBytes / 16));
-}
+  /** An entry that is being written or sent is in memory two or three times. */
+  static LogMemory of(long heapBytes) {
+    return new LogMemory(
+        new SharedRoom(heapBytes / 8),
+        new SharedRoom(heapBytes / 16),
+        new SendBudget(heapBytes / 16));
+  }
 }

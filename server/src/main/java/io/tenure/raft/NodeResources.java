@@ -26,5 +26,7 @@ public record NodeResources(
     ExecutorService background,
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,
-    ByteBudget inboxBudget, LogMemory memory, WriteCheck writeCheck,
+    ByteBudget inboxBudget,
+    LogMemory memory,
+    WriteCheck writeCheck,
     AtomicBoolean stopping) {}

@@ -1,13 +1,13 @@
 package io.tenure.raft;
 
-import java.util.List;
-import io.tenure.raft.jraft.PeerClocks;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
 import io.tenure.group.Log;
+import io.tenure.raft.jraft.PeerClocks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,8 +32,8 @@ public final class Proposals implements Log {
 
   private final Consumer<Task> raft;
   private final LongSupplier nanoTime;
-private final PeerClocks peerClocks;
-final SharedRoom.Share share;
+  private final PeerClocks peerClocks;
+  final SharedRoom.Share share;
 
   /**
    * When each pending entry was proposed, oldest first. Entries end in the same order. This kind of
@@ -46,7 +46,8 @@ final SharedRoom.Share share;
   private volatile long leadingTerm;
 
   Proposals(Consumer<Task> raft, LongSupplier nanoTime, PeerClocks peerClocks, SharedRoom room) {
-this.peerClocks = peerClocks; this.share = room.join(pendingBytes::get);
+    this.peerClocks = peerClocks;
+    this.share = room.join(pendingBytes::get);
     this.raft = raft;
     this.nanoTime = nanoTime;
   }
@@ -74,9 +75,13 @@ this.peerClocks = peerClocks; this.share = room.join(pendingBytes::get);
     return lastArrivalNanos.get();
   }
 
-  @Override public List<Long> peersWallMillis() { return peerClocks.wallMillis(nanoTime.getAsLong()); }
+  @Override
+  public List<Long> peersWallMillis() {
+    return peerClocks.wallMillis(nanoTime.getAsLong());
+  }
 
-@Override public void propose(ByteString entry) {
+  @Override
+  public void propose(ByteString entry) {
     long term = leadingTerm;
     if (term == 0 || isFull() || !share.hasRoomFor(entry.size())) {
       return;

@@ -214,7 +214,7 @@ final class Replica {
       LOG.error("Group {}: {}", context.group(), status.waitingFor(), cause);
     }
     context.shared().writeCheck().doubt();
-boolean ranForLong = hasRunForLong();
+    boolean ranForLong = hasRunForLong();
     failuresInARow = ranForLong ? 1 : failuresInARow + 1;
     pauseNanos = ranForLong ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     if (mayBeDamaged && member != null) {

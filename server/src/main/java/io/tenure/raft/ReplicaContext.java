@@ -29,6 +29,12 @@ public record ReplicaContext(
     message.addAllIncarnations(incarnations.header());
     shared
         .outbox()
-        .send(Address.raft(peer), message.setGroup(group).setCannotSave(shared.writeCheck().cannotSave(loop.nanoTime())).setFromReplica(self.number()).build());
+        .send(
+            Address.raft(peer),
+            message
+                .setGroup(group)
+                .setCannotSave(shared.writeCheck().cannotSave(loop.nanoTime()))
+                .setFromReplica(self.number())
+                .build());
   }
 }

@@ -80,7 +80,9 @@ public final class Replicas implements Receiver, AutoCloseable {
                 Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
             new CheckpointSender(node),
             mapConfirmer,
-            Inbox.newBudget(Runtime.getRuntime().maxMemory()), LogMemory.of(Runtime.getRuntime().maxMemory()), new WriteCheck(settings.folder()),
+            Inbox.newBudget(Runtime.getRuntime().maxMemory()),
+            LogMemory.of(Runtime.getRuntime().maxMemory()),
+            new WriteCheck(settings.folder()),
             new AtomicBoolean());
     folders = new ReplicaFolders(settings.folder());
     folders.list().forEach(this::noteOnDisk);

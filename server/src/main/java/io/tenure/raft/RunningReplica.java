@@ -118,7 +118,7 @@ final class RunningReplica {
           voter.replied(peer, message.getReply());
         }
         if (leadership != null && !message.getReply().hasError()) {
-          leadership.replied(peer, !message.getCannotSave(),  context.loop().nanoTime());
+          leadership.replied(peer, !message.getCannotSave(), context.loop().nanoTime());
         }
       }
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
@@ -369,7 +369,8 @@ final class RunningReplica {
         .ifPresent(oldVoters -> engine.raft.overrideVoters(voters, oldVoters));
     orderlyStop.heard(peer);
     loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
-    if (leadership != null && !message.getCannotSave()) { leadership.heard(peer, answer, context.loop().nanoTime());
+    if (leadership != null && !message.getCannotSave()) {
+      leadership.heard(peer, answer, context.loop().nanoTime());
     }
   }
 

@@ -78,6 +78,8 @@ final class Salvage {
     }
     if (checkpointIndex == 0) {
       Folders.discard(folder.resolve("checkpoints"));
+    } else {
+      checkpoints.deleteAllBut(checkpointIndex);
     }
     if (log.end().firstIndex() > checkpointIndex + 1) {
       setLogAside();

@@ -5,31 +5,41 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
 
 /**
- * A number of bytes that a node's groups share, where each counts what it holds by itself. A group can always fill an equal part, and may take more until all together are over the limit.  Any thread may use it.
+ * A number of bytes that a node's groups share, where each counts what it holds by itself. A group
+ * can always fill an equal part, and may take more until all together are over the limit. Any
+ * thread may use it.
  */
 public final class SharedRoom {
-private final long mostBytes;
-private final List<Share> shares = new CopyOnWriteArrayList<>();
+  private final long mostBytes;
+  private final List<Share> shares = new CopyOnWriteArrayList<>();
 
-SharedRoom(long mostBytes) { this.mostBytes = mostBytes; }
+  SharedRoom(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
 
-/** Any thread may ask how much the group holds, until the share is closed. */
-public Share join(LongSupplier heldBytes) {
-var share = new Share(heldBytes);
-shares.add(share);
-return share;
-}
+  /** Any thread may ask how much the group holds, until the share is closed. */
+  public Share join(LongSupplier heldBytes) {
+    var share = new Share(heldBytes);
+    shares.add(share);
+    return share;
+  }
 
-/** One group's part. */
-public final class Share implements AutoCloseable {
-private final LongSupplier heldBytes;
+  /** One group's part. */
+  public final class Share implements AutoCloseable {
+    private final LongSupplier heldBytes;
 
-private Share(LongSupplier heldBytes) { this.heldBytes = heldBytes; }
+    private Share(LongSupplier heldBytes) {
+      this.heldBytes = heldBytes;
+    }
 
-public boolean hasRoomFor(long bytes) {
-return (heldBytes.getAsLong() + bytes) * shares.size() <= mostBytes || shares.stream().mapToLong(it -> it.heldBytes.getAsLong()).sum() <= mostBytes;
-}
+    public boolean hasRoomFor(long bytes) {
+      return (heldBytes.getAsLong() + bytes) * shares.size() <= mostBytes
+          || shares.stream().mapToLong(it -> it.heldBytes.getAsLong()).sum() <= mostBytes;
+    }
 
-@Override public void close() { shares.remove(this); }
-}
+    @Override
+    public void close() {
+      shares.remove(this);
+    }
+  }
 }

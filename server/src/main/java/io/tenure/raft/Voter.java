@@ -198,9 +198,9 @@ final class Voter {
     if (request.getEntriesCount() > 0) {
       engine.entriesArrive();
       if (!engine.raft.makeRoomForEntries(request.getData().size(), request.getCommittedIndex())) {
-responder.sendResponse(Responder.refusal("the node has no room for more entries yet"));
-return;
-}
+        responder.sendResponse(Responder.refusal("the node has no room for more entries yet"));
+        return;
+      }
     }
     Message response = raft.handleAppendEntriesRequest(bunched(request), onceSynced);
     if (request.getTerm() == engine.term() && request.getTerm() != resignedTerm) {

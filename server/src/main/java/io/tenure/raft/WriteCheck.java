@@ -9,41 +9,61 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /**
- * Whether a node's disk takes writes. An idle replica would find out only at the next election, when its group needs it. So once any replica has had trouble, this writes a small file every second until that succeeds. Any thread may use it.
+ * Whether a node's disk takes writes. An idle replica would find out only at the next election,
+ * when its group needs it. So once any replica has had trouble, this writes a small file every
+ * second until that succeeds. Any thread may use it.
  */
 public final class WriteCheck {
-private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
-/** A replica that fails on a full disk frees a little, which must not pass for room. */
-private static final int BYTES = 256 << 10;
+  /** A replica that fails on a full disk frees a little, which must not pass for room. */
+  private static final int BYTES = 256 << 10;
 
-private final Path file;
-private boolean isDoubted;
-private boolean hasWritten;
-private volatile boolean isWriting;
-private volatile boolean hasFailed;
-private volatile long begunNanos;
+  private final Path file;
+  private boolean isDoubted;
+  private boolean hasWritten;
+  private volatile boolean isWriting;
+  private volatile boolean hasFailed;
+  private volatile long begunNanos;
 
-WriteCheck(Path folder) { this.file = folder.resolve("write-check"); }
+  WriteCheck(Path folder) {
+    this.file = folder.resolve("write-check");
+  }
 
-/** A replica has failed, or its log is stuck. */
-synchronized void doubt() { isDoubted = true; }
+  /** A replica has failed, or its log is stuck. */
+  synchronized void doubt() {
+    isDoubted = true;
+  }
 
-synchronized void tick(long nowNanos, Executor background) {
-if ((isDoubted || hasFailed) && !isWriting && (!hasWritten || nowNanos - begunNanos >= PAUSE_NANOS)) {
-isDoubted = false; hasWritten = true; begunNanos = nowNanos; isWriting = true;
-background.execute(this::write);
-}}
+  synchronized void tick(long nowNanos, Executor background) {
+    if ((isDoubted || hasFailed)
+        && !isWriting
+        && (!hasWritten || nowNanos - begunNanos >= PAUSE_NANOS)) {
+      isDoubted = false;
+      hasWritten = true;
+      begunNanos = nowNanos;
+      isWriting = true;
+      background.execute(this::write);
+    }
+  }
 
-/** Whether the last write has failed, or is stuck. */
-boolean cannotSave(long nowNanos) { return hasFailed || (isWriting && nowNanos - begunNanos > Stopwatch.STUCK_NANOS); }
+  /** Whether the last write has failed, or is stuck. */
+  boolean cannotSave(long nowNanos) {
+    return hasFailed || (isWriting && nowNanos - begunNanos > Stopwatch.STUCK_NANOS);
+  }
 
-private void write() {
-try {
-try { Folders.sync(Files.write(file, new byte[BYTES])); } finally { Files.deleteIfExists(file); }
-hasFailed = false;
-} catch (IOException _) {
-hasFailed = true;
-} finally { isWriting = false; }
-}
+  private void write() {
+    try {
+      try {
+        Folders.sync(Files.write(file, new byte[BYTES]));
+      } finally {
+        Files.deleteIfExists(file);
+      }
+      hasFailed = false;
+    } catch (IOException _) {
+      hasFailed = true;
+    } finally {
+      isWriting = false;
+    }
+  }
 }

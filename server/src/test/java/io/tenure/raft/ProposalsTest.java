@@ -1,15 +1,15 @@
 package io.tenure.raft;
 
-import java.util.stream.Stream;
-import io.tenure.raft.jraft.PeerClocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.google.protobuf.ByteString;
+import io.tenure.raft.jraft.PeerClocks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProposalsTest {
@@ -18,7 +18,8 @@ class ProposalsTest {
   private final List<Task> proposed = new ArrayList<>();
   private long nowNanos;
   private final SharedRoom room = new SharedRoom(2 * Proposals.MOST_BYTES);
-private final Proposals proposals = new Proposals(proposed::add, () -> nowNanos, new PeerClocks(), room);
+  private final Proposals proposals =
+      new Proposals(proposed::add, () -> nowNanos, new PeerClocks(), room);
 
   @Test
   void tooManyBytesAreUnapplied_proposalsAreDropped_untilOneIsApplied() {
@@ -78,16 +79,19 @@ private final Proposals proposals = new Proposals(proposed::add, () -> nowNanos,
     }
   }
 
-@Test
-void manyGroupsProposeLargeEntries_togetherTheyStayWithinTheNodesRoom_andSmallOnesStillPass() {
-List<Proposals> groups = Stream.generate(() -> new Proposals(proposed::add, () -> nowNanos, new PeerClocks(), room)).limit(20).toList();
-ByteString large = ByteString.copyFrom(new byte[15 << 20]);
-groups.forEach(group -> group.open(1));
+  @Test
+  void manyGroupsProposeLargeEntries_togetherTheyStayWithinTheNodesRoom_andSmallOnesStillPass() {
+    List<Proposals> groups =
+        Stream.generate(() -> new Proposals(proposed::add, () -> nowNanos, new PeerClocks(), room))
+            .limit(20)
+            .toList();
+    ByteString large = ByteString.copyFrom(new byte[15 << 20]);
+    groups.forEach(group -> group.open(1));
 
-groups.forEach(group -> group.propose(large));
-assertThat(proposed).hasSize(5);
+    groups.forEach(group -> group.propose(large));
+    assertThat(proposed).hasSize(5);
 
-groups.getLast().propose(ByteString.copyFromUtf8("renewal"));
-assertThat(proposed).hasSize(6);
-}
+    groups.getLast().propose(ByteString.copyFromUtf8("renewal"));
+    assertThat(proposed).hasSize(6);
+  }
 }

@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.KeyClock;
 import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.idempotency.Fingerprints;
@@ -13,6 +12,7 @@ import io.tenure.host.turn.Turn;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
+import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Question;
@@ -72,22 +72,26 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
   }
 
   private FoundKey check(Request request) {
-FoundKey found = keys.check(request, tenancy.recentKeys, tenancy.keyClock().getHorizonMillis());
-return found != null && !found.hasRecord() && isStale(request) ? FoundKey.newBuilder().setExpired(true).build() : found;
-}
+    FoundKey found = keys.check(request, tenancy.recentKeys, tenancy.keyClock().getHorizonMillis());
+    return found != null && !found.hasRecord() && isStale(request)
+        ? FoundKey.newBuilder().setExpired(true).build()
+        : found;
+  }
 
-/** Whether a client's UUIDv7 is older than the window, by the stores' wall clocks and by ours. */
-private boolean isStale(Request request) {
-KeyClock clock = tenancy.keyClock();
-return request.keyMillis() != Keys.NO_TIME && request.keyMillis() < clock.getStaleBeforeMillis() && !request.call.hasOrigin()
- && request.keyMillis() < activation.wallMillis() - clock.getWindowMillis();
-}
+  /** Whether a client's UUIDv7 is older than the window, by the stores' wall clocks and by ours. */
+  private boolean isStale(Request request) {
+    KeyClock clock = tenancy.keyClock();
+    return request.keyMillis() != Keys.NO_TIME
+        && request.keyMillis() < clock.getStaleBeforeMillis()
+        && !request.call.hasOrigin()
+        && request.keyMillis() < activation.wallMillis() - clock.getWindowMillis();
+  }
 
-/** A time that a fresh key may safely carry. */
-private long shardMillis() {
-KeyClock clock = tenancy.keyClock();
-return Math.max(clock.getNowMillis(), clock.getStaleBeforeMillis() + clock.getWindowMillis());
-}
+  /** A time that a fresh key may safely carry. */
+  private long shardMillis() {
+    KeyClock clock = tenancy.keyClock();
+    return Math.max(clock.getNowMillis(), clock.getStaleBeforeMillis() + clock.getWindowMillis());
+  }
 
   /** Results may be large, so a call that is not yet first is looked up only if there is room. */
   public void lookUpIfNeeded(Request request, boolean isFirst) {

@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * For how long a leader has listened in vain to each of its voters. Any sign of life starts the
- * count again, so a voter that is slow, refilling or held back by its gate is never silent. One whose disk takes no writes is.
+ * count again, so a voter that is slow, refilling or held back by its gate is never silent. One
+ * whose disk takes no writes is.
  *
  * <p>Only availability depends on this, never safety. It reads no clock.
  */

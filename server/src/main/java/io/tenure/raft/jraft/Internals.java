@@ -1,6 +1,5 @@
 package io.tenure.raft.jraft;
 
-import java.lang.reflect.Modifier;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.Task;
@@ -8,6 +7,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 
 /** Reaches the few private parts of JRaft that we need. Look at each use when upgrading it. */
 public final class Internals {
@@ -56,12 +56,15 @@ public final class Internals {
   }
 
   /** The second must be of a subclass of the first one's class. */
-static void copyFields(Object from, Object to) {
-for (Field field : from.getClass().getDeclaredFields()) {
-if (!Modifier.isStatic(field.getModifiers())) { set(from.getClass(), to, field.getName(), field(from, field.getName())); }
-}}
+  static void copyFields(Object from, Object to) {
+    for (Field field : from.getClass().getDeclaredFields()) {
+      if (!Modifier.isStatic(field.getModifiers())) {
+        set(from.getClass(), to, field.getName(), field(from, field.getName()));
+      }
+    }
+  }
 
-static Method method(Class<?> owner, String name, Class<?>... parameters) {
+  static Method method(Class<?> owner, String name, Class<?>... parameters) {
     try {
       Method method = owner.getDeclaredMethod(name, parameters);
       method.setAccessible(true);

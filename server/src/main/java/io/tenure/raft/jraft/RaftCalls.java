@@ -1,8 +1,8 @@
 package io.tenure.raft.jraft;
 
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
@@ -69,7 +69,7 @@ public final class RaftCalls {
   }
 
   public final PeerClocks peerClocks = new PeerClocks();
-private final ReplicaContext context;
+  private final ReplicaContext context;
   private final FailureLatch latch;
   private final Slack slack;
   private final LogMatching matching;
@@ -82,7 +82,7 @@ private final ReplicaContext context;
 
   private final Map<String, SendBudget.Account> accounts = new ConcurrentHashMap<>();
 
-/** Only the raft loop uses these. */
+  /** Only the raft loop uses these. */
   private final Map<String, DeliveryChecks> deliveryChecks = new HashMap<>();
 
   /** Guarded by this object's monitor, under which JRaft is never called back. */
@@ -128,26 +128,40 @@ private final ReplicaContext context;
         return;
       }
     }
-    boolean hasEntries = request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0;
-appends.computeIfAbsent(peer, _ -> new Appends(peer, this::sendNow, slack, context.loop())).send(request, hasEntries ? releasingRoom(peer, done) : done, timeoutMillis); }
+    boolean hasEntries =
+        request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0;
+    appends
+        .computeIfAbsent(peer, _ -> new Appends(peer, this::sendNow, slack, context.loop()))
+        .send(request, hasEntries ? releasingRoom(peer, done) : done, timeoutMillis);
+  }
 
-private InvokeCallback releasingRoom(String peer, InvokeCallback done) {
-SendBudget.Account account = accountOf(peer);
-long bytes = account.sent();
-return (response, failure) -> { account.release(bytes); done.complete(response, failure); };
-}
+  private InvokeCallback releasingRoom(String peer, InvokeCallback done) {
+    SendBudget.Account account = accountOf(peer);
+    long bytes = account.sent();
+    return (response, failure) -> {
+      account.release(bytes);
+      done.complete(response, failure);
+    };
+  }
 
-/** Options whose replicators read only the entries that the node's budget has room for. */
-ReplicatorOptions rationed(ReplicatorOptions common) { return RationedLog.forEachCopyOf(common, this::accountOf, context.loop()); }
+  /** Options whose replicators read only the entries that the node's budget has room for. */
+  ReplicatorOptions rationed(ReplicatorOptions common) {
+    return RationedLog.forEachCopyOf(common, this::accountOf, context.loop());
+  }
 
-private SendBudget.Account accountOf(String peer) {
-SendBudget.Account account = accounts.computeIfAbsent(peer, _ -> context.shared().memory().sent().new Account(peer));
-if (latch.isBlown()) { account.close(); }
-return account;
-}
+  private SendBudget.Account accountOf(String peer) {
+    SendBudget.Account account =
+        accounts.computeIfAbsent(peer, _ -> context.shared().memory().sent().new Account(peer));
+    if (latch.isBlown()) {
+      account.close();
+    }
+    return account;
+  }
 
-/** Gives back the room of the requests that will never end. The fuse must have blown. */
-public void close() { accounts.values().forEach(SendBudget.Account::close); }
+  /** Gives back the room of the requests that will never end. The fuse must have blown. */
+  public void close() {
+    accounts.values().forEach(SendBudget.Account::close);
+  }
 
   private void sendNow(String peer, Message request, InvokeCallback answer, long timeoutMillis) {
     InvokeCallback done = watched(request, answer);
@@ -250,7 +264,7 @@ public void close() { accounts.values().forEach(SendBudget.Account::close); }
       return;
     }
     pending.remove(reply.getId());
-peerClocks.replied(peer, reply.getWallMillis(), call.sinceNanos, context.loop().nanoTime());
+    peerClocks.replied(peer, reply.getWallMillis(), call.sinceNanos, context.loop().nanoTime());
     long travelNanos = context.loop().nanoTime() - call.sinceNanos - reply.getSavingNanos();
     List<Pending> unsent = new ArrayList<>();
     if (call.hasEntries) {
@@ -311,7 +325,7 @@ peerClocks.replied(peer, reply.getWallMillis(), call.sinceNanos, context.loop().
   }
 
   public void expire(long nowNanos) {
-accounts.values().forEach(SendBudget.Account::tick);
+    accounts.values().forEach(SendBudget.Account::tick);
     fail(call -> !call.mayBeQueued && nowNanos - call.deadlineNanos > 0, "no reply in time");
     for (Pending call : pending.values()) {
       if (call.mayBeQueued && deliveryChecksOf(call.peer).isDue(call.sinceNanos, nowNanos)) {
@@ -349,7 +363,8 @@ accounts.values().forEach(SendBudget.Account::tick);
       watchdog.excuseAll();
     }
     for (String peerId : watchdog.takeOverdue(raft.lastIndex(), nowNanos)) {
-      if (!accountOf(PeerId.parsePeer(peerId).getIp()).isWaiting() && raft.replaceReplicator(peerId)) {
+      if (!accountOf(PeerId.parsePeer(peerId).getIp()).isWaiting()
+          && raft.replaceReplicator(peerId)) {
         LOG.warn("Group {}: replication to {} stalled, and starts afresh", context.group(), peerId);
       }
     }

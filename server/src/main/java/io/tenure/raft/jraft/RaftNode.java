@@ -1,6 +1,5 @@
 package io.tenure.raft.jraft;
 
-import io.tenure.raft.SharedRoom;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
@@ -29,6 +28,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.ThreadId;
 import io.tenure.raft.ReplicaId;
+import io.tenure.raft.SharedRoom;
 import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
@@ -78,7 +78,8 @@ public final class RaftNode {
   }
 
   /** The members serve only until the log names voters. The gate decides whether it may stand. */
-  public void start(Tuning tuning, List<ReplicaId> members, SharedRoom forReceived) throws InterruptedException {
+  public void start(Tuning tuning, List<ReplicaId> members, SharedRoom forReceived)
+      throws InterruptedException {
     tuning.setInitialConf(configuration(members));
     NodeManager.getInstance().addAddress(self.getEndpoint());
     init(tuning);
@@ -89,7 +90,10 @@ public final class RaftNode {
         RepeatedTimer.class, Internals.field(node, "voteTimer"), "timeoutMs", voteWaitMillis);
     ballots = Internals.field(node, "ballotBox");
     entriesInMemory = new EntriesInMemory(log, lock, forReceived, this::leads);
-Internals.set(replicators(), "commonOptions", tuning.calls.rationed(Internals.field(replicators(), "commonOptions")));
+    Internals.set(
+        replicators(),
+        "commonOptions",
+        tuning.calls.rationed(Internals.field(replicators(), "commonOptions")));
     // Two threads and a timer for each group, for a kind of read that we never make.
     ReadOnlyService reads = Internals.field(node, "readOnlyService");
     reads.shutdown();
@@ -111,7 +115,9 @@ Internals.set(replicators(), "commonOptions", tuning.calls.rationed(Internals.fi
   public void shutDown() {
     // First, so that a node that will not stop cannot keep its successor from starting.
     NodeManager.getInstance().remove(node);
-if (entriesInMemory != null) { entriesInMemory.close(); }
+    if (entriesInMemory != null) {
+      entriesInMemory.close();
+    }
     node.shutdown();
   }
 
@@ -182,21 +188,27 @@ if (entriesInMemory != null) { entriesInMemory.close(); }
     return log.getLastLogIndex();
   }
 
-/** Returns whether a follower may be given so many bytes now. See {@link EntriesInMemory}. */
-public boolean makeRoomForEntries(long bytes, long leadersCommittedIndex) {
-return entriesInMemory.makeRoomFor(bytes, lastApplied(), leadersCommittedIndex);
-}
+  /** Returns whether a follower may be given so many bytes now. See {@link EntriesInMemory}. */
+  public boolean makeRoomForEntries(long bytes, long leadersCommittedIndex) {
+    return entriesInMemory.makeRoomFor(bytes, lastApplied(), leadersCommittedIndex);
+  }
 
-/** To be called a few times a second, so that a group that is stuck leaves room for the others. */
-public void freeMemoryIfShort() { entriesInMemory.dropIfRoomIsShort(); }
+  /**
+   * To be called a few times a second, so that a group that is stuck leaves room for the others.
+   */
+  public void freeMemoryIfShort() {
+    entriesInMemory.dropIfRoomIsShort();
+  }
 
   /**
    * For a follower. The entry before these must match, and any that conflict are replaced. Returns
    * whether the log was given any.
    */
   public boolean appendWithoutLeader(List<LogEntry> entries) {
-    if (!makeRoomForEntries(0, 0)) { return false; }
-lock.lock();
+    if (!makeRoomForEntries(0, 0)) {
+      return false;
+    }
+    lock.lock();
     try {
       boolean mayAppend =
           isFollower() && !entries.isEmpty() && log.hasAvailableCapacityToAppendEntries(1);

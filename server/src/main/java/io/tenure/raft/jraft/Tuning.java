@@ -18,7 +18,7 @@ public final class Tuning extends NodeOptions {
 
   static final long MOST_UNAPPLIED_BYTES = 3 * Proposals.MOST_BYTES;
 
-final RaftCalls calls;
+  final RaftCalls calls;
 
   public Tuning(RaftCalls calls, long electionNanos) {
     this.calls = calls;

@@ -125,13 +125,21 @@ public final class RaftLog implements LogStorage, AutoCloseable {
 
   @Override
   public LogEntry getEntry(long index) {
-Segment.Large large = segments.largeAt(index);
-return large == null ? read(index) : new UnreadEntry(new LogId(index, large.term()), large.sizeBytes(), () -> read(index), () -> latch.blow(new IOException("entry " + index + " has left the log")));
-}
+    Segment.Large large = segments.largeAt(index);
+    return large == null
+        ? read(index)
+        : new UnreadEntry(
+            new LogId(index, large.term()),
+            large.sizeBytes(),
+            () -> read(index),
+            () -> latch.blow(new IOException("entry " + index + " has left the log")));
+  }
 
-private void keepAsLast(LogEntry entry) { last = segments.largeAt(entry.getId().getIndex()) == null ? new Last(entry) : null; }
+  private void keepAsLast(LogEntry entry) {
+    last = segments.largeAt(entry.getId().getIndex()) == null ? new Last(entry) : null;
+  }
 
-private LogEntry read(long index) {
+  private LogEntry read(long index) {
     Last known = last;
     try {
       return known != null && known.index() == index ? known.entry() : segments.read(index);
@@ -261,7 +269,7 @@ private LogEntry read(long index) {
 
   private void loaded(LogEntry entry) {
     keepAsLast(entry);
-LogRecords.votersIn(entry).ifPresent(configurationsAtOpen::add);
+    LogRecords.votersIn(entry).ifPresent(configurationsAtOpen::add);
   }
 
   private static DiskException failure(Exception e) {

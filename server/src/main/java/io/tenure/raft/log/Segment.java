@@ -1,7 +1,5 @@
 package io.tenure.raft.log;
 
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -20,6 +18,8 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 
 /**
@@ -28,12 +28,12 @@ import java.util.function.Consumer;
  */
 final class Segment implements Closeable {
   /** An entry that is larger than this is not read just for its term. */
-private static final int LARGE_BYTES = 256 << 10;
+  private static final int LARGE_BYTES = 256 << 10;
 
-/** What is known of such an entry without reading it. */
-record Large(long term, int sizeBytes) {}
+  /** What is known of such an entry without reading it. */
+  record Large(long term, int sizeBytes) {}
 
-final Path path;
+  final Path path;
   final long firstIndex;
 
   private final FileChannel writer;
@@ -46,7 +46,7 @@ final Path path;
 
   private int count;
 
-private final NavigableMap<Long, Large> largeEntries = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Large> largeEntries = new ConcurrentSkipListMap<>();
 
   /** Creates the file if need be. It counts as empty until it is loaded. */
   Segment(Path path, long firstIndex) throws IOException {
@@ -97,9 +97,11 @@ private final NavigableMap<Long, Large> largeEntries = new ConcurrentSkipListMap
   }
 
   /** Null unless the entry is here, and is large. */
-Large largeAt(long index) { return largeEntries.get(index); }
+  Large largeAt(long index) {
+    return largeEntries.get(index);
+  }
 
-/** Null if the entry is not here, or the file has been closed. */
+  /** Null if the entry is not here, or the file has been closed. */
   synchronized LogEntry read(long index) throws IOException {
     if (index < firstIndex || index >= nextIndex() || !writer.isOpen()) {
       return null;
@@ -124,14 +126,16 @@ Large largeAt(long index) { return largeEntries.get(index); }
       writer.write(records, start + records.position());
     }
     syncs.sync(path, writer, start);
-    for (int i = 0; i < lengths.length; i++) { added(entries.get(i), lengths[i]); }
+    for (int i = 0; i < lengths.length; i++) {
+      added(entries.get(i), lengths[i]);
+    }
   }
 
   /** Cuts the file off before this entry, and syncs what is left. */
   void truncateFrom(long index) throws IOException {
     synchronized (this) {
       count = Math.clamp(index - firstIndex, 0, count);
-largeEntries.tailMap(index).clear();
+      largeEntries.tailMap(index).clear();
     }
     writer.truncate(sizeBytes());
     writer.force(true);
@@ -145,7 +149,9 @@ largeEntries.tailMap(index).clear();
   }
 
   private synchronized void added(LogEntry entry, int recordBytes) {
-if (recordBytes > LARGE_BYTES) { largeEntries.put(nextIndex(), new Large(entry.getId().getTerm(), recordBytes)); }
+    if (recordBytes > LARGE_BYTES) {
+      largeEntries.put(nextIndex(), new Large(entry.getId().getTerm(), recordBytes));
+    }
     if (count + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
     }

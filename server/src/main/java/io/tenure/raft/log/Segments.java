@@ -126,12 +126,12 @@ final class Segments implements Closeable {
   }
 
   /** Null unless there is such an entry, and it is large. */
-Segment.Large largeAt(long index) {
-Map.Entry<Long, Segment> holder = segments.floorEntry(index);
-return holder == null ? null : holder.getValue().largeAt(index);
-}
+  Segment.Large largeAt(long index) {
+    Map.Entry<Long, Segment> holder = segments.floorEntry(index);
+    return holder == null ? null : holder.getValue().largeAt(index);
+  }
 
-/** Null if there is no such entry. */
+  /** Null if there is no such entry. */
   LogEntry read(long index) throws IOException {
     Map.Entry<Long, Segment> holder = segments.floorEntry(index);
     return holder == null ? null : holder.getValue().read(index);

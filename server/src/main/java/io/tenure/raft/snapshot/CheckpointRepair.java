@@ -44,6 +44,16 @@ public final class CheckpointRepair {
         .orElse(0);
   }
 
+  /** A damaged one would keep the replica from starting, even beside a newer one. */
+  public void deleteAllBut(long index) throws IOException {
+    for (Path folder : Folders.list(checkpoints)) {
+      String name = nameOf(folder);
+      if (name.startsWith(JRAFT_SNAPSHOT_PREFIX) && !name.equals(JRAFT_SNAPSHOT_PREFIX + index)) {
+        Folders.delete(folder);
+      }
+    }
+  }
+
   /** Returns whether that checkpoint is sound now. */
   public boolean makeSound(long index) throws IOException {
     try {

@@ -1,14 +1,14 @@
 package io.tenure.store.shard;
 
-import java.util.List;
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.loop.Loop;
 import io.tenure.wire.KeyClock;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Decides when a shard's leader moves the key clock, by which idempotency keys expire and
@@ -16,7 +16,8 @@ import java.util.Optional;
  * monotonic time since the last. Time that it has missed is never made up, so whatever wall clocks
  * do, no result is dropped before its window has passed.
  *
- * <p>"The wall clock" is what most of the group's replicas agree on, so that one wrong clock neither starts a shard in the future nor sets it back.
+ * <p>"The wall clock" is what most of the group's replicas agree on, so that one wrong clock
+ * neither starts a shard in the future nor sets it back.
  *
  * <p>The window is a setting of each store, and the leader's is the one in force. A leader whose
  * window differs from the one in the log says so at once, with a step of its own.
@@ -69,21 +70,26 @@ final class KeyClockKeeper {
   }
 
   /**
- * The step that the leader should propose now, if one is due.
- *
- * @param peersWallMillis the wall clocks of the other replicas, as far as they are known
- */
-Optional<KeyClock> due(KeyRecords keys, List<Long> peersWallMillis) {
-KeyClock clock = keys.clock();
-List<Long> wallMillis = Stream.concat(Stream.of(loop.wallMillis()), peersWallMillis.stream()).sorted().toList();
-long atLeastMillis = wallMillis.get((wallMillis.size() - 1) / 2);
-long atMostMillis = wallMillis.get(wallMillis.size() / 2);
+   * The step that the leader should propose now, if one is due.
+   *
+   * @param peersWallMillis the wall clocks of the other replicas, as far as they are known
+   */
+  Optional<KeyClock> due(KeyRecords keys, List<Long> peersWallMillis) {
+    KeyClock clock = keys.clock();
+    List<Long> wallMillis =
+        Stream.concat(Stream.of(loop.wallMillis()), peersWallMillis.stream()).sorted().toList();
+    long atLeastMillis = wallMillis.get((wallMillis.size() - 1) / 2);
+    long atMostMillis = wallMillis.get(wallMillis.size() / 2);
     long elapsedMillis = NANOSECONDS.toMillis(loop.nanoTime() - observedNanos);
     long furthestMillis = Math.min(observedMillis + elapsedMillis, latestNextMillis(clock));
-boolean isConfirmed = wallMillis.size() > 1 && keys.tracksDroppedKeys();
-boolean goesBack = wallMillis.getLast() < observedMillis - windowMillis / 2 && (isConfirmed || !KeyRecords.hasForgotten(clock));
-long nowMillis = observedMillis == 0 ? atLeastMillis : Math.min(atMostMillis, furthestMillis);
-if (!goesBack) { nowMillis = Math.max(nowMillis, observedMillis); }
+    boolean isConfirmed = wallMillis.size() > 1 && keys.tracksDroppedKeys();
+    boolean goesBack =
+        wallMillis.getLast() < observedMillis - windowMillis / 2
+            && (isConfirmed || !KeyRecords.hasForgotten(clock));
+    long nowMillis = observedMillis == 0 ? atLeastMillis : Math.min(atMostMillis, furthestMillis);
+    if (!goesBack) {
+      nowMillis = Math.max(nowMillis, observedMillis);
+    }
     boolean isDue =
         goesBack
             || nowMillis >= observedMillis + stepMillis(windowMillis)
@@ -97,7 +103,8 @@ if (!goesBack) { nowMillis = Math.max(nowMillis, observedMillis); }
         KeyClock.newBuilder()
             .setNowMillis(nowMillis)
             .setHorizonMillis(Math.max(0, nowMillis - windowMillis))
-            .setWindowMillis(windowMillis).setStaleBeforeMillis(isConfirmed ? Math.max(0, atLeastMillis - windowMillis) : 0)
+            .setWindowMillis(windowMillis)
+            .setStaleBeforeMillis(isConfirmed ? Math.max(0, atLeastMillis - windowMillis) : 0)
             .build());
   }
 }

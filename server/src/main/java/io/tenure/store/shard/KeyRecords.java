@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
@@ -16,6 +15,7 @@ import io.tenure.wire.Status;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * What each idempotency key got. Results are filed by time, and dropped as the horizon passes them.
@@ -30,7 +30,10 @@ import java.util.function.BiConsumer;
  *       been, and so goes when the key's own time is enough to refuse it.
  * </ul>
  *
- * <p>Results may also be missing beyond the horizon, after shares have come from a shard with a later one, or the clock was set back. There a UUIDv7 without a result is refused unless it is later than every key that its object had by then. So a clock that was ahead does not bar fresh keys.
+ * <p>Results may also be missing beyond the horizon, after shares have come from a shard with a
+ * later one, or the clock was set back. There a UUIDv7 without a result is refused unless it is
+ * later than every key that its object had by then. So a clock that was ahead does not bar fresh
+ * keys.
  *
  * <p>No key is refused for being early, since nobody can tell whose clock is wrong.
  */
@@ -43,17 +46,17 @@ final class KeyRecords {
 
   private final Table table;
   private final HashedKeys hashed;
-private final Function<String, Lease> leases;
+  private final Function<String, Lease> leases;
 
   /** It is used again for each record, since a builder is larger than most records are. */
   private final KeyRecord.Builder stored = KeyRecord.newBuilder();
 
   private KeyClock clock;
   private boolean mayHash;
-private boolean tracksDroppedKeys;
+  private boolean tracksDroppedKeys;
 
   KeyRecords(Table table, Function<String, Lease> leases) {
-this.leases = leases;
+    this.leases = leases;
     this.table = table;
     this.hashed = new HashedKeys(table);
     this.clock = Records.parse(KeyClock.parser(), table.get(Rows.keyClock()));
@@ -65,10 +68,14 @@ this.leases = leases;
 
   /** To be called before each entry is applied, with its format. */
   void useFormat(int format) {
-    mayHash = format >= Formats.SECOND; tracksDroppedKeys = format >= Formats.FOURTH; }
+    mayHash = format >= Formats.SECOND;
+    tracksDroppedKeys = format >= Formats.FOURTH;
+  }
 
-/** Whether the clock may go back although it has dropped results. */
-boolean tracksDroppedKeys() { return tracksDroppedKeys; }
+  /** Whether the clock may go back although it has dropped results. */
+  boolean tracksDroppedKeys() {
+    return tracksDroppedKeys;
+  }
 
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
   void add(String object, KeyRecord record, Lease.Builder lease) {
@@ -76,7 +83,7 @@ boolean tracksDroppedKeys() { return tracksDroppedKeys; }
       add(object, CallerKeys.markerOf(record), lease);
     }
     noteDoubtfulKeys(lease);
-String key = record.getKey();
+    String key = record.getKey();
     int resultBytes = record.getValue().size();
     if (resultBytes > Math.max(Keys.TINY_RESULT_BYTES, lease.getLargestResultBytes())) {
       lease.setLargestResultBytes(resultBytes);
@@ -121,35 +128,46 @@ String key = record.getKey();
   }
 
   /** To be called before the object's newest key changes. */
-private void noteDoubtfulKeys(Lease.Builder lease) {
-long untilMillis = clock.getRefusedUntilMillis();
-if (untilMillis <= clock.getHorizonMillis()) {
-lease.clearNewestDoubtfulKeyMillis().clearDoubtedUntilMillis();
-} else if (tracksDroppedKeys && lease.getDoubtedUntilMillis() != untilMillis) {
-lease.setNewestDoubtfulKeyMillis(lease.getNewestKeyMillis()).setDoubtedUntilMillis(untilMillis);
-}}
+  private void noteDoubtfulKeys(Lease.Builder lease) {
+    long untilMillis = clock.getRefusedUntilMillis();
+    if (untilMillis <= clock.getHorizonMillis()) {
+      lease.clearNewestDoubtfulKeyMillis().clearDoubtedUntilMillis();
+    } else if (tracksDroppedKeys && lease.getDoubtedUntilMillis() != untilMillis) {
+      lease
+          .setNewestDoubtfulKeyMillis(lease.getNewestKeyMillis())
+          .setDoubtedUntilMillis(untilMillis);
+    }
+  }
 
-/** Whether this UUIDv7 may have had a result that has gone, although the horizon is before it. */
-private boolean isDoubtful(String object, long keyMillis) {
-if (keyMillis >= clock.getRefusedUntilMillis()) { return false; }
-Lease lease = leases.apply(object);
-boolean knowsItsKeys = lease.getNewestKeyMillis() > 0 && lease.getMovedTo() == 0 && lease.getIncomingPieces() == 0;
-long newestMillis = lease.getDoubtedUntilMillis() == clock.getRefusedUntilMillis() ? lease.getNewestDoubtfulKeyMillis() : lease.getNewestKeyMillis();
-return !knowsItsKeys || keyMillis <= newestMillis;
-}
+  /** Whether this UUIDv7 may have had a result that has gone, although the horizon is before it. */
+  private boolean isDoubtful(String object, long keyMillis) {
+    if (keyMillis >= clock.getRefusedUntilMillis()) {
+      return false;
+    }
+    Lease lease = leases.apply(object);
+    boolean knowsItsKeys =
+        lease.getNewestKeyMillis() > 0 && lease.getMovedTo() == 0 && lease.getIncomingPieces() == 0;
+    long newestMillis =
+        lease.getDoubtedUntilMillis() == clock.getRefusedUntilMillis()
+            ? lease.getNewestDoubtfulKeyMillis()
+            : lease.getNewestKeyMillis();
+    return !knowsItsKeys || keyMillis <= newestMillis;
+  }
 
-/**
- * The horizon may go back, and the key would then be taken for
-   * new. Noting the refusal does not count as forgetting, or it would pin a clock that is wrong.
+  /**
+   * The horizon may go back, and the key would then be taken for new. Noting the refusal does not
+   * count as forgetting, or it would pin a clock that is wrong.
    */
   private void keepRefusing(String object, String key, Lease.Builder lease) {
     long keyMillis = Keys.timeOf(key);
-    if (keyMillis == Keys.NO_TIME || (hasForgotten(clock) && !tracksDroppedKeys)) { return; }
-if (hasForgotten(clock) && keyMillis < clock.getHorizonMillis()) {
-// This is enough to make it doubtful if the horizon goes back.
-lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), keyMillis));
-return;
-}
+    if (keyMillis == Keys.NO_TIME || (hasForgotten(clock) && !tracksDroppedKeys)) {
+      return;
+    }
+    if (hasForgotten(clock) && keyMillis < clock.getHorizonMillis()) {
+      // This is enough to make it doubtful if the horizon goes back.
+      lease.setNewestKeyMillis(Math.max(lease.getNewestKeyMillis(), keyMillis));
+      return;
+    }
     byte[] row = Rows.keyResult(keyMillis, object, key);
     if (table.get(row) == null) {
       table.put(row, KeyRecord.newBuilder().setStatus(Status.KEY_EXPIRED).build().toByteArray());
@@ -205,13 +223,18 @@ return;
     }
     FoundKey found = read(Rows.keyResult(keyMillis, object, key), keyMillis);
     long filedMillis = found.getRecord().getFiledMillis();
-    if (filedMillis != 0) { found = findMarked(filedMillis, object, key); }
-// Another shard may have replaced an outcome that is not final, and forgotten that since.
-return isDoubtful(object, keyMillis) && !isFinal(found, key) ? FoundKey.newBuilder().setExpired(true).build() : found;
-}
+    if (filedMillis != 0) {
+      found = findMarked(filedMillis, object, key);
+    }
+    // Another shard may have replaced an outcome that is not final, and forgotten that since.
+    return isDoubtful(object, keyMillis) && !isFinal(found, key)
+        ? FoundKey.newBuilder().setExpired(true).build()
+        : found;
+  }
 
-private static boolean isFinal(FoundKey found, String key) {
-return found.hasRecord() && HashedKeys.isFinal(found.getRecord().toBuilder().setKey(key).build());
+  private static boolean isFinal(FoundKey found, String key) {
+    return found.hasRecord()
+        && HashedKeys.isFinal(found.getRecord().toBuilder().setKey(key).build());
   }
 
   /**
@@ -289,17 +312,22 @@ return found.hasRecord() && HashedKeys.isFinal(found.getRecord().toBuilder().set
    * does not.
    *
    * <p>Until then both may go back. That undoes the harm of a first leader whose wall clock was far
-   * ahead, which would otherwise refuse every key until that time. From {@link Formats#FOURTH} on, a long step back is taken in any case, and what was forgotten stays refused.
+   * ahead, which would otherwise refuse every key until that time. From {@link Formats#FOURTH} on,
+   * a long step back is taken in any case, and what was forgotten stays refused.
    */
   void move(KeyClock step) {
     KeyClock.Builder next =
         step.toBuilder()
             .setFirstKeyMillis(clock.getFirstKeyMillis())
             .setRefusedUntilMillis(clock.getRefusedUntilMillis());
-    boolean isSetBack = tracksDroppedKeys && step.getNowMillis() < clock.getNowMillis() - step.getWindowMillis() / 2;
-if (hasForgotten(clock) && isSetBack) {
-next.setRefusedUntilMillis(Math.max(clock.getHorizonMillis(), clock.getRefusedUntilMillis() + 1));
-} else if (hasForgotten(clock)) { next.setNowMillis(Math.max(step.getNowMillis(), clock.getNowMillis()));
+    boolean isSetBack =
+        tracksDroppedKeys
+            && step.getNowMillis() < clock.getNowMillis() - step.getWindowMillis() / 2;
+    if (hasForgotten(clock) && isSetBack) {
+      next.setRefusedUntilMillis(
+          Math.max(clock.getHorizonMillis(), clock.getRefusedUntilMillis() + 1));
+    } else if (hasForgotten(clock)) {
+      next.setNowMillis(Math.max(step.getNowMillis(), clock.getNowMillis()));
       next.setHorizonMillis(Math.max(step.getHorizonMillis(), clock.getHorizonMillis()));
     }
     if (next.getHorizonMillis() > clock.getHorizonMillis()) {
@@ -323,25 +351,28 @@ next.setRefusedUntilMillis(Math.max(clock.getHorizonMillis(), clock.getRefusedUn
       save(clock.toBuilder().setFirstKeyMillis(firstMillis));
     }
     long untilMillis = refusedUntilMillis(source);
-if (tracksDroppedKeys && source.getRefusedUntilMillis() > 0) {
-// What the arriving leases say of doubtful keys held only beside the source's horizon.
-untilMillis = Math.max(untilMillis, source.getRefusedUntilMillis() + 1);
-}
-refuseUntil(untilMillis);
-}
+    if (tracksDroppedKeys && source.getRefusedUntilMillis() > 0) {
+      // What the arriving leases say of doubtful keys held only beside the source's horizon.
+      untilMillis = Math.max(untilMillis, source.getRefusedUntilMillis() + 1);
+    }
+    refuseUntil(untilMillis);
+  }
 
-private void refuseUntil(long millis) {
-if (millis > clock.getRefusedUntilMillis()) { save(clock.toBuilder().setRefusedUntilMillis(millis)); }
+  private void refuseUntil(long millis) {
+    if (millis > clock.getRefusedUntilMillis()) {
+      save(clock.toBuilder().setRefusedUntilMillis(millis));
+    }
   }
 
   /** The same for a restore, which has dated all results afresh, so that the horizon may move. */
   void adoptClock(KeyClock source) {
     // Without its horizon, a clock of an earlier format sets nothing that such a release lacks.
     adoptRefusals(source.toBuilder().clearHorizonMillis().build());
-    boolean wouldBarFreshKeys = clock.getNowMillis() > 0 && source.getHorizonMillis() > clock.getNowMillis();
-if (hasForgotten(source) && wouldBarFreshKeys && tracksDroppedKeys) {
-refuseUntil(source.getHorizonMillis());
-} else if (hasForgotten(source) && source.getHorizonMillis() > clock.getHorizonMillis()) {
+    boolean wouldBarFreshKeys =
+        clock.getNowMillis() > 0 && source.getHorizonMillis() > clock.getNowMillis();
+    if (hasForgotten(source) && wouldBarFreshKeys && tracksDroppedKeys) {
+      refuseUntil(source.getHorizonMillis());
+    } else if (hasForgotten(source) && source.getHorizonMillis() > clock.getHorizonMillis()) {
       move(
           clock.toBuilder()
               .setNowMillis(Math.max(clock.getNowMillis(), source.getNowMillis()))

@@ -274,7 +274,7 @@ final class OutgoingMove {
             .filter(home -> home.getNewestKeyMillis() >= refusedUntilMillis)
             .toList();
     Lease.Builder last = lease.toBuilder().clearEarlierHomes().addAllEarlierHomes(others);
-last.clearNewestDoubtfulKeyMillis().clearDoubtedUntilMillis();
+    last.clearNewestDoubtfulKeyMillis().clearDoubtedUntilMillis();
     if (lease.getNewestKeyMillis() > 0) {
       last.addEarlierHomes(
           here.setShard(moves.shard())

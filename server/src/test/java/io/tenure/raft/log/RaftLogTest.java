@@ -283,7 +283,7 @@ class RaftLogTest {
     Files.write(file(1), flipped(Files.readAllBytes(file(1)), 30));
 
     try (SetAsideLog setAside = SetAsideLog.open(folder, new PrecedingTerms(meta))) {
-      assertThat(List.of(setAside.firstIndex(), setAside.lastIndex())).containsExactly(5L, 6L);
+      assertThat(List.of(setAside.firstIndex(), setAside.lastIndex())).containsExactly(4L, 6L);
     }
     assertThat(Folders.list(folder)).hasSize(3);
   }
