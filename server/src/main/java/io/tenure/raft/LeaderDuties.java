@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a leader does besides leading, for one term: it hands over to home, makes way when it is
- * stuck, still applying its log, cut off or on its way out, and brings the voters into line with
- * the map. It also drops a voter that has long been silent: see {@link TwoVoters}. Only the raft
- * loop runs it.
+ * stuck, unable to save, still applying its log, cut off or on its way out, and brings the voters
+ * into line with the map. It also drops a voter that has long been silent: see {@link TwoVoters}.
+ * Only the raft loop runs it.
  */
 final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
@@ -164,6 +164,7 @@ final class LeaderDuties {
         || isReplaying
         || !asMapped
         || missesAVoter
+        || engine.context.cannotSave()
         || confirmedRevision < placement.revision()
         || isStopping()) {
       toProbe.addAll(placement.members());
@@ -241,6 +242,14 @@ final class LeaderDuties {
       peers
           .firstFit(wanted.stream().filter(voters::contains).toList(), nowNanos)
           .ifPresent(heir -> handOver(heir, "it is leaving", nowNanos));
+    } else if (engine.context.cannotSave()) {
+      // It cannot vote for its heir. Until all the others can, it is more useful answering reads.
+      List<ReplicaId> others = peersAmong(voters);
+      peers
+          .firstFit(wanted.stream().filter(others::contains).toList(), nowNanos)
+          .filter(_ -> others.size() > 1)
+          .filter(_ -> others.stream().allMatch(it -> peers.isWitness(it, nowNanos)))
+          .ifPresent(heir -> handOver(heir, "its disk takes no writes", nowNanos));
     } else if (!asMapped
         && !isMapOutdated
         && TwoVoters.mayChange(voters, wanted)

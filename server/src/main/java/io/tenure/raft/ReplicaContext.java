@@ -33,8 +33,13 @@ public record ReplicaContext(
             Address.raft(peer),
             message
                 .setGroup(group)
-                .setCannotSave(shared.writeCheck().cannotSave(loop.nanoTime()))
+                .setCannotSave(cannotSave())
                 .setFromReplica(self.number())
                 .build());
+  }
+
+  /** See {@link WriteCheck}. */
+  boolean cannotSave() {
+    return shared.writeCheck().cannotSave(loop.nanoTime());
   }
 }

@@ -10,11 +10,13 @@ import java.util.concurrent.Executor;
 
 /**
  * Whether a node's disk takes writes. An idle replica would find out only at the next election,
- * when its group needs it. So once any replica has had trouble, this writes a small file every
- * second until that succeeds. Any thread may use it.
+ * when its group needs it. So this writes a small file now and then. Once any replica has had
+ * trouble, it does so every second until that succeeds. Any thread may use it.
  */
 public final class WriteCheck {
   private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long ROUTINE_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int ROUTINE_BYTES = 4 << 10;
 
   /** A replica that fails on a full disk frees a little, which must not pass for room. */
   private static final int BYTES = 256 << 10;
@@ -36,14 +38,14 @@ public final class WriteCheck {
   }
 
   synchronized void tick(long nowNanos, Executor background) {
-    if ((isDoubted || hasFailed)
-        && !isWriting
-        && (!hasWritten || nowNanos - begunNanos >= PAUSE_NANOS)) {
+    boolean isInTrouble = isDoubted || hasFailed;
+    long pauseNanos = isInTrouble ? PAUSE_NANOS : ROUTINE_PAUSE_NANOS;
+    if (!isWriting && (!hasWritten || nowNanos - begunNanos >= pauseNanos)) {
       isDoubted = false;
       hasWritten = true;
       begunNanos = nowNanos;
       isWriting = true;
-      background.execute(this::write);
+      background.execute(() -> write(isInTrouble ? BYTES : ROUTINE_BYTES));
     }
   }
 
@@ -52,10 +54,10 @@ public final class WriteCheck {
     return hasFailed || (isWriting && nowNanos - begunNanos > Stopwatch.STUCK_NANOS);
   }
 
-  private void write() {
+  private void write(int bytes) {
     try {
       try {
-        Folders.sync(Files.write(file, new byte[BYTES]));
+        Folders.sync(Files.write(file, new byte[bytes]));
       } finally {
         Files.deleteIfExists(file);
       }

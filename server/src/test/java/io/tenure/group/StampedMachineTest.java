@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.tenure.kv.MemoryTable;
 import io.tenure.wire.Address;
 import io.tenure.wire.DirectoryEntry;
 import io.tenure.wire.MapChange;
@@ -25,7 +26,7 @@ class StampedMachineTest {
   private Log log;
   private final Machine machine =
       StampedMachine.around(Recorder::new, () -> mappedFormat)
-          .create(new Machine.Parts(1, "self", null, logged::add, null, null));
+          .create(new Machine.Parts(1, "self", new MemoryTable(), logged::add, null, null));
 
   private final class Recorder implements Machine {
     Recorder(Parts parts) {

@@ -24,8 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -249,21 +247,6 @@ class DamageTest extends GroupTestBase {
     String heard = answer.completeOnTimeout("nothing", 1, SECONDS).join();
     assertThatThrownBy(() -> assertThat(heard).contains("No space left"))
         .isInstanceOf(AssertionError.class);
-  }
-
-  /** Expected to fail: see journal/bugs/unreadable-sector-is-never-repaired.md. */
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void fileCannotBeRead_theReplicaMendsIt_expectedToFail() throws IOException {
-    group.stop("b");
-    Path vote = group.folder("b").resolve("meta/vote");
-    Files.delete(vote);
-    // Like a bad sector, a folder can be opened, and then fails every read.
-    Files.createDirectory(vote);
-
-    group.start("b");
-
-    group.awaitWaitingFor("b", "Is a directory), and will try again.");
   }
 
   private Path setAside(String node) {

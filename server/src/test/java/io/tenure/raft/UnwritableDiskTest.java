@@ -7,26 +7,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class UnwritableDiskTest {
-  @Test
-  void idleVoterAnswersButItsDiskTakesNoWrites_itLosesItsVoteUntilThatEnds(@TempDir Path root)
-      throws IOException {
+  @ParameterizedTest
+  @CsvSource({"c, a, b", "a, b, c"})
+  void idleFollowerOrLeaderAnswersButItsDiskTakesNoWrites_itLosesItsVoteUntilThatEnds(
+      String full, String leader, String other, @TempDir Path root) throws IOException {
     try (Group group = new Group(root)) {
       group.shrinkAfter = Duration.ofSeconds(3);
       group.found();
-      Path obstacle = root.resolve("c/write-check");
-      Files.createDirectories(obstacle.resolve("not-empty"));
+      Path obstacle = root.resolve(full).resolve("write-check/not-empty");
 
-      // As when a replica of another group has failed.
-      group.insides("c").orElseThrow().engine().context.shared().writeCheck().doubt();
+      // The check's own file may be there for a moment.
+      await().ignoreExceptions().until(() -> Files.exists(Files.createDirectories(obstacle)));
 
       await()
-          .untilAsserted(() -> assertThat(group.status("a").voters()).isEqualTo(List.of("a", "b")));
-      Files.delete(obstacle.resolve("not-empty"));
+          .untilAsserted(
+              () -> assertThat(group.status(leader).voters()).containsExactly(leader, other));
+      Files.delete(obstacle);
       await().untilAsserted(() -> assertThat(group.status("a").voters()).hasSize(3));
     }
   }
