@@ -12,7 +12,7 @@ A log counted as a [former log](damaged-tables-discard-sound-logs.md) only if al
 
 ## Fix
 
-A former log now begins after its last damaged or missing file (`Segments.loadSoundEnd`). Nothing is deleted.
+A former log now begins after its last damaged or missing file (`LogSurvey`). Nothing is deleted.
 If the newest file is damaged as well, nobody can say where the log ended, and the replica counts as emptied, as before.
 
 ## Cost
