@@ -24,4 +24,4 @@ An older release ignores the two new fields, and its answers count as having hea
 
 ## Tests
 
-`LastCopyTest.holderRestartsWithoutItsVolume…` fails without the fix. `hearsay.pml` finds a loss with `KEEP_COMMIT`, and another with `KEEP_FLOOR`.
+`LastCopyTest.holderRestartsWithoutItsVolume…` fails without the fix. `hearsay.pml` finds a loss with `KEEP_COMMIT`, and another with `KEEP_FLOOR`. `./tenure schedules --rounds last-copy` finds the first in the old code.

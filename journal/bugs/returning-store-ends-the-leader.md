@@ -21,4 +21,4 @@ One peer has at most a thirty-second of the heap on its way, or one entry if tha
 
 ## Tests
 
-`SendBudgetTest` has the rules. `LogMemoryTest.followerReturnsAfterLargeEntries…` counts what a real leader sends to a peer that does not answer.
+`SendBudgetTest` has the rules. `LogMemoryTest.followerReturnsAfterLargeEntries…` counts what a real leader has read for its peer. A first version counted what was on the wire, and passed without the fix: the copies waited in the leader.

@@ -28,4 +28,4 @@ One more small, unsynced write beside each commit mark. An older release ignores
 ## Tests
 
 `LastCopyTest` damages entries, seals and lists while only one replica has the last writes. `RaftLogTest.anyByteOfACommittedRecordIsWrong…` demands that readers cut nothing.
-`salvage.pml` finds the loss with `CUT_AT_DAMAGE` or `DISCARD_TABLE`, which were the old rules.
+`salvage.pml` finds the loss with `CUT_AT_DAMAGE` or `DISCARD_TABLE`, which were the old rules. `./tenure schedules --rounds last-copy` finds it in the old code.

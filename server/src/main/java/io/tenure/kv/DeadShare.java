@@ -1,15 +1,13 @@
 package io.tenure.kv;
 
+import io.tenure.kv.BlockEnds.Row;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import org.rocksdb.PerfContext;
-import org.rocksdb.PerfLevel;
 import org.rocksdb.Range;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 
@@ -27,9 +25,6 @@ final class DeadShare {
   /** Keys are far shorter. */
   private static final int MOST_KEY_BYTES = 4096;
 
-  /** Only one row is of interest, and those before it may be large. */
-  private static final int MOST_VERSIONS = 12;
-
   private final RocksDB db;
 
   private DeadShare(RocksDB db) {
@@ -42,16 +37,19 @@ final class DeadShare {
     long allBytes = files.bytesBelow(Snapshot.end());
     byte[] key = {};
     int dead = 0;
-    for (int i = 0; i < SAMPLES && allBytes > 0 && !isCancelled.getAsBoolean(); i++) {
-      key = files.keyAt(allBytes * (2 * i + 1) / (2 * SAMPLES), key);
-      dead += files.isDead(key) ? 1 : 0;
+    try (var blocks = new BlockEnds(db)) {
+      for (int i = 0; i < SAMPLES && allBytes > 0 && !isCancelled.getAsBoolean(); i++) {
+        key = files.keyAt(allBytes * (2 * i + 1) / (2 * SAMPLES), key);
+        Optional<Row> row = blocks.lastRowOfBlockAt(key);
+        dead += row.isPresent() && files.isDead(row.get()) ? 1 : 0;
+      }
     }
     return (double) dead / SAMPLES;
   }
 
   /**
-   * The key with which the block at this offset ends. RocksDB only tells the offset of a key, so
-   * this finds the highest key whose offset is no greater, a byte at a time.
+   * The key under which its file's index has the block at this offset. RocksDB only tells the
+   * offset of a key, so this finds the highest key whose offset is no greater, a byte at a time.
    *
    * @param lower a key at a lower offset, which probably starts alike
    */
@@ -96,19 +94,8 @@ final class DeadShare {
     }
   }
 
-  /** Whether the last row up to this key has a tombstone, or lies in a deleted range. */
-  private boolean isDead(byte[] key) throws RocksDBException {
-    db.setPerfLevel(PerfLevel.ENABLE_COUNT);
-    PerfContext counters = db.getPerfContext();
-    long tombstonesBefore = counters.getInternalDeleteSkippedCount();
-    try (var options = new ReadOptions()) {
-      options.setTotalOrderSeek(true).setFillCache(false).setIgnoreRangeDeletions(true);
-      options.setMaxSkippableInternalKeys(MOST_VERSIONS);
-      try (RocksIterator rows = db.newIterator(options)) {
-        rows.seekForPrev(key);
-        return counters.getInternalDeleteSkippedCount() > tombstonesBefore
-            || (rows.isValid() && db.get(rows.key()) == null);
-      }
-    }
+  /** Whether the row has a tombstone, or lies in a deleted range. */
+  private boolean isDead(Row row) throws RocksDBException {
+    return row.isTombstone() || db.get(row.key(), new byte[0]) == RocksDB.NOT_FOUND;
   }
 }

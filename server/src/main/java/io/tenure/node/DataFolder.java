@@ -63,7 +63,12 @@ final class DataFolder {
   private int checkIdentity() throws IOException {
     String found = new String(Files.readAllBytes(identityFile()), UTF_8).strip();
     Matcher parts = IDENTITY.matcher(found);
-    if (!parts.matches() || !parts.group(2).equals(owner)) {
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "%s is damaged. If the folder is this node's (%s), delete that file and start again"
+              .formatted(identityFile(), owner));
+    }
+    if (!parts.group(2).equals(owner)) {
       throw new IllegalArgumentException(
           "the data folder %s belongs to another node (%s), not to this one (%s)"
               .formatted(path, found, owner));

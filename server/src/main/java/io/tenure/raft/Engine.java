@@ -159,8 +159,8 @@ public final class Engine implements AutoCloseable {
   }
 
   /**
-   * For an engine that has run, and has met damage. What its table holds in memory may be the last
-   * sound copy of some entries.
+   * For an engine that has run, and whose disk has failed it. What its table holds in memory may be
+   * the last sound copy of some entries.
    */
   void saveTable() {
     context.runner().stop();

@@ -8,6 +8,7 @@ import io.tenure.raft.jraft.RaftNode;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Receiver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -32,6 +33,7 @@ final class Replica {
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(4).toNanos();
   private static final int FAILURES_RAISING_DOUBT = 3;
+  private static final int REST_PER_SEARCH = 10;
   private static final String KEEPS_FAILING =
       "It has failed again and again, and has only just started.";
 
@@ -47,6 +49,8 @@ final class Replica {
   private RunningReplica member;
   private long startedNanos;
   private int failuresInARow;
+  private boolean hasDiskFailed;
+  private long nextSearchNanos;
   private long pauseNanos = FIRST_PAUSE_NANOS;
 
   /**
@@ -61,6 +65,7 @@ final class Replica {
     int group = placement.group();
     this.placement = new AtomicReference<>(placement);
     loop = new ThreadLoop(shared.node() + "-raft-" + group);
+    nextSearchNanos = loop.nanoTime();
     inbox = new Inbox(loop, shared.inboxBudget());
     MachineRunner runner =
         new MachineRunner(shared.node() + "-machine-" + group, shared.inboxBudget());
@@ -208,7 +213,8 @@ final class Replica {
             ? "Its files may be damaged (%s). It is checking them.".formatted(why)
             : "It failed (%s), and will try again.".formatted(why),
         true);
-    if (cause instanceof DiskException || cause instanceof IOException) {
+    boolean isOfTheDisk = cause instanceof DiskException || cause instanceof IOException;
+    if (isOfTheDisk) {
       LOG.error("Group {}: {}", context.group(), status.waitingFor());
     } else {
       LOG.error("Group {}: {}", context.group(), status.waitingFor(), cause);
@@ -217,14 +223,38 @@ final class Replica {
     boolean ranForLong = hasRunForLong();
     failuresInARow = ranForLong ? 1 : failuresInARow + 1;
     pauseNanos = ranForLong ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
-    if (mayBeDamaged && member != null) {
+    boolean mayHaveBadSectors = (mayBeDamaged || isOfTheDisk) && isSearchOfSectorsDue();
+    hasDiskFailed |= mayBeDamaged || isOfTheDisk;
+    if ((mayBeDamaged || isOfTheDisk) && member != null) {
       engine.saveTable();
     }
     closeEngine();
-    if (mayBeDamaged) {
+    boolean hadBadSectors = mayHaveBadSectors && replaceUnreadableFiles();
+    if (mayBeDamaged || hadBadSectors) {
       salvage();
     }
     loop.after(pauseNanos, this::start);
+  }
+
+  /** A search reads every file, so one failure is not enough, and searches are kept rare. */
+  private boolean isSearchOfSectorsDue() {
+    return hasDiskFailed && !context.cannotSave() && loop.nanoTime() - nextSearchNanos >= 0;
+  }
+
+  /** Returns whether there were any. */
+  private boolean replaceUnreadableFiles() {
+    long begunNanos = loop.nanoTime();
+    try {
+      List<Path> replaced = new BadSectors(context.folder()).replaceFiles();
+      replaced.forEach(
+          file -> LOG.error("Group {}: {} has sectors that cannot be read", context.group(), file));
+      return !replaced.isEmpty();
+    } catch (IOException | UncheckedIOException e) {
+      LOG.error("Group {}: could not read its files: {}", context.group(), e.toString());
+      return false;
+    } finally {
+      nextSearchNanos = loop.nanoTime() + REST_PER_SEARCH * (loop.nanoTime() - begunNanos);
+    }
   }
 
   private void salvage() {

@@ -37,6 +37,11 @@ record ReplicaFolders(Path root) {
     return folder.resolveSibling(folder.getFileName() + ".damaged_earlier");
   }
 
+  /** The originals of the files that had {@link BadSectors}. */
+  static Path unreadable(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".unreadable");
+  }
+
   Path of(Key replica) {
     return root.resolve(replica.group + (replica.number == 0 ? "" : "-" + replica.number));
   }
@@ -85,6 +90,7 @@ record ReplicaFolders(Path root) {
     }
     Folders.delete(damaged(of(replica)));
     Folders.delete(damagedEarlier(of(replica)));
+    Folders.delete(unreadable(of(replica)));
   }
 
   /** No leader has compared such a log with its own, so it may be the only copy of some writes. */

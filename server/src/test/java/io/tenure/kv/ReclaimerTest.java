@@ -84,6 +84,26 @@ class ReclaimerTest {
     assertThat(rowsIn(LARGE)).hasSize(LARGE_ROWS - LARGE_ROWS / step).allMatch(it -> it % 2 == 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void smallRowsFollowTheDeletedLargeOnes_theirSpaceIsStillFreed(boolean areInFiles)
+      throws IOException {
+    byte[] sparse = "sparse".getBytes(UTF_8);
+    put(sparse, IntStream.range(0, LARGE_ROWS).map(row -> row << 10), LARGE_BYTES);
+    flush();
+    long beforeBytes = fileBytes();
+    put(sparse, IntStream.range(0, LARGE_ROWS).map(row -> (row << 10) + 1), 1);
+    remove(sparse, IntStream.range(0, LARGE_ROWS).map(row -> row << 10));
+    table.writeBuffers(/* willFlush= */ false);
+    if (areInFiles) {
+      flush();
+    }
+
+    reclaimAfter(Duration.ZERO);
+
+    assertThat(beforeBytes - fileBytes()).isGreaterThan(9L * LARGE_ROWS * LARGE_BYTES / 10);
+  }
+
   @Test
   void smallRowsAreDeletedHereAndThere_nineTenthsOfTheirSpaceIsFreed() throws IOException {
     remove(SMALL, IntStream.range(0, SMALL_ROWS).filter(_ -> random.nextBoolean()));

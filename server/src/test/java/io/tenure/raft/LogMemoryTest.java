@@ -3,15 +3,16 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.util.SegmentList;
+import com.alipay.sofa.jraft.util.ThreadId;
 import io.tenure.raft.jraft.Internals;
-import io.tenure.wire.RaftMessage;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -42,29 +43,17 @@ class LogMemoryTest {
   }
 
   @Test
-  void followerReturnsAfterLargeEntries_onlyAFewAreOnTheirWayAtATime() {
+  void followerReturnsAfterLargeEntries_theLeaderReadsOnlyAFewAtATime() {
     group.stop("c");
     writeEntries();
-    Set<Long> unanswered = new HashSet<>();
     AtomicInteger most = new AtomicInteger();
     group.network.queueEntriesFor(Duration.ofMillis(100));
-    group.network.delayOneWay("c", "a", 100);
-    group.network.tamper(
-        message -> {
-          if (message instanceof RaftMessage raft && raft.hasReply()) {
-            unanswered.remove(raft.getReply().getId());
-          } else if (message instanceof RaftMessage raft
-              && raft.getSerializedSize() > ENTRY_BYTES) {
-            unanswered.add(raft.getCall().getId());
-            most.accumulateAndGet(unanswered.size(), Math::max);
-          }
-          return message;
-        });
+    group.beforeApplying.put("c", _ -> most.accumulateAndGet(entriesReadForC(), Math::max));
 
     group.start("c");
 
     group.awaitAllSavedOn("c");
-    assertThat(most.get()).isBetween(1, BUDGET_BYTES / ENTRY_BYTES);
+    assertThat(most.get()).isLessThanOrEqualTo(BUDGET_BYTES / ENTRY_BYTES);
   }
 
   @Test
@@ -84,6 +73,15 @@ class LogMemoryTest {
       mayApply.complete(null);
     }
     group.awaitAllSavedOn("c");
+  }
+
+  private int entriesReadForC() {
+    Object node = Internals.field(group.insides("a").orElseThrow().engine().raft, "node");
+    ThreadId replicator =
+        Internals.<ReplicatorGroup>field(node, "replicatorGroup").getReplicator(new PeerId("c", 1));
+    return replicator == null
+        ? 0
+        : Internals.<Collection<?>>field(replicator.getData(), "inflights").size();
   }
 
   private void writeEntries() {

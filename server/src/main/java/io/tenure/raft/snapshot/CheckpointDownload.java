@@ -3,6 +3,7 @@ package io.tenure.raft.snapshot;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import io.tenure.flow.Limiter;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.FailureLatch;
@@ -19,9 +20,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,8 +55,8 @@ final class CheckpointDownload implements Runnable {
   final Path folder;
   private final ReplicaContext context;
   private final FailureLatch latch;
-  private final BlockingQueue<CheckpointMessage> inbox =
-      new ArrayBlockingQueue<>(MOST_WAITING_MESSAGES);
+  private final BlockingQueue<CheckpointMessage> inbox = new LinkedBlockingQueue<>();
+  private final Limiter room;
   private volatile Stage stage = Stage.FETCHING;
   private volatile boolean isCancelled;
   private volatile List<File> files = List.of();
@@ -64,6 +65,7 @@ final class CheckpointDownload implements Runnable {
   CheckpointDownload(
       ReplicaContext context, FailureLatch latch, String peer, SnapshotMeta meta, Path folder) {
     this.context = context;
+    this.room = context.shared().inboxBudget().newLimiter(MOST_WAITING_MESSAGES);
     this.latch = latch;
     this.peer = peer;
     this.meta = meta;
@@ -89,8 +91,23 @@ final class CheckpointDownload implements Runnable {
 
   void receive(String from, CheckpointMessage message) {
     if (from.equals(peer) && message.getIndex() == meta.getLastIncludedIndex()) {
-      inbox.offer(message);
+      offer(message);
     }
+  }
+
+  /** A piece that is dropped is asked for again. */
+  private synchronized void offer(CheckpointMessage message) {
+    long bytes = message.getSerializedSize();
+    if (stage == Stage.FETCHING && (inbox.isEmpty() || room.hasRoomFor(bytes))) {
+      room.acquire(bytes);
+      inbox.add(message);
+    }
+  }
+
+  private synchronized void end(Stage last) {
+    stage = last;
+    inbox.forEach(message -> room.release(message.getSerializedSize()));
+    inbox.clear();
   }
 
   /** What has been fetched stays on disk. */
@@ -115,7 +132,7 @@ final class CheckpointDownload implements Runnable {
     } catch (IOException | RuntimeException e) {
       latch.blow(e);
     } finally {
-      stage = isSound ? Stage.READY : Stage.ABANDONED;
+      end(isSound ? Stage.READY : Stage.ABANDONED);
     }
   }
 
@@ -132,6 +149,17 @@ final class CheckpointDownload implements Runnable {
     send(CheckpointMessage.newBuilder().setListingWanted(ListingWanted.getDefaultInstance()));
   }
 
+  /** What came from earlier leaders is of use only if one of them leads again. */
+  static void deleteOtherDownloadsUnlessRoomFor(long bytes, Path folder) throws IOException {
+    if (folder.toFile().getUsableSpace() / 2 < bytes) {
+      for (Path other : Folders.list(folder.getParent())) {
+        if (!other.equals(folder)) {
+          Folders.delete(other);
+        }
+      }
+    }
+  }
+
   private void fetch(Listing listing) throws IOException, InterruptedException {
     try (PartialCheckpoint partial = new PartialCheckpoint(folder, listing)) {
       long bytes = listing.getFilesList().stream().mapToLong(partial::heldBytes).sum();
@@ -143,6 +171,7 @@ final class CheckpointDownload implements Runnable {
           totalBytes(),
           peer,
           bytes);
+      deleteOtherDownloadsUnlessRoomFor(totalBytes() - bytes, folder);
       PieceRequests requests = new PieceRequests(files, partial::heldBytes);
       while (!requests.isDone()) {
         requests.due(now()).forEach(it -> send(CheckpointMessage.newBuilder().setPieceWanted(it)));
@@ -192,6 +221,9 @@ final class CheckpointDownload implements Runnable {
         throw new CancellationException();
       }
       CheckpointMessage message = inbox.poll(POLL_MILLIS, MILLISECONDS);
+      if (message != null) {
+        room.release(message.getSerializedSize());
+      }
       if (message == null) {
         silentPolls++;
       } else if (wanted.test(message)) {

@@ -14,9 +14,12 @@ import io.tenure.wire.CheckpointMessage.File;
 import io.tenure.wire.CheckpointMessage.Listing;
 import io.tenure.wire.CheckpointMessage.Piece;
 import io.tenure.wire.CheckpointMessage.PieceWanted;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -43,7 +46,11 @@ public final class CheckpointSender implements AutoCloseable {
   }
 
   /** A request for a checkpoint that has been replaced gets no answer. A new offer follows. */
-  void serve(Path checkpoints, CheckpointMessage request, Consumer<CheckpointMessage> reply) {
+  void serve(
+      Path checkpoints,
+      CheckpointMessage request,
+      Consumer<CheckpointMessage> reply,
+      Runnable onUnreadable) {
     if (!room.tryAcquire()) {
       return;
     }
@@ -58,8 +65,10 @@ public final class CheckpointSender implements AutoCloseable {
                 request.hasPieceWanted()
                     ? answer.setPiece(read(folder, request.getPieceWanted())).build()
                     : answer.setListing(list(folder)).build());
-          } catch (IOException e) {
+          } catch (FileNotFoundException | NoSuchFileException | EOFException e) {
             LOG.debug("Could not serve {}", folder, e);
+          } catch (IOException _) {
+            onUnreadable.run();
           }
           long shareNanos = SECONDS.toNanos(answer.getPiece().getData().size()) / BYTES_PER_SECOND;
           LockSupport.parkNanos(startNanos + shareNanos - loop.nanoTime());
@@ -89,7 +98,7 @@ public final class CheckpointSender implements AutoCloseable {
   private static Piece read(Path folder, PieceWanted wanted) throws IOException {
     Path path = folder.resolve(wanted.getFile());
     if (!folder.equals(path.getParent())) {
-      throw new IOException(path + " is not in the checkpoint");
+      throw new FileNotFoundException(path + " is not in the checkpoint");
     }
     byte[] bytes = new byte[Math.clamp(wanted.getLength(), 0, PieceRequests.PIECE_BYTES)];
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {

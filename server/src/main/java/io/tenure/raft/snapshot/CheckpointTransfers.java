@@ -93,14 +93,11 @@ public final class CheckpointTransfers implements AutoCloseable {
             .serve(
                 engine.checkpoints(),
                 message,
-                answer -> context.send(peer, RaftMessage.newBuilder().setCheckpoint(answer)));
+                answer -> context.send(peer, RaftMessage.newBuilder().setCheckpoint(answer)),
+                this::beginToVerifyOwn);
       }
       case CHECKING -> engine.retention.fetching(peer, now());
-      case DAMAGED -> {
-        if (!verifying.getAndSet(true)) {
-          context.shared().background().execute(this::verifyOwn);
-        }
-      }
+      case DAMAGED -> beginToVerifyOwn();
       case LISTING, PIECE -> {
         if (download != null) {
           download.receive(peer, message);
@@ -227,6 +224,12 @@ public final class CheckpointTransfers implements AutoCloseable {
       Folders.delete(incoming);
     } catch (IOException e) {
       engine.latch.blow(e);
+    }
+  }
+
+  private void beginToVerifyOwn() {
+    if (!verifying.getAndSet(true)) {
+      context.shared().background().execute(this::verifyOwn);
     }
   }
 

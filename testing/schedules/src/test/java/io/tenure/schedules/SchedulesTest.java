@@ -89,6 +89,12 @@ class SchedulesTest {
   }
 
   @Test
+  void theLastCopyOfAWriteIsDamagedOrWithheldAndNothingIsLost() throws Exception {
+    assertPassesAndTakes(
+        107, Round.LAST_COPY, RarePath.LAST_COPY_DAMAGED, RarePath.LAST_COPY_WITHHELD);
+  }
+
+  @Test
   void aQuorumThatNeedsALargeCheckpointServesOnceTheLinkHasCarriedIt() throws Exception {
     assertPassesAndTakes(103, Round.LARGE_CHECKPOINT, RarePath.QUORUM_WAITED_LONG_FOR_A_CHECKPOINT);
   }
@@ -113,11 +119,12 @@ class SchedulesTest {
     }
   }
 
-  private static void assertPassesAndTakes(long seed, Round round, RarePath path) throws Exception {
+  private static void assertPassesAndTakes(long seed, Round round, RarePath... paths)
+      throws Exception {
     Outcome outcome = launcher.play(seed, new Rules(List.of(), DiskRule.GOOD_COPY, List.of(round)));
 
     assertThat(outcome.violations()).as("see %s", launcher.traceOf(seed)).isEmpty();
-    assertThat(new Summary(List.of(outcome)).timesTaken(path)).isPositive();
+    assertThat(paths).allMatch(path -> new Summary(List.of(outcome)).timesTaken(path) > 0);
   }
 
   private static List<Outcome> playAll(LongStream seeds) throws Exception {

@@ -151,6 +151,11 @@ public final class GroupHistory {
     return changesOfVoters.tailSet(lastAppendedIndexes.getOrDefault(voter, 0L), false).size();
   }
 
+  /** Whether it has three voters, which have all caught up. */
+  public boolean isWhole() {
+    return votingNodes().size() == 3 && votingNodes().stream().allMatch(this::isLetIn);
+  }
+
   public boolean isLetIn(String node) {
     return letInNanos.keySet().stream().anyMatch(peer -> peer.getIp().equals(node));
   }

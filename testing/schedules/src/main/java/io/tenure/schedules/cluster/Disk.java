@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Disk {
   public record Backup(Path folder, long takenNanos) {}
 
   private static final Duration SLOW_SYNC = Duration.ofMillis(400);
+  private static final int NEAR_THE_END_BYTES = 2000;
 
   int slowdowns;
 
@@ -67,6 +69,27 @@ public final class Disk {
 
   public void wipe() {
     replaceWith(nextFolder());
+  }
+
+  /** Damages the newest file of each replica's log, near its end. The node may be running. */
+  public void flipABitInEachLog() {
+    try {
+      for (Path replica : Folders.list(folder.resolve("groups"))) {
+        if (Files.isDirectory(replica.resolve("log"))) {
+          flipABitIn(Folders.list(replica.resolve("log")).getLast());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void flipABitIn(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    if (bytes.length > 0) {
+      bytes[random.nextInt(Math.max(0, bytes.length - NEAR_THE_END_BYTES), bytes.length)] ^= 1;
+      Files.write(file, bytes, StandardOpenOption.WRITE);
+    }
   }
 
   /** The size of its logs and checkpoints, which is the most that a peer may have to be sent. */

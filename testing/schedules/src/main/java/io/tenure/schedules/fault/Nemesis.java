@@ -100,6 +100,7 @@ public final class Nemesis {
       case VOUCHING -> new VouchedRestarts(stage).play();
       case LARGE_CHECKPOINT -> new LargeCheckpoint(stage, workload).play();
       case SLOW_ELECTIONS -> new SlowElections(stage).play();
+      case LAST_COPY -> new LastCopies(stage).play();
       case TRANSFERS -> {
         Scheduler.currentProcess().start("transfers", new ShareTransfers(stage)::keepAsking);
         crowd();

@@ -40,7 +40,10 @@ public enum Round {
    * A crowded round in which shares move between shards under clients' calls: see {@link
    * ShareTransfers}. Played only on request.
    */
-  TRANSFERS;
+  TRANSFERS,
+
+  /** The only copy of some writes is at risk: see {@link LastCopies}. Played only on request. */
+  LAST_COPY;
 
   /** The others tell a story of their own. */
   boolean drawsFromTheMix() {

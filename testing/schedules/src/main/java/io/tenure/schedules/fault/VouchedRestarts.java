@@ -23,7 +23,8 @@ record VouchedRestarts(Stage stage) {
   void play() {
     var processes = new ProcessFaults(stage, new Aim(_ -> true, Duration.ZERO));
     for (Scheduler.sleep(TIME_TO_SETTLE); !stage.isOver(); Scheduler.sleep(TIME_TO_SETTLE)) {
-      if (stage.model.mayRestartAll() && stage.observer.groups().stream().allMatch(this::isWhole)) {
+      if (stage.model.mayRestartAll()
+          && stage.observer.groups().stream().allMatch(GroupHistory::isWhole)) {
         String region = stage.dice.anyOf(stage.votersOf(stage.anyGroup())).region();
         List<Node> lost = processes.killAll(stage.cluster.nodes(it -> it.region().equals(region)));
         Scheduler.sleep(stage.dice.upTo(LONGEST_GAP));
@@ -36,11 +37,6 @@ record VouchedRestarts(Stage stage) {
         start(lost);
       }
     }
-  }
-
-  private boolean isWhole(GroupHistory group) {
-    List<String> voters = group.votingNodes();
-    return voters.size() == 3 && voters.stream().allMatch(group::isLetIn);
   }
 
   private void vouchIfAsked(Node node) {
