@@ -16,6 +16,7 @@ import io.tenure.raft.ReplicaStatus;
 import io.tenure.raft.Replicas;
 import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.store.directory.Partition;
+import io.tenure.store.shard.CopyLimits;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
@@ -47,6 +48,7 @@ final class ReplicaRoles {
   private final DeadLetterMeter deadLetters;
   final ShareReporters shares = new ShareReporters();
   private volatile long leaseBytesPerShard;
+  private volatile CopyLimits copyLimits;
 
   ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
     this.options = options;
@@ -103,6 +105,7 @@ final class ReplicaRoles {
             .count();
     Timeouts timeouts = Timeouts.of(map);
     leaseBytesPerShard = LEASE_CACHE_BYTES / Math.max(1, shards);
+    copyLimits = CopyLimits.of(Runtime.getRuntime().maxMemory(), shards);
     for (Group retired : map.getRetiredShardsList()) {
       replicas.retire(retired.getId(), retired.getRoundedTerm(), _ -> true);
       shares.forget(retired.getId());
@@ -149,11 +152,13 @@ final class ReplicaRoles {
       case SHARD ->
           parts ->
               new Shard(
-                  parts,
-                  options.store.keyWindow,
-                  () -> leaseBytesPerShard,
-                  (object, isUsable) -> layout.get().crew(parts.group()).choose(object, isUsable),
-                  new MappedGroups(layout));
+                      parts,
+                      options.store.keyWindow,
+                      () -> leaseBytesPerShard,
+                      (object, isUsable) ->
+                          layout.get().crew(parts.group()).choose(object, isUsable),
+                      new MappedGroups(layout))
+                  .limitingCopies(() -> copyLimits);
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
   }

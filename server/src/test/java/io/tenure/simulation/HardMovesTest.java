@@ -12,6 +12,7 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.Result;
 import io.tenure.quillroom.Board;
+import io.tenure.store.shard.CopyLimits;
 import io.tenure.testkit.Keys;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +73,20 @@ class HardMovesTest {
 
     assertThat(moves).containsExactly(Code.OK);
     assertThat(longestStopMillis).isLessThan(4000);
+  }
+
+  @Test
+  void storeHasLittleMemory_itKeepsFewerWritesOfAMovingObject() {
+    for (SimNode store : bench.cluster.network.nodes.values()) {
+      bench.cluster.shardsAt(store).stream()
+          .filter(Objects::nonNull)
+          .forEach(it -> it.limitingCopies(() -> new CopyLimits(1 << 20)));
+    }
+    fillBoard(1, 300_000);
+
+    moveWhileWriting();
+
+    assertThat(moves).containsExactly(Code.OVERLOADED);
   }
 
   @Test

@@ -31,11 +31,8 @@ import java.util.function.ToIntFunction;
  * the lease as the log has left it. It also drives each {@link OutgoingMove}.
  */
 final class Moves {
-  /** Each may have a page on its way. Further requests are asked again later. */
-  private static final int MOST_OUTGOING = 256;
-
-  /** For the commits that objects make while their rows are being copied. */
-  private static final long MOST_COMMIT_BYTES = 32 << 20;
+  /** Of names that wait for a proof, and of moves that were too busy. */
+  private static final int MOST_REMEMBERED = 256;
 
   /**
    * A first piece may be large, so it waits for an heir to make way instead of being sent again.
@@ -63,7 +60,9 @@ final class Moves {
   /** The names that the directory is being asked about. */
   private final Set<String> unproved = new LinkedHashSet<>();
 
-  private final PieceStream.Budget unconfirmed = new PieceStream.Budget();
+  Supplier<CopyLimits> limits = () -> CopyLimits.AMPLE;
+  private final PieceStream.Budget unconfirmed =
+      new PieceStream.Budget(() -> limits.get().unconfirmedBytes());
   private long commitBytes;
 
   /** While a backup's snapshots are taken, shards tell each other nothing, so that those agree. */
@@ -132,7 +131,7 @@ final class Moves {
     String object = request.getObject();
     if (ledger.lease(object).getSequence() > 0 || leadsHere(groups.generatedHome(object), object)) {
       propose(request);
-    } else if (unproved.size() < MOST_OUTGOING && unproved.add(object)) {
+    } else if (unproved.size() < MOST_REMEMBERED && unproved.add(object)) {
       peers.ask(
           groups.partitionOf(object),
           HomeProofs.questionAbout(object),
@@ -154,7 +153,7 @@ final class Moves {
     int target = request.getToShard();
     return target == shard()
         ? request.getStays()
-        : !request.getStays() && outgoing.size() < MOST_OUTGOING && groups.isShard(target);
+        : !request.getStays() && outgoing.size() < limits.get().moves() && groups.isShard(target);
   }
 
   /** A host may have claimed the name here, ahead of a home that went to another shard. */
@@ -299,9 +298,9 @@ final class Moves {
    * too many and it has at least its share. The edge is then told not to start it again.
    */
   boolean isTooBusy(MoveRules.Id id, long ownBytes) {
-    if (commitBytes > MOST_COMMIT_BYTES && ownBytes * outgoing.size() >= commitBytes) {
+    if (commitBytes > limits.get().commitBytes() && ownBytes * outgoing.size() >= commitBytes) {
       tooBusy.add(id);
-      if (tooBusy.size() > MOST_OUTGOING) {
+      if (tooBusy.size() > MOST_REMEMBERED) {
         tooBusy.removeFirst();
       }
     }

@@ -6,6 +6,7 @@ import io.tenure.wire.Question;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /**
@@ -22,8 +23,8 @@ import java.util.function.ToIntFunction;
  * A piece that had none of the others ahead of it sets that standard afresh.
  */
 final class PieceStream {
-  /** For all of a shard's streams together. It is half of what a log takes before it refuses. */
-  static final long MOST_UNCONFIRMED_BYTES = 16 << 20;
+  /** It is half of what a log takes before it refuses. */
+  private static final long MOST_UNCONFIRMED_BYTES = 16 << 20;
 
   /** An answer that takes this much longer than the quickest has waited in some queue. */
   private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(50).toNanos();
@@ -33,7 +34,12 @@ final class PieceStream {
 
   /** The unconfirmed bytes of all of a shard's streams. Each may exceed the limit by one piece. */
   static final class Budget {
+    private final LongSupplier mostBytes;
     private long usedBytes;
+
+    Budget(LongSupplier mostBytes) {
+      this.mostBytes = mostBytes;
+    }
   }
 
   private static final class Piece {
@@ -84,7 +90,7 @@ final class PieceStream {
 
   boolean hasRoom() {
     return isConfirmed()
-        || (unconfirmedBytes < windowBytes && budget.usedBytes < MOST_UNCONFIRMED_BYTES);
+        || (unconfirmedBytes < windowBytes && budget.usedBytes < budget.mostBytes.getAsLong());
   }
 
   /** For the last few pieces, which frozen objects are waiting for. */

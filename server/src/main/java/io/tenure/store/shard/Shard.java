@@ -124,6 +124,12 @@ public final class Shard implements Machine {
     return ledger.deadLetters::count;
   }
 
+  /** For a store whose shards share its heap. */
+  public Shard limitingCopies(Supplier<CopyLimits> limits) {
+    moves.limits = limits;
+    return this;
+  }
+
   public ShareReporter shareReporter() {
     return survey;
   }

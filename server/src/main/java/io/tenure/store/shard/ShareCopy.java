@@ -27,15 +27,13 @@ final class ShareCopy implements AutoCloseable {
   private static final List<Character> KINDS =
       List.of(Rows.LEASE, Rows.KEY_MARK, Rows.SERIES, Rows.KEY_RESULT);
 
-  /** So many changes wait only if the objects write faster than they can be copied. */
-  private static final long MOST_WAITING_BYTES = 64 << 20;
-
   /** About what a waiting change takes besides its key and its value. */
   private static final long CHANGE_OVERHEAD_BYTES = 128;
 
   private final Machine.Parts parts;
   private final Ledger ledger;
   private final long transfer;
+  private final CopyLimits limits;
   private final BitSet shares;
   private final PieceStream pieces;
   private final Runnable onProgress;
@@ -57,6 +55,7 @@ final class ShareCopy implements AutoCloseable {
   ShareCopy(Machine.Parts parts, Moves moves, TransferOrder order, Runnable onProgress) {
     this.parts = parts;
     this.ledger = moves.ledger;
+    this.limits = moves.limits.get();
     this.transfer = order.getId();
     this.shares = ShareTables.bits(order.getShares());
     this.onProgress = onProgress;
@@ -103,7 +102,7 @@ final class ShareCopy implements AutoCloseable {
    * that began before this replica started.
    */
   boolean hasFailed() {
-    return changes.bytes() > MOST_WAITING_BYTES || hasMetMove;
+    return changes.bytes() > limits.changeBytes() || hasMetMove;
   }
 
   /** The objects whose leases are held. It is complete once the copy has caught up. */
