@@ -28,7 +28,7 @@ final class Inbox implements AutoCloseable {
 
   /** What all of a node's inboxes may hold. */
   static ByteBudget newBudget(long heapBytes) {
-    return new ByteBudget(RESERVED_BYTES, MOST_BYTES, Math.max(MOST_BYTES, heapBytes / 8));
+    return new ByteBudget(RESERVED_BYTES, MOST_BYTES, heapBytes / 8);
   }
 
   Inbox(Executor loop, ByteBudget budget) {

@@ -80,14 +80,20 @@ class FreeingSpaceTest {
 
   private static void passAMinute(Insides insides) {
     SpareSpace space = Internals.field(insides.engine(), "spareSpace");
-    for (String time : List.of("checkedNanos", "askedNanos")) {
-      try {
-        Field nanos = SpareSpace.class.getDeclaredField(time);
-        nanos.setAccessible(true);
-        nanos.setLong(space, nanos.getLong(space) - Duration.ofMinutes(1).toNanos());
-      } catch (ReflectiveOperationException e) {
-        throw new LinkageError(time, e);
-      }
+    windBack(space, "checkedNanos");
+    windBack(space, "askedNanos");
+    // The rest after a survey is a hundred times as long as that took, which busy cores prolong.
+    Object table = Internals.<Applier>field(insides.engine(), "applier").table();
+    windBack(Internals.field(table, "reclaimer"), "surveyedNanos");
+  }
+
+  private static void windBack(Object owner, String time) {
+    try {
+      Field nanos = owner.getClass().getDeclaredField(time);
+      nanos.setAccessible(true);
+      nanos.setLong(owner, nanos.getLong(owner) - Duration.ofMinutes(1).toNanos());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(time, e);
     }
   }
 

@@ -11,6 +11,7 @@ import io.tenure.kv.Scratch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,9 @@ public final class LogRecords {
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  private static final Scratch SCRATCH = new Scratch(512 << 10);
+  private static final int PIECE_BYTES = 512 << 10;
+  private static final int MOST_COPIED_BYTES = 2 << 20;
+  private static final Scratch SCRATCH = new Scratch(PIECE_BYTES);
 
   private LogRecords() {}
 
@@ -30,7 +33,7 @@ public final class LogRecords {
    * Puts the records end to end, and notes the length of each. They last until this thread's next
    * call.
    */
-  static ByteBuffer encode(List<LogEntry> entries, int[] lengths) {
+  static List<ByteBuffer> encode(List<LogEntry> entries, int[] lengths) {
     byte[][] bodies = new byte[entries.size()][];
     int totalBytes = 0;
     for (int i = 0; i < bodies.length; i++) {
@@ -38,11 +41,27 @@ public final class LogRecords {
       lengths[i] = HEADER_BYTES + bodies[i].length;
       totalBytes += lengths[i];
     }
+    if (totalBytes > MOST_COPIED_BYTES) {
+      return inPieces(bodies);
+    }
     ByteBuffer records = SCRATCH.take(totalBytes);
     for (byte[] body : bodies) {
       records.putInt(body.length).putInt(checksum(body)).put(body);
     }
-    return records.flip();
+    return List.of(records.flip());
+  }
+
+  /** Each thread keeps a buffer outside the heap that is as large as the most it has written. */
+  private static List<ByteBuffer> inPieces(byte[][] bodies) {
+    List<ByteBuffer> pieces = new ArrayList<>();
+    for (byte[] body : bodies) {
+      pieces.add(
+          ByteBuffer.allocate(HEADER_BYTES).putInt(body.length).putInt(checksum(body)).flip());
+      for (int at = 0; at < body.length; at += PIECE_BYTES) {
+        pieces.add(ByteBuffer.wrap(body, at, Math.min(PIECE_BYTES, body.length - at)));
+      }
+    }
+    return pieces;
   }
 
   /** Reads as many bytes as the next record claims to have, or none if the file has too few. */

@@ -120,10 +120,12 @@ final class Segment implements Closeable {
 
   void append(List<LogEntry> entries, GroupCommit syncs) throws IOException {
     int[] lengths = new int[entries.size()];
-    ByteBuffer records = LogRecords.encode(entries, lengths);
     int start = sizeBytes();
-    while (records.hasRemaining()) {
-      writer.write(records, start + records.position());
+    int end = start;
+    for (ByteBuffer piece : LogRecords.encode(entries, lengths)) {
+      while (piece.hasRemaining()) {
+        end += writer.write(piece, end);
+      }
     }
     syncs.sync(path, writer, start);
     for (int i = 0; i < lengths.length; i++) {

@@ -7,6 +7,7 @@ import io.tenure.kv.DiskException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +95,9 @@ public final class SetAsideLog implements Closeable {
     ByteString records = ByteString.EMPTY;
     for (long next = index + 1; next <= lastIndex() && records.size() < enoughBytes; next++) {
       List<LogEntry> entry = List.of(segments.read(next));
-      records = records.concat(ByteString.copyFrom(LogRecords.encode(entry, new int[1])));
+      for (ByteBuffer piece : LogRecords.encode(entry, new int[1])) {
+        records = records.concat(ByteString.copyFrom(piece));
+      }
     }
     return records;
   }
