@@ -27,4 +27,6 @@ public record NodeResources(
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,
     ByteBudget inboxBudget,
+    LogMemory memory,
+    WriteCheck writeCheck,
     AtomicBoolean stopping) {}

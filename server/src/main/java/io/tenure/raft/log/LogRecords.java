@@ -1,14 +1,20 @@
 package io.tenure.raft.log;
 
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import io.tenure.kv.Scratch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /** An entry on disk: the body's length (4 bytes), its CRC-32C (4), and a body in JRaft's format. */
@@ -17,7 +23,9 @@ public final class LogRecords {
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  private static final Scratch SCRATCH = new Scratch(512 << 10);
+  private static final int PIECE_BYTES = 512 << 10;
+  private static final int MOST_COPIED_BYTES = 2 << 20;
+  private static final Scratch SCRATCH = new Scratch(PIECE_BYTES);
 
   private LogRecords() {}
 
@@ -25,7 +33,7 @@ public final class LogRecords {
    * Puts the records end to end, and notes the length of each. They last until this thread's next
    * call.
    */
-  static ByteBuffer encode(List<LogEntry> entries, int[] lengths) {
+  static List<ByteBuffer> encode(List<LogEntry> entries, int[] lengths) {
     byte[][] bodies = new byte[entries.size()][];
     int totalBytes = 0;
     for (int i = 0; i < bodies.length; i++) {
@@ -33,11 +41,27 @@ public final class LogRecords {
       lengths[i] = HEADER_BYTES + bodies[i].length;
       totalBytes += lengths[i];
     }
+    if (totalBytes > MOST_COPIED_BYTES) {
+      return inPieces(bodies);
+    }
     ByteBuffer records = SCRATCH.take(totalBytes);
     for (byte[] body : bodies) {
       records.putInt(body.length).putInt(checksum(body)).put(body);
     }
-    return records.flip();
+    return List.of(records.flip());
+  }
+
+  /** Each thread keeps a buffer outside the heap that is as large as the most it has written. */
+  private static List<ByteBuffer> inPieces(byte[][] bodies) {
+    List<ByteBuffer> pieces = new ArrayList<>();
+    for (byte[] body : bodies) {
+      pieces.add(
+          ByteBuffer.allocate(HEADER_BYTES).putInt(body.length).putInt(checksum(body)).flip());
+      for (int at = 0; at < body.length; at += PIECE_BYTES) {
+        pieces.add(ByteBuffer.wrap(body, at, Math.min(PIECE_BYTES, body.length - at)));
+      }
+    }
+    return pieces;
   }
 
   /** Reads as many bytes as the next record claims to have, or none if the file has too few. */
@@ -54,13 +78,52 @@ public final class LogRecords {
 
   /** Null unless these bytes are a sound record of the entry with this index. */
   static LogEntry decode(byte[] record, long index) {
+    LogEntry entry = decode(record);
+    return entry != null && entry.getId().getIndex() == index ? entry : null;
+  }
+
+  private static LogEntry decode(byte[] record) {
     if (record.length < HEADER_BYTES) {
       return null;
     }
     byte[] body = Arrays.copyOfRange(record, HEADER_BYTES, record.length);
     boolean sound = ByteBuffer.wrap(record).getInt(Integer.BYTES) == checksum(body);
-    LogEntry entry = sound ? CODEC.decoder().decode(body) : null;
-    return entry != null && entry.getId().getIndex() == index ? entry : null;
+    return sound ? CODEC.decoder().decode(body) : null;
+  }
+
+  /** Empty unless the entry names voters. */
+  static Optional<ConfigurationEntry> votersIn(LogEntry entry) {
+    if (entry.getType() != EntryType.ENTRY_TYPE_CONFIGURATION) {
+      return Optional.empty();
+    }
+    List<PeerId> old = entry.getOldPeers();
+    return Optional.of(
+        new ConfigurationEntry(
+            entry.getId(),
+            new Configuration(entry.getPeers()),
+            old == null ? new Configuration() : new Configuration(old)));
+  }
+
+  /** A sound record that was found among damaged bytes. */
+  record Found(int offset, long index) {}
+
+  /** The first sound record from this offset on that has a later entry than the given one. */
+  static Optional<Found> findAfter(long index, byte[] file, int fromOffset) {
+    ByteBuffer fields = ByteBuffer.wrap(file);
+    byte[] magic = LogEntryV2CodecFactory.MAGIC_BYTES;
+    for (int at = fromOffset; at + HEADER_BYTES < file.length; at++) {
+      int body = at + HEADER_BYTES;
+      int bodyBytes = fields.getInt(at);
+      if (bodyBytes >= magic.length
+          && bodyBytes <= file.length - body
+          && Arrays.equals(file, body, body + magic.length, magic, 0, magic.length)) {
+        LogEntry entry = decode(Arrays.copyOfRange(file, at, body + bodyBytes));
+        if (entry != null && entry.getId().getIndex() > index) {
+          return Optional.of(new Found(at, entry.getId().getIndex()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private static int checksum(byte[] body) {

@@ -124,6 +124,12 @@ public final class Shard implements Machine {
     return ledger.deadLetters::count;
   }
 
+  /** For a store whose shards share its heap. */
+  public Shard limitingCopies(Supplier<CopyLimits> limits) {
+    moves.limits = limits;
+    return this;
+  }
+
   public ShareReporter shareReporter() {
     return survey;
   }
@@ -459,7 +465,7 @@ public final class Shard implements Machine {
           .forEach(end -> batcher.add(Command.newBuilder().setEnd(end)));
       expiry.nanosUntilNext(ledger.tenancies.alive(), nowNanos).ifPresent(this::tickEarlyIfNeeded);
       keyClock
-          .due(ledger.keys.clock())
+          .due(ledger.keys, parts.log().peersWallMillis())
           .ifPresent(next -> batcher.add(Command.newBuilder().setKeyClock(next)));
       warnOfSlowCommits();
       alarms.tick();
