@@ -10,4 +10,4 @@
 
 **Test.** `AbortedTransfer`, through `PlantedBugTest`. The simulation's scans now overlap commits.
 
-**Open.** A second copy that already has a commit is not found.
+Copies that exist already are [found and set aside](../second-copies.md).

@@ -29,6 +29,10 @@ public interface ClusterControls {
   /** Fails if no replica answers in time. */
   CompletableFuture<StateReader.StatePage> state(String object, StateSelection wanted, int limit);
 
+  /** The same for the second copy that a shard keeps. */
+  CompletableFuture<StateReader.StatePage> secondCopy(
+      String object, int shard, StateSelection wanted, int limit);
+
   /** What the object's code has logged after a position. Fails if no replica answers in time. */
   CompletableFuture<LogReader.LogPage> log(String object, LogPosition after);
 

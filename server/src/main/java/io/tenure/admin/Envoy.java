@@ -99,6 +99,14 @@ public final class Envoy implements ClusterControls, Receiver {
   }
 
   @Override
+  public CompletableFuture<StateReader.StatePage> secondCopy(
+      String object, int shard, StateSelection wanted, int limit) {
+    var done = new CompletableFuture<StateReader.StatePage>();
+    askShards(done, () -> stateReader.readSecondCopy(object, shard, wanted, limit, done));
+    return done;
+  }
+
+  @Override
   public CompletableFuture<LogReader.LogPage> log(String object, LogPosition after) {
     var done = new CompletableFuture<LogReader.LogPage>();
     askShards(

@@ -7,6 +7,7 @@ import io.tenure.cluster.Homes;
 import io.tenure.runtime.fields.StateEntry;
 import io.tenure.runtime.sql.SqlKeys;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
@@ -56,9 +57,23 @@ public final class StateReader {
           if (shard == 0) {
             done.complete(new StatePage(List.of(), null));
           } else {
-            new Reading(object, shard, limit, done).load(wanted);
+            new Reading(object, shard, /* isOfSecondCopy= */ false, limit, done).load(wanted);
           }
         });
+  }
+
+  /** The page is empty if the shard keeps no second copy of the object. */
+  void readSecondCopy(
+      String object,
+      int shard,
+      StateSelection wanted,
+      int limit,
+      CompletableFuture<StatePage> done) {
+    if (context.layout().hasFormat(Formats.FOURTH) && context.layout().isOrWasShard(shard)) {
+      new Reading(object, shard, /* isOfSecondCopy= */ true, limit, done).load(wanted);
+    } else {
+      done.complete(new StatePage(List.of(), null));
+    }
   }
 
   /** Gives the shard that has the object now, or 0 if the name was never used. */
@@ -100,6 +115,7 @@ public final class StateReader {
 
   private final class Reading {
     private final String object;
+    private final boolean isOfSecondCopy;
     private final int limit;
     private final CompletableFuture<StatePage> done;
     private final List<StateEntry> entries = new ArrayList<>();
@@ -108,7 +124,13 @@ public final class StateReader {
     /** The prepared sequence of the first page, or -1 before that. Later ones are not awaited. */
     private long awaitedSequence = -1;
 
-    Reading(String object, int shard, int limit, CompletableFuture<StatePage> done) {
+    Reading(
+        String object,
+        int shard,
+        boolean isOfSecondCopy,
+        int limit,
+        CompletableFuture<StatePage> done) {
+      this.isOfSecondCopy = isOfSecondCopy;
       this.object = object;
       this.shard = shard;
       this.limit = limit;
@@ -125,7 +147,7 @@ public final class StateReader {
           Load.newBuilder().setFrom(first.getFrom()).setTo(first.getTo()).setLimit(limit);
       groupClient.ask(
           shard,
-          Question.newBuilder().setObject(object).setLoad(load),
+          Question.newBuilder().setObject(object).setLoad(load.setOfSecondCopy(isOfSecondCopy)),
           () -> !done.isDone(),
           answer -> loaded(wanted, answer.getPage()));
     }

@@ -74,6 +74,9 @@ final class Survey {
       for (String trouble : vitalsOf(node.getId()).getUnusableFilesList()) {
         problems.addWarning("%s %s.".formatted(node.getId(), trouble));
       }
+      vitalsOf(node.getId()).getSecondCopiesList().stream()
+          .map(Survey::describeSecondCopy)
+          .forEach(problems::addWarning);
     }
     return new Status(
         map.getVersion(),
@@ -85,6 +88,13 @@ final class Survey {
         groups,
         Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()),
         deadLetters);
+  }
+
+  /** A client chose the name, so it must not be able to start a line. */
+  private static String describeSecondCopy(Vitals.SecondCopy copy) {
+    return ("Shard %d keeps a second copy of %s, which takes no calls and may hold confirmed"
+            + " writes. Read it and discard it: see \"Second copies\" in docs/moves.md.")
+        .formatted(copy.getShard(), copy.getObject().replaceAll("\\p{Cntrl}", "?"));
   }
 
   private Status.Node describeNode(NodeInfo node) {

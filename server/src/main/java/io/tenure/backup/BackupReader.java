@@ -36,13 +36,21 @@ final class BackupReader {
     this.shards = manifest.shards().stream().map(Source::group).collect(toSet());
   }
 
-  /** Reads every file, and fails at the first that is missing or damaged. */
+  /**
+   * Reads every file, and fails at the first that is missing or damaged. It warns of second copies.
+   */
   MovedObjects verify() throws BackupException, IOException, InterruptedException {
     var moved = new MovedObjects();
     forEachPage(manifest.sources(), (source, page) -> moved.note(source.group(), page));
     if (moved.needsSecondLook()) {
       forEachPage(manifest.shards(), (_, page) -> moved.noteAgain(page));
     }
+    if (moved.forked.needsSecondLook()) {
+      forEachPage(
+          manifest.sources(), (source, page) -> moved.forked.noteAgain(source.group(), page));
+      moved.forked.choose();
+    }
+    moved.forked.warnings().forEach(System.err::println);
     return moved;
   }
 

@@ -143,7 +143,8 @@ public final class Homes {
     }
   }
 
-  private void watchForMove(String object, BooleanSupplier wanted, IntConsumer then) {
+  /** Asks the directory each second for a generated name's later home, until it has one. */
+  public void watchForMove(String object, BooleanSupplier wanted, IntConsumer then) {
     context.loop().after(SILENCE_NANOS, () -> askWhetherMoved(object, wanted, then));
   }
 

@@ -216,6 +216,12 @@ public final class Lane implements Receiver {
     new ObjectMover(context, groupClient, object, home, then).start(homes);
   }
 
+  /** Erases the second copy of an object that this shard keeps. */
+  public void discardSecondCopy(String object, int shard, Consumer<Result> then) {
+    ticker.noteWork();
+    new CopyDiscarder(context, groupClient, object, shard, then).start();
+  }
+
   /** Lets the object's home follow its callers from now on. */
   public void letFollow(String object, Consumer<Result> then) {
     ticker.noteWork();

@@ -31,6 +31,7 @@ final class ObjectMover {
   private final String home;
   private final Consumer<Result> then;
   private int shard;
+  private boolean hasHeard;
   private boolean isAnswered;
 
   /** The object's count of moves when it was first found. */
@@ -62,6 +63,16 @@ final class ObjectMover {
           /* wasAskedFor= */ true,
           () -> !isAnswered,
           this::lookAt);
+      if (layout.generatedHome(object) != 0) {
+        homes.watchForMove(object, () -> !isAnswered && !hasHeard, this::lookElsewhere);
+      }
+    }
+  }
+
+  /** A generated name's first shard is silent, and the directory knows a later home. */
+  private void lookElsewhere(int laterHome) {
+    if (!hasHeard && laterHome != shard) {
+      lookAt(laterHome);
     }
   }
 
@@ -71,13 +82,17 @@ final class ObjectMover {
   }
 
   private void ask(MoveRequest request) {
+    int asked = shard;
     groupClient.askWhereItIs(
-        shard,
+        asked,
         Question.newBuilder().setObject(object).setMove(request),
-        () -> !isAnswered,
+        () -> !isAnswered && shard == asked,
         (answer, answeredBy) -> {
-          shard = answeredBy;
-          heard(request, answer.getMoveStatus());
+          if (shard == asked) {
+            shard = answeredBy;
+            hasHeard = true;
+            heard(request, answer.getMoveStatus());
+          }
         });
   }
 
@@ -94,7 +109,8 @@ final class ObjectMover {
 
   private void found(MoveRequest request, MoveStatus status) {
     firstMoves = Math.min(firstMoves, status.getMoves());
-    boolean hasNewRequest = status.getMoves() > firstMoves;
+    // A request by which the home follows its callers neither pins it nor outranks an operator's.
+    boolean hasNewRequest = status.getMoves() > firstMoves && !status.hasFollowing();
     boolean isWantedThere = isThere(status.getRequestedShard());
     if (hasNewRequest && !isWantedThere) {
       ByteString why = ByteString.copyFromUtf8("another request wants the object elsewhere");
@@ -105,6 +121,11 @@ final class ObjectMover {
     } else if (status.getWasTooBusy() && !status.getIsLeaving() && hasNewRequest) {
       String why = "the object writes faster than it can be copied; move it when it is quieter";
       answer(new Result(Code.OVERLOADED, ByteString.copyFromUtf8(why), "", 0, true));
+    } else if (status.getMetSecondCopy() && !status.getIsLeaving() && hasNewRequest) {
+      String why =
+          "shard %d has another copy of this object; see ./tenure status, and discard the second"
+              .formatted(status.getRequestedShard());
+      answer(Result.refusal(Code.BAD_REQUEST, why));
     } else if (request.hasMoves() || (status.getIsLeaving() && isWantedThere)) {
       pauseAndLookAt(shard);
     } else {

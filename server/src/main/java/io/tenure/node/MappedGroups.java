@@ -51,4 +51,9 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   public int partitionOf(String object) {
     return layout.get().partitionOf(object);
   }
+
+  @Override
+  public boolean hasFormat(int format) {
+    return layout.get().hasFormat(format);
+  }
 }

@@ -302,6 +302,7 @@ final class Membership implements Member.Owner {
   public Vitals vitals() {
     return vitals.read().toBuilder()
         .addAllTroubledReplicas(replicas.map(ReplicaRoles::troubles).orElse(List.of()))
+        .addAllSecondCopies(replicas.map(own -> own.shares.secondCopies()).orElse(List.of()))
         .putAllDeadLetters(replicas.map(ReplicaRoles::deadLetters).orElse(Map.of()))
         .build();
   }

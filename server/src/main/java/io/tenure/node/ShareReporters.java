@@ -2,10 +2,12 @@ package io.tenure.node;
 
 import io.tenure.group.Machine;
 import io.tenure.store.shard.Shard;
-import io.tenure.store.shard.ShareReporter;
 import io.tenure.wire.ObjectUse;
 import io.tenure.wire.Report;
 import io.tenure.wire.SurveyRequest;
+import io.tenure.wire.Vitals.SecondCopy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,14 +15,16 @@ import java.util.stream.Stream;
 
 /** Passes reports and requests about shares between a store's shards and its membership. */
 public final class ShareReporters {
-  private final Map<Integer, ShareReporter> byShard = new ConcurrentHashMap<>();
+  private static final int MOST_SECOND_COPIES = 20;
+
+  private final Map<Integer, Shard> byShard = new ConcurrentHashMap<>();
 
   /** Returns a factory of the same machines, whose latest one is used from then on. */
   public Machine.Factory watching(Machine.Factory machines) {
     return parts -> {
       Machine machine = machines.create(parts);
       if (machine instanceof Shard shard) {
-        byShard.put(parts.group(), shard.shareReporter());
+        byShard.put(parts.group(), shard);
       }
       return machine;
     };
@@ -29,18 +33,35 @@ public final class ShareReporters {
   /** Adds the shard's report, if the group is a shard that has one. */
   public Report.Led addTo(Report.Led led) {
     return Optional.ofNullable(byShard.get(led.getGroup()))
-        .flatMap(ShareReporter::report)
+        .flatMap(shard -> shard.shareReporter().report())
         .map(report -> led.toBuilder().setShares(report).build())
         .orElse(led);
   }
 
   public void measure(SurveyRequest request) {
     Optional.ofNullable(byShard.get(request.getShard()))
-        .ifPresent(shard -> shard.measure(request.getSurvey()));
+        .ifPresent(shard -> shard.shareReporter().measure(request.getSurvey()));
   }
 
   Stream<ObjectUse> largestObjects() {
-    return byShard.values().stream().flatMap(shard -> shard.largestObjects().stream());
+    return byShard.values().stream()
+        .flatMap(shard -> shard.shareReporter().largestObjects().stream());
+  }
+
+  /** The first few of each shard that this node leads. */
+  List<SecondCopy> secondCopies() {
+    List<SecondCopy> copies = new ArrayList<>();
+    byShard.forEach(
+        (id, shard) -> {
+          if (shard.shareReporter().report().isPresent()) {
+            shard
+                .secondCopies()
+                .limit(MOST_SECOND_COPIES)
+                .forEach(
+                    it -> copies.add(SecondCopy.newBuilder().setObject(it).setShard(id).build()));
+          }
+        });
+    return copies;
   }
 
   void forget(int shard) {

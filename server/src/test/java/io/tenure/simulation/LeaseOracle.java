@@ -10,8 +10,11 @@ import io.tenure.store.shard.StoredShares;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.DepartureRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Question;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.Shares;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -47,6 +50,16 @@ final class LeaseOracle {
   void committed(ByteString entry, long index) {
     shard.apply(index, entry);
     appliedIndex = index;
+    if (shard.secondCopies().findAny().isPresent()) {
+      throw new AssertionError("P0: set aside as second copies: " + shard.secondCopies().toList());
+    }
+  }
+
+  /** Whether the share has left, and its target may not know that yet. */
+  boolean isHandingOverShareOf(String object) {
+    DepartureRecord departure = shares.transfers().getDeparture();
+    return departure.getStep() == DepartureRecord.Step.COMMITTED
+        && ShareTables.bits(departure.getOrder().getShares()).get(Shares.of(object));
   }
 
   String holderOf(String object) {

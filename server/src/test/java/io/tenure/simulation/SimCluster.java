@@ -403,16 +403,19 @@ final class SimCluster {
         oracles.keySet().stream().filter(it -> oracles.get(it).has(object)).toList();
     if (having.size() > 1) {
       throw new AssertionError("P0: %s is in the shards %s".formatted(object, having));
-    } else if (hasTransfers() && having.size() == 1) {
-      // The way there may lead through a share that is between two shards.
-      return having.getFirst();
     }
     // If the forwards lead in a circle, the object is between two shards.
     for (int hops = 1; home != null && hops < oracles.size(); hops++) {
       int next = oracles.get(home).movedTo(object);
       home = next == 0 ? home : Integer.valueOf(next);
     }
-    return home;
+    if (having.isEmpty() || having.contains(home)) {
+      return home;
+    } else if (oracles.values().stream().anyMatch(it -> it.isHandingOverShareOf(object))) {
+      return having.getFirst();
+    }
+    throw new AssertionError(
+        "P0: %s is in shard %s, but its forwards lead to %s".formatted(object, having, home));
   }
 
   /** The region in which the object lives, by what has been committed. */

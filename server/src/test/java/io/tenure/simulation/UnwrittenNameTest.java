@@ -13,6 +13,7 @@ import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -151,6 +152,13 @@ class UnwrittenNameTest {
     assertThat(cluster.isInUse(object)).isFalse();
     await(send("c", "write"));
     assertThat(cluster.regionOf(object)).isEqualTo(isGenerated ? "a" : "c");
+  }
+
+  @Test
+  void aNameWasReadUnderAnIdempotencyKey_itIsStillUnused() {
+    assertThat(bench.await(object, "read", Map.of(), "my-key").code()).isEqualTo(Code.OK);
+
+    assertThat(cluster.isInUse(object)).isFalse();
   }
 
   private String newName() {

@@ -235,6 +235,12 @@ final class Routes {
       String object = Inputs.object(segments[0], segments[1]);
       edge().move(object, Inputs.homeIn(bodyOf(request)), client::answer);
       return;
+    } else if (segments.length == 3 && segments[2].equals("discard")) {
+      allow(request, POST);
+      access.requireFullAdmin(request);
+      int shard = StateRoute.shardOfCopy(Inputs.parameters(query));
+      edge().discardSecondCopy(Inputs.object(segments[0], segments[1]), shard, client::answer);
+      return;
     } else if (segments.length == 3 && segments[2].equals("follow")) {
       allow(request, POST);
       edge().letFollow(Inputs.object(segments[0], segments[1]), client::answer);

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * node.
  */
 final class StateRoute {
-  private static final Set<String> PARAMETERS = Set.of("field", "key", "from", "limit");
+  private static final Set<String> PARAMETERS = Set.of("field", "key", "from", "limit", "copy");
 
   private StateRoute() {}
 
@@ -29,14 +29,26 @@ final class StateRoute {
     }
     StateSelection wanted = selectionIn(query).from(ByteString.fromHex(from));
     int limit = Inputs.limit(query);
-    return responseTo(clusterOf(node).state(object, wanted, limit));
+    return responseTo(
+        query.containsKey("copy")
+            ? clusterOf(node).secondCopy(object, shardOfCopy(query), wanted, limit)
+            : clusterOf(node).state(object, wanted, limit));
+  }
+
+  static int shardOfCopy(Map<String, String> query) throws Refusal {
+    String shard = query.getOrDefault("copy", "");
+    if (!shard.matches("[1-9][0-9]{0,8}")) {
+      throw Refusal.badRequest("'copy' is the number of the shard that keeps the second copy");
+    }
+    return Integer.parseInt(shard);
   }
 
   private static StateSelection selectionIn(Map<String, String> query) throws Refusal {
     String field = query.get("field");
     String key = query.get("key");
     if (!PARAMETERS.containsAll(query.keySet())) {
-      throw Refusal.badRequest("the state view takes only 'field', 'key', 'from' and 'limit'");
+      throw Refusal.badRequest(
+          "the state view takes only 'field', 'key', 'from', 'limit' and 'copy'");
     } else if (field == null && key != null) {
       throw Refusal.badRequest("give the 'field' that has this 'key' too");
     } else if (field == null) {

@@ -76,7 +76,7 @@ public final class Trials {
       request.reply(Reply.newBuilder().setStatus(Status.NEEDS_HOME).setHasNoSocketHooks(!hasHooks));
     } else if (!request.isForMethod()) {
       request.reply(Status.NEEDS_HOME);
-    } else if (!request.isReadOnly() || request.isKeyed()) {
+    } else if (!request.isReadOnly()) {
       checkArguments(request);
     } else if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);

@@ -157,7 +157,7 @@ public final class MessageRules {
     allow(Question.KindCase.LOOK, HOST);
     allow(Question.KindCase.FIND_KEY, HOST);
     allow(Question.KindCase.READ_EVENTS, EDGE);
-    allow(Question.KindCase.DESCRIBE, EDGE);
+    allow(Question.KindCase.DESCRIBE, EDGE.or(REPLICA));
     allow(Question.KindCase.LIST_NAMES, EDGE);
     allow(Question.KindCase.ROSTER, EDGE.or(HOST));
   }

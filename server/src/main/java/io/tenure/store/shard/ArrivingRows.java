@@ -53,7 +53,7 @@ record ArrivingRows(Table table, Ledger ledger) {
     }
     Lease theirs = Records.parse(Lease.parser(), row.getValue());
     if (isObject(own)) {
-      // Two copies cannot be merged. If a bug ever made them, the transfer is better aborted.
+      // Two copies cannot be merged, so transfers are aborted until an operator discards one.
       return isObject(theirs);
     } else if (own.getIncomingPieces() > 0) {
       // In these cases the copy belongs to a move that has ended, and its verdict is on its way.
@@ -64,11 +64,9 @@ record ArrivingRows(Table table, Ledger ledger) {
         && (isObject(theirs) || theirs.getMovedTo() != 0 || theirs.getEpoch() >= own.getEpoch());
   }
 
-  /** An object that was moved before its first write has no commit, but was asked to move. */
+  /** A second copy travels as an object does, with all its rows. */
   private static boolean isObject(Lease lease) {
-    return lease.getMovedTo() == 0
-        && lease.getIncomingPieces() == 0
-        && (lease.getSequence() > 0 || lease.getRequestedShard() != 0);
+    return MoveRules.isObject(lease) || lease.getIsSecondCopy();
   }
 
   void add(TransferPiece piece, KeyClockLag lag) {
@@ -76,7 +74,10 @@ record ArrivingRows(Table table, Ledger ledger) {
       byte[] key = row.getKey().toByteArray();
       switch (RowKey.of(key)) {
         case RowKey.LeaseRow(String object) ->
-            addLease(object, Records.parse(Lease.parser(), row.getValue()), piece.getTransfer());
+            addLease(
+                object,
+                ledger.moves.redated(Records.parse(Lease.parser(), row.getValue()), lag),
+                piece.getTransfer());
         case RowKey.SeriesRow(String object, int seriesBytes) -> {
           if (isArriving(object)) {
             change(Arrays.copyOf(key, seriesBytes), row);
@@ -98,20 +99,28 @@ record ArrivingRows(Table table, Ledger ledger) {
       ledger.alarms.remove(object, own);
       ledger.names.remove(object, own);
       ledger.importer.addLease(object, marked(theirs, own, transfer));
-    } else if (!isObject(own)) {
+      ledger.secondCopies.adopt(object, theirs);
+    } else if (!MoveRules.isObject(own)) {
       ledger.leases.put(object, merged(theirs, own));
     }
   }
 
   private Lease marked(Lease theirs, Lease own, long transfer) {
     boolean isUpdate = ledger.transfers.isArriving(own);
-    return theirs.toBuilder()
-        .clearTenancy()
-        .setEpoch(Math.max(theirs.getEpoch(), own.getEpoch()))
-        .setArrival(transfer)
-        .setReplacedMovedTo(isUpdate ? own.getReplacedMovedTo() : own.getMovedTo())
-        .setLeftByMove(isUpdate ? own.getLeftByMove() : lastDeparture(own))
-        .build();
+    Lease.Builder marked =
+        theirs.toBuilder()
+            .clearTenancy()
+            .setEpoch(Math.max(theirs.getEpoch(), own.getEpoch()))
+            .setArrival(transfer)
+            .setReplacedMovedTo(isUpdate ? own.getReplacedMovedTo() : own.getMovedTo())
+            .setLeftByMove(isUpdate ? own.getLeftByMove() : lastDeparture(own));
+    // A second copy is a forwarding record too, and the later of the two records has to hold.
+    if (theirs.getIsSecondCopy() && marked.getLeftByMove() > theirs.getLeftByMove()) {
+      marked.setMovedTo(marked.getReplacedMovedTo()).setMoves(own.getMoves());
+    } else if (theirs.getIsSecondCopy()) {
+      marked.setReplacedMovedTo(theirs.getMovedTo()).setLeftByMove(theirs.getLeftByMove());
+    }
+    return marked.build();
   }
 
   private static Lease merged(Lease theirs, Lease own) {
@@ -206,9 +215,7 @@ record ArrivingRows(Table table, Ledger ledger) {
   }
 
   private void removeLease(String object, Lease lease) {
-    ledger.alarms.remove(object, lease);
-    ledger.names.remove(object, lease);
-    ledger.deadLetters.remove(object, lease);
+    ledger.moves.removeFromIndexes(object, lease);
     Lease.Builder left = Lease.newBuilder();
     if (!ledger.shares.isGone(object) && lease.getMoves() > 0) {
       left.mergeFrom(MoveRules.remainsOf(lease).build()).setMovedTo(lease.getReplacedMovedTo());

@@ -43,6 +43,10 @@ public interface GroupLocator {
     return false;
   }
 
+  default boolean hasFormat(int format) {
+    return false;
+  }
+
   /** The transfer that the coordinator wants this shard to make, if there is one. */
   default Optional<TransferOrder> transferOrder(int shard) {
     return Optional.empty();

@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.Answer;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Lease;
 import io.tenure.wire.Question;
@@ -111,6 +112,11 @@ final class HomeProofs {
         .setConfirmMap(Question.Plain.getDefaultInstance());
   }
 
+  /** The directory has a generated name only once it has been moved. */
+  static int homeIn(Answer answer, String object, GroupLocator groups) {
+    return answer.getHome() != 0 ? answer.getHome() : groups.generatedHome(object);
+  }
+
   private void ask(String object) {
     int partition = groups.partitionOf(object);
     Set<String> asked = askedByPartition.computeIfAbsent(partition, _ -> new HashSet<>());
@@ -122,9 +128,7 @@ final class HomeProofs {
         questionAbout(object),
         answer -> {
           asked.remove(object);
-          // The directory has a generated name only once it has been moved.
-          int home = answer.getHome() != 0 ? answer.getHome() : groups.generatedHome(object);
-          answers.putLast(object, home);
+          answers.putLast(object, homeIn(answer, object, groups));
           if (answers.size() > MOST_ANSWERS) {
             answers.pollFirstEntry();
           }

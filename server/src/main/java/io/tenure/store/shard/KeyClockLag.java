@@ -44,12 +44,19 @@ public record KeyClockLag(long millis, long restedMillis) {
     ObjectPiece.Builder redated = piece.toBuilder();
     Lease lease = Records.parse(Lease.parser(), piece.getLease());
     if (lease.getStrikes().getCount() > 0) {
-      Lease.Builder later = lease.toBuilder();
-      later.getStrikesBuilder().setLastMillis(lease.getStrikes().getLastMillis() + millis);
-      redated.setLease(later.build().toByteString());
+      redated.setLease(removeFrom(lease).toByteString());
     }
     redated.getRowsBuilderList().forEach(this::redate);
     return redated.build();
+  }
+
+  Lease removeFrom(Lease lease) {
+    if (lease.getStrikes().getCount() == 0) {
+      return lease;
+    }
+    Lease.Builder later = lease.toBuilder();
+    later.getStrikesBuilder().setLastMillis(lease.getStrikes().getLastMillis() + millis);
+    return later.build();
   }
 
   void redate(ObjectPiece.Row.Builder row) {

@@ -35,6 +35,7 @@ final class Ledger {
   final NameIndex names;
   final DeadLetterIndex deadLetters;
 
+  final SecondCopies secondCopies;
   final ObjectImporter importer;
   final MoveRules moves;
   final ShardShares shares;
@@ -55,6 +56,7 @@ final class Ledger {
     this.alarms = new AlarmIndex(table);
     this.names = new NameIndex(table);
     this.deadLetters = new DeadLetterIndex(table);
+    this.secondCopies = new SecondCopies(table);
     this.leases = new Leases(table, leaseCacheBytes);
     this.importer = new ObjectImporter(table, leases, keys, alarms, names, deadLetters);
     this.moves = new MoveRules(table, this, leases, heirs);

@@ -13,6 +13,8 @@ import io.tenure.wire.MoveRecord;
 import io.tenure.wire.MoveRecord.Step;
 import io.tenure.wire.MoveRequest;
 import io.tenure.wire.MoveVerdict;
+import io.tenure.wire.Redirect;
+import io.tenure.wire.RedirectOrBuilder;
 import io.tenure.wire.Shares;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -61,6 +63,7 @@ final class MoveRules {
 
   private List<News> news = new ArrayList<>(0);
   private boolean numbersForwards;
+  private boolean hasFourthFormat;
 
   MoveRules(Table table, Ledger ledger, Leases leases, Heirs heirs) {
     this.table = table;
@@ -82,6 +85,18 @@ final class MoveRules {
   /** Whether no host may be granted this lease, by a claim or by a share. */
   static boolean isBlocked(LeaseOrBuilder lease) {
     return lease.getMovedTo() != 0 || lease.getIsFrozen() || lease.getIncomingPieces() > 0;
+  }
+
+  /** An object that was moved before its first write has no commit, but was asked to move. */
+  static boolean isObject(Lease lease) {
+    return lease.getMovedTo() == 0
+        && lease.getIncomingPieces() == 0
+        && (lease.getSequence() > 0 || lease.getRequestedShard() != 0);
+  }
+
+  /** Whether a move to this lease's shard would erase commits that exist nowhere else. */
+  static boolean hasOwnCommits(Lease lease) {
+    return lease.getSequence() > 0 && lease.getIncomingPieces() == 0;
   }
 
   Collection<MoveRecord> outgoing() {
@@ -116,12 +131,22 @@ final class MoveRules {
   /** To be called before each entry is applied, with its format. */
   void useFormat(int format) {
     numbersForwards = format >= Formats.THIRD;
+    hasFourthFormat = format >= Formats.FOURTH;
+  }
+
+  /** An arriving lease with its strikes dated by this shard's key clock. */
+  Lease redated(Lease theirs, KeyClockLag lag) {
+    return hasFourthFormat ? lag.removeFrom(theirs) : theirs;
   }
 
   void apply(MoveCommand command) {
     String object = command.getObject();
     Lease lease = leases.of(object);
-    boolean wouldBegin = command.hasRequest() || command.getPiece().getNumber() == 1;
+    boolean wouldBegin =
+        command.hasRequest()
+            || command.hasRedirect()
+            || command.hasDiscardSecondCopy()
+            || command.getPiece().getNumber() == 1;
     if (ledger.shares.isGone(object)
         || ledger.transfers.blocks(object, lease)
         || (wouldBegin && ledger.transfers.isLeaving(object))) {
@@ -136,8 +161,55 @@ final class MoveRules {
       case STEP -> take(object, lease, command.getStep());
       case PIECE -> add(object, lease, command.getPiece());
       case VERDICT -> settle(object, lease, command.getVerdict());
+      case REDIRECT -> redirect(object, lease, command.getRedirect());
+      case DISCARD_SECOND_COPY -> discardSecondCopy(object, lease);
       case KIND_NOT_SET -> throw new IllegalStateException("a move of a later version");
     }
+  }
+
+  /** Whether nothing has left or arrived under this name since the redirect's search began. */
+  boolean isCurrent(RedirectOrBuilder redirect, Lease lease) {
+    return lease.getMoves() == redirect.getMoves()
+        && lease.getMovedTo() == redirect.getMovedTo()
+        && lease.getLeavingTo() == 0
+        && lease.getIncomingPieces() == 0
+        && ledger.shares.table().getRevision() == redirect.getShareRevision();
+  }
+
+  /** A second copy keeps its rows, but leaves the indexes, so that nothing wakes or lists it. */
+  private void redirect(String object, Lease lease, Redirect redirect) {
+    if (!isCurrent(redirect, lease) || isTaken(object, lease)) {
+      return;
+    }
+    Lease.Builder next =
+        lease.toBuilder().setMovedTo(redirect.getToShard()).setLeftByMove(redirect.getLastMove());
+    if (lease.getMovedTo() == 0) {
+      removeFromIndexes(object, lease);
+      next.clearAlarmMillis().clearOutboxMillis().clearIsListed().clearPreparedSequence();
+      next.clearDeadLetters().clearAreDeadLettersFull().clearTenancy();
+      next.setIsSecondCopy(true).setMoves(redirect.getLastMove());
+      ledger.secondCopies.adopt(object, next.build());
+    }
+    leases.put(object, next.build());
+  }
+
+  private void discardSecondCopy(String object, Lease lease) {
+    if (lease.getIsSecondCopy()) {
+      leases.put(object, erased(object, lease).clearLastEvent().clearLastDeletedEvent().build());
+      ledger.secondCopies.remove(object);
+    }
+  }
+
+  void removeFromIndexes(String object, Lease lease) {
+    ledger.alarms.remove(object, lease);
+    ledger.names.remove(object, lease);
+    ledger.deadLetters.remove(object, lease);
+    ledger.secondCopies.remove(object);
+  }
+
+  /** Whether a host may be running the object. */
+  private boolean isTaken(String object, Lease lease) {
+    return ledger.tenancies.find(lease.getTenancy()) != null || hasHeir(object, lease);
   }
 
   /** A request to stay is counted too, so that it voids every request that was made before it. */
@@ -179,9 +251,7 @@ final class MoveRules {
         leases.put(object, lease.toBuilder().setIsFrozen(true).setTenancy(holder).build());
       }
       case MOVED -> {
-        ledger.alarms.remove(object, lease);
-        ledger.names.remove(object, lease);
-        ledger.deadLetters.remove(object, lease);
+        removeFromIndexes(object, lease);
         Lease.Builder forward = erased(object, lease).setMovedTo(record.getToShard());
         leases.put(object, forward.setLeftByMove(numbersForwards ? record.getMove() : 0).build());
       }
@@ -222,7 +292,7 @@ final class MoveRules {
     Lease.Builder next;
     if (piece.getNumber() == 1 && piece.getMove() > lease.getMoves()) {
       // A host that has claimed the name ahead would go on serving the empty state that it got.
-      boolean isTaken = ledger.tenancies.find(lease.getTenancy()) != null || hasHeir(object, lease);
+      boolean isTaken = isTaken(object, lease) || (hasFourthFormat && hasOwnCommits(lease));
       // A new shard cannot file the object's keys until its first leader has set its clock.
       if (isTaken || ledger.keys.clock().getNowMillis() == 0) {
         return;
@@ -254,8 +324,13 @@ final class MoveRules {
   }
 
   /** The source's lease, but until the object opens here, any forwarding record still holds. */
-  private static Lease.Builder arriving(LeaseOrBuilder own, MovePiece piece) {
-    Lease theirs = Records.parse(Lease.parser(), piece.getLease());
+  private Lease.Builder arriving(LeaseOrBuilder own, MovePiece piece) {
+    long sourceMillis = piece.getKeyClockMillis();
+    long lagMillis = sourceMillis == 0 ? 0 : ledger.keys.clock().getNowMillis() - sourceMillis;
+    Lease theirs =
+        redated(
+            Records.parse(Lease.parser(), piece.getLease()),
+            KeyClockLag.behindAnotherShard(lagMillis));
     return theirs.toBuilder()
         .clearTenancy()
         .clearLeavingTo()

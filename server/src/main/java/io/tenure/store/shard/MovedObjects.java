@@ -31,6 +31,8 @@ public final class MovedObjects {
   private static final Comparator<Copy> PRECEDENCE =
       comparing(Copy::isOpen).thenComparingLong(Copy::move);
 
+  public final ForkedObjects forked = new ForkedObjects();
+
   private final Map<String, Copy> copies = new HashMap<>();
 
   /**
@@ -52,7 +54,8 @@ public final class MovedObjects {
           unfinished.put(row.getKey(), piece.getObject());
         }
       }
-      if (lease.getMoves() > 0) {
+      forked.note(shard, piece.getObject(), lease);
+      if (lease.getMoves() > 0 && !lease.getIsSecondCopy()) {
         var copy = new Copy(shard, lease.getIncomingPieces() == 0, lease.getMoves());
         copies.merge(piece.getObject(), copy, BinaryOperator.maxBy(PRECEDENCE));
       }
@@ -82,7 +85,7 @@ public final class MovedObjects {
   /** The shard that has the object, of which this one has a piece. */
   public synchronized int homeOf(String object, int shard) {
     Copy copy = copies.get(object);
-    return copy == null ? shard : copy.shard();
+    return copy == null || forked.isLeftOut(object, copy.shard()) ? shard : copy.shard();
   }
 
   /** What counts of this shard's piece, as of an object that has never moved. It may be nothing. */
@@ -91,10 +94,11 @@ public final class MovedObjects {
     synchronized (this) {
       copy = copies.get(piece.getObject());
     }
-    if (copy == null) {
+    boolean isLeftOut = forked.isLeftOut(piece.getObject(), shard);
+    if (copy == null && !isLeftOut) {
       return piece;
     }
-    boolean isHome = copy.shard() == shard;
+    boolean isHome = !isLeftOut && homeOf(piece.getObject(), shard) == shard;
     ObjectPiece.Builder kept = ObjectPiece.newBuilder().setObject(piece.getObject());
     if (isHome) {
       kept.setKeyHashes(piece.getKeyHashes());

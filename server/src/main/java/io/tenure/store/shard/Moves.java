@@ -15,6 +15,7 @@ import io.tenure.wire.MoveRecord;
 import io.tenure.wire.MoveRequest;
 import io.tenure.wire.MoveStatus;
 import io.tenure.wire.Question;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,6 +49,7 @@ final class Moves {
   final GroupLocator groups;
   final PeerClient peers;
   final Departures departures;
+  final HomeAudit audit;
   private final Machine.Parts parts;
   private final Leadership leadership;
   private final ProposalBatcher batcher;
@@ -56,6 +58,9 @@ final class Moves {
 
   /** The latest moves that were given up because their objects wrote too fast. */
   private final SequencedSet<MoveRules.Id> tooBusy = new LinkedHashSet<>();
+
+  /** The latest moves that were given up because their targets have commits of the same name. */
+  private final SequencedSet<MoveRules.Id> refused = new LinkedHashSet<>();
 
   /** The objects whose first pieces wait for an heir. */
   private final Set<String> awaitingHeirs = new LinkedHashSet<>();
@@ -81,6 +86,7 @@ final class Moves {
     this.groups = groups;
     this.departures = new Departures(parts.loop(), ledger.moves);
     this.isHeldForBackup = isHeldForBackup;
+    this.audit = new HomeAudit(parts, this, batcher);
     this.peers = new PeerClient(parts, groups, () -> !isHeldForBackup.getAsBoolean());
   }
 
@@ -98,7 +104,10 @@ final class Moves {
       return;
     }
     MoveCommand.Builder command = MoveCommand.newBuilder().setObject(question.getObject());
-    if (question.hasMovePiece()) {
+    if (question.hasMovePiece() && hasOwnCommits(question.getObject())) {
+      // Unless this piece is a late repeat, one of the two shards has a second copy.
+      audit.suspect(question.getObject());
+    } else if (question.hasMovePiece()) {
       if (question.getMovePiece().getNumber() == 1) {
         makeWayFor(question);
         if (entriesToWait > 0
@@ -116,6 +125,10 @@ final class Moves {
       propose(command.setPiece(question.getMovePiece()));
     } else if (question.hasMoveVerdict()) {
       propose(command.setVerdict(question.getMoveVerdict()));
+    } else if (question.getMove().getDiscardsSecondCopy()) {
+      if (ledger.lease(question.getObject()).getIsSecondCopy()) {
+        propose(command.setDiscardSecondCopy(true));
+      }
     } else if (question.getMove().hasMoves() && mayBegin(question.getMove())) {
       proposeIfAtHome(command.setRequest(question.getMove()));
     }
@@ -146,15 +159,28 @@ final class Moves {
     }
   }
 
-  private boolean leadsHere(int home, String object) {
+  boolean leadsHere(int home, String object) {
     return home == shard() || ledger.shares.hasTaken(home, object);
+  }
+
+  /** The rows of a share that has left count for nothing, though they may await their sweep. */
+  private boolean hasOwnCommits(String object) {
+    return !ledger.shares.isGone(object) && MoveRules.hasOwnCommits(ledger.lease(object));
   }
 
   private boolean mayBegin(MoveRequest request) {
     int target = request.getToShard();
     return target == shard()
         ? request.getStays()
-        : !request.getStays() && outgoing.size() < MOST_OUTGOING && groups.isShard(target);
+        : !request.getStays() && hasRoomForMoveTo(target) && groups.isShard(target);
+  }
+
+  /** A shard that is down gets no further moves, and those that wait for it hold up no others. */
+  private boolean hasRoomForMoveTo(int target) {
+    int[] silent =
+        outgoing.values().stream().flatMapToInt(it -> it.silentTarget().stream()).toArray();
+    return outgoing.size() - silent.length < MOST_OUTGOING
+        && Arrays.stream(silent).noneMatch(it -> it == target);
   }
 
   /** A host may have claimed the name here, ahead of a home that went to another shard. */
@@ -172,14 +198,17 @@ final class Moves {
       return;
     }
     Lease lease = ledger.lease(question.getObject());
+    var latest = new MoveRules.Id(question.getObject(), lease.getMoves());
     MoveStatus.Builder status =
         MoveStatus.newBuilder()
             .setMoves(lease.getMoves())
             .setMovedTo(lease.getMovedTo())
             .setIncomingPieces(lease.getIncomingPieces())
             .setRequestedShard(lease.getRequestedShard())
-            .setWasTooBusy(
-                tooBusy.contains(new MoveRules.Id(question.getObject(), lease.getMoves())))
+            .setWasTooBusy(tooBusy.contains(latest))
+            .setMetSecondCopy(refused.contains(latest))
+            .setHasCommits(hasOwnCommits(question.getObject()))
+            .setIsSecondCopy(lease.getIsSecondCopy())
             .setIsLeaving(lease.getLeavingTo() != 0);
     if (lease.hasFollowing()) {
       status.setFollowing(lease.getFollowing());
@@ -232,6 +261,7 @@ final class Moves {
     outgoing.values().forEach(OutgoingMove::stopCopying);
     outgoing.clear();
     unproved.clear();
+    audit.leaderChanged();
     awaitingHeirs.clear();
     peers.startTerm(leadership.term());
     if (leadership.leads()) {
@@ -245,6 +275,7 @@ final class Moves {
 
   void tick() {
     peers.tick();
+    audit.tick();
     outgoing.values().forEach(OutgoingMove::advance);
   }
 
@@ -300,12 +331,26 @@ final class Moves {
    */
   boolean isTooBusy(MoveRules.Id id, long ownBytes) {
     if (commitBytes > MOST_COMMIT_BYTES && ownBytes * outgoing.size() >= commitBytes) {
-      tooBusy.add(id);
-      if (tooBusy.size() > MOST_OUTGOING) {
-        tooBusy.removeFirst();
-      }
+      remember(id, tooBusy);
     }
     return tooBusy.contains(id);
+  }
+
+  /** The move's target has commits of the same name. */
+  void noteRefusal(MoveRules.Id id) {
+    remember(id, refused);
+    audit.suspect(id.object());
+  }
+
+  boolean wasRefused(MoveRules.Id id) {
+    return refused.contains(id);
+  }
+
+  private static void remember(MoveRules.Id id, SequencedSet<MoveRules.Id> latest) {
+    latest.add(id);
+    if (latest.size() > MOST_OUTGOING) {
+      latest.removeFirst();
+    }
   }
 
   Table table() {

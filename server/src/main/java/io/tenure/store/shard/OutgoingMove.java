@@ -18,6 +18,7 @@ import io.tenure.wire.NewHome;
 import io.tenure.wire.Question;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -131,13 +132,21 @@ final class OutgoingMove {
       announce(record);
     } else if (phase == Phase.INHERITED || moves.nanoTime() - progressNanos > patienceNanos()) {
       propose(Step.ABORTED);
-    } else if (seenStep == Step.COPYING && moves.isTooBusy(id, commitBytes)) {
+    } else if (moves.wasRefused(id)
+        || (seenStep == Step.COPYING && moves.isTooBusy(id, commitBytes))) {
       propose(Step.ABORTED);
     } else if (phase == Phase.LAST_PIECE_SENT && pieces.isConfirmed()) {
       propose(Step.MOVED);
     } else {
       copy();
     }
+  }
+
+  /** The shard that has long left this move's verdict unanswered, if there is one. */
+  OptionalInt silentTarget() {
+    return phase == Phase.COPIED && isWaiting && moves.nanoTime() - progressNanos > PATIENCE_NANOS
+        ? OptionalInt.of(verdictShard)
+        : OptionalInt.empty();
   }
 
   private long patienceNanos() {
@@ -286,6 +295,9 @@ final class OutgoingMove {
   private void send(MovePiece.Builder piece) {
     isWaiting = false;
     piece.setMove(id.move());
+    if (piece.hasLease()) {
+      piece.setKeyClockMillis(moves.ledger.keys.clock().getNowMillis());
+    }
     pieces.send(
         number ->
             Question.newBuilder().setObject(id.object()).setMovePiece(piece.setNumber(number)));
@@ -293,6 +305,9 @@ final class OutgoingMove {
 
   private int piecesTaken(Answer answer) {
     MoveStatus status = answer.getMoveStatus();
+    if (status.getHasCommits()) {
+      moves.noteRefusal(id);
+    }
     return status.getMoves() == id.move() ? status.getIncomingPieces() : 0;
   }
 

@@ -16,6 +16,7 @@ import io.tenure.wire.Page;
 import io.tenure.wire.Question;
 import io.tenure.wire.ReadEvents;
 import io.tenure.wire.Roster;
+import io.tenure.wire.StateKeys;
 import io.tenure.wire.TenancyRecord;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -86,7 +87,9 @@ record Queries(
           Page sent = prepared == 0 ? page : page.toBuilder().setPreparedSequence(prepared).build();
           reply.accept(Answer.newBuilder().setPage(sent));
         };
-    if (lease.getMovedTo() != 0) {
+    if (load.getOfSecondCopy() && !lease.getIsSecondCopy()) {
+      send.accept(Page.newBuilder().setTo(StateKeys.END).build());
+    } else if (lease.getMovedTo() != 0 && !load.getOfSecondCopy()) {
       send.accept(Page.newBuilder().setMovedTo(lease.getMovedTo()).build());
     } else if (StateRows.holdsStartOf(lease, load)) {
       send.accept(StateRows.inLease(lease));
@@ -96,7 +99,7 @@ record Queries(
       Consumer<Page> sendUnlessMoved =
           page -> {
             Lease now = ledger.lease(object);
-            if (now.getMoves() == lease.getMoves() && now.getMovedTo() == 0) {
+            if (now.getMoves() == lease.getMoves() && now.getMovedTo() == lease.getMovedTo()) {
               send.accept(page);
             } else {
               load(asker, question, reply);
@@ -145,11 +148,24 @@ record Queries(
     String object = question.getObject();
     ReadEvents read = question.getReadEvents();
     Lease lease = ledger.lease(object);
-    if (lease.getLastEvent() < read.getUpTo()) {
+    // An arriving object's lease comes before its rows, and those come in no order of time.
+    if (lease.getLastEvent() < read.getUpTo() || lease.getIncomingPieces() > 0) {
       return false;
     }
-    scans.read(asker, question, () -> ledger.contents.events(object, read, lease), reply);
+    scans.read(asker, question, () -> readEvents(object, read, lease), reply);
     return true;
+  }
+
+  /**
+   * Rows under a forwarding record are those of a second copy, or of an arrival that has begun
+   * since. The same goes if the object has left during the read. The edge then asks again.
+   */
+  private Events readEvents(String object, ReadEvents read, Lease lease) {
+    Events page = ledger.contents.events(object, read, lease);
+    Lease now = ledger.leases.readPastTheCache(object);
+    boolean hasStayed =
+        lease.getMovedTo() == 0 && now.getMovedTo() == 0 && now.getMoves() == lease.getMoves();
+    return hasStayed ? page : Events.newBuilder().setFirst(read.getAfter() + 1).build();
   }
 
   private <T> Consumer<T> onLoop(Consumer<T> then) {

@@ -46,6 +46,7 @@ sealed interface RowKey {
         || Arrays.equals(key, Rows.deadLetterCount())
         || startsWith(key, Rows.moves())
         || startsWith(key, Rows.prepared())
+        || startsWith(key, Rows.secondCopies())
         || startsWith(key, Rows.names())) {
       return new ShardRow();
     }

@@ -77,6 +77,11 @@ final class Rows {
     return "prep/".getBytes(UTF_8);
   }
 
+  /** A series, by "type/name", of the {@link SecondCopies}. */
+  static byte[] secondCopies() {
+    return "dupl/".getBytes(UTF_8);
+  }
+
   static byte[] deadLetterCount() {
     return new byte[] {'D'};
   }

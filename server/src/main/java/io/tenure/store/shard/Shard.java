@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One replica of a shard. While it leads, it logs what hosts send and tells them the verdict. */
 public final class Shard implements Machine {
@@ -99,7 +100,7 @@ public final class Shard implements Machine {
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
-    this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes);
+    this.unused = new UnusedNames(parts, leadership, ledger, batcher, homes, moves.audit);
     this.looks = new Looks(ledger, unused, reservations, new Scans(parts), loop);
     this.transfers =
         new Transfers(parts, leadership, batcher, moves, unused.trials, backups::holdsMessages);
@@ -122,6 +123,11 @@ public final class Shard implements Machine {
   /** Gives the count as this replica has it. Any thread may use the result. */
   public Supplier<DeadLetterCount> deadLetterCounter() {
     return ledger.deadLetters::count;
+  }
+
+  /** The second copies that this replica keeps. Any thread may ask. */
+  public Stream<String> secondCopies() {
+    return ledger.secondCopies.objects().filter(object -> !ledger.shares.isGone(object));
   }
 
   public ShareReporter shareReporter() {

@@ -120,6 +120,7 @@ final class TransferRules {
         .setIncomingPieces(1)
         .setMovedTo(lease.getReplacedMovedTo())
         .clearLastEvent()
+        .clearIsSecondCopy()
         .build();
   }
 
@@ -179,6 +180,8 @@ final class TransferRules {
       case PIECE -> add(shard, command.getPiece());
       case VERDICT -> settle(shard, command.getVerdict());
       case SWEPT -> sweep(command.getSwept());
+      case AUDITED_ARRIVAL ->
+          save(state().toBuilder().setAuditedArrival(command.getAuditedArrival()));
       case KIND_NOT_SET -> throw new IllegalStateException("a transfer of a later version");
     }
   }

@@ -26,6 +26,7 @@ final class UnusedNames {
   private final Leadership leadership;
   private final Ledger ledger;
   private final HomeProofs homes;
+  private final HomeAudit audit;
   private final Outbox outbox;
 
   UnusedNames(
@@ -33,7 +34,9 @@ final class UnusedNames {
       Leadership leadership,
       Ledger ledger,
       ProposalBatcher batcher,
-      HomeProofs homes) {
+      HomeProofs homes,
+      HomeAudit audit) {
+    this.audit = audit;
     this.homes = homes;
     this.outbox = parts.outbox();
     this.shard = parts.group();
@@ -80,7 +83,9 @@ final class UnusedNames {
 
   /** Whether a claim of this name would be logged at once, so that its heir may count on it. */
   boolean admitsLook(String object, Lease lease) {
-    return lease.getSequence() > 0 || (!mustWait(object) && homes.needsNoProof(object));
+    return lease.getSequence() > 0
+        ? !audit.hasCondemned(object)
+        : !mustWait(object) && homes.needsNoProof(object);
   }
 
   void sayWhetherInUse(String object, Address asker, long question) {
@@ -115,6 +120,7 @@ final class UnusedNames {
               : operation.hasClaim()
                   && (reservations.holdsBack(object, ledger.tenancies.find(batch.getTenancy()))
                       || mustWait(object)
+                      || audit.hasCondemned(object)
                       || !homes.admitsClaim(object));
       if (isPutOff) {
         command.addDeferredClaims(object);

@@ -10,6 +10,7 @@ import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
 import io.tenure.wire.MoveCommand;
+import io.tenure.wire.MovePiece;
 import io.tenure.wire.MoveVerdict;
 import io.tenure.wire.RowChange;
 import io.tenure.wire.ShareTable;
@@ -100,6 +101,42 @@ class ArrivalTest {
     bring(new ArrivingRows(table, ledger), Lease.newBuilder().setMovedTo(8).setMoves(3));
 
     assertThat(ledger.leases.of(OBJECT).getMovedTo()).isEqualTo(8);
+  }
+
+  @Test
+  void anObjectWithStrikesComesInATransfer_theyKeepTheirAge() {
+    ledger.moves.useFormat(Formats.FOURTH);
+    beginArrival();
+    TransferPiece.Builder piece = TransferPiece.newBuilder().setTransfer(1).setNumber(2);
+    piece
+        .addRowsBuilder()
+        .setKey(ByteString.copyFrom(Rows.lease(OBJECT)))
+        .setValue(struckAnHourAgo());
+
+    ledger.transfers.apply(1, TransferCommand.newBuilder().setPiece(piece).build());
+
+    assertThat(ageOfStrike()).isBetween(Duration.ofMinutes(58), Duration.ofHours(1));
+  }
+
+  @Test
+  void anObjectWithStrikesComesInAMove_theyKeepTheirAge() {
+    ledger.moves.useFormat(Formats.FOURTH);
+    MovePiece.Builder piece = MovePiece.newBuilder().setMove(1).setNumber(1);
+    piece.setLease(struckAnHourAgo()).setKeyClockMillis(SOURCE_MILLIS);
+
+    ledger.moves.apply(MoveCommand.newBuilder().setObject(OBJECT).setPiece(piece).build());
+
+    assertThat(ageOfStrike()).hasHours(1);
+  }
+
+  private static ByteString struckAnHourAgo() {
+    Lease.Builder lease = Lease.newBuilder().setSequence(1).setMoves(1);
+    lease.getStrikesBuilder().setCount(3).setLastMillis(SOURCE_MILLIS - HOUR_MILLIS);
+    return lease.build().toByteString();
+  }
+
+  private Duration ageOfStrike() {
+    return Duration.ofMillis(OWN_MILLIS - ledger.leases.of(OBJECT).getStrikes().getLastMillis());
   }
 
   private void beginArrival() {
