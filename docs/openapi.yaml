@@ -196,6 +196,7 @@ paths:
         - $ref: "#/components/parameters/Name"
         - {name: field, in: query, description: Only this field., schema: {type: string}}
         - {name: key, in: query, description: "With a field: only this key of a map, or index of a log.", schema: {type: string}}
+        - {name: copy, in: query, description: Show the second copy that this shard keeps instead., schema: {type: integer, minimum: 1}}
         - {name: from, in: query, description: The "next" of the page before., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
       responses:
@@ -341,6 +342,16 @@ paths:
         - $ref: "#/components/parameters/Name"
       responses:
         "200": {description: It may follow them until an operator moves it. The request is safe to repeat.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/objects/{type}/{name}/discard:
+    post:
+      summary: Erase a second copy of an object. A read-only admin token may not
+      parameters:
+        - $ref: "#/components/parameters/Type"
+        - $ref: "#/components/parameters/Name"
+        - {name: copy, in: query, required: true, description: The shard that keeps the copy., schema: {type: integer, minimum: 1}}
+      responses:
+        "200": {description: The copy is gone. The object itself is unchanged.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/shards:
     get:

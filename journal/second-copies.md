@@ -12,7 +12,7 @@ A cluster that ran ac941e04 may have [forked objects](bugs/aborted-transfer-leav
 
 None of these was measured. Only shards that have taken part in a transfer make the pass. A copy that has moved on to a shard which never did is found only when a move meets it.
 
-A wrong verdict would take a sound object out of service. So a copy is set aside only if the directory has led to an object in another shard, while this one's lease and share stayed where they were. `audit.pml` shows that both the count of moves and the forward have to be compared. Every simulation without forgery fails if a shard sets anything aside.
+A wrong verdict would take a sound object out of service. So a copy is set aside only if the directory has led to an object in another shard, while this one's lease and share stayed where they were. `audit.pml` shows that the count of moves has to be compared, since the object may leave and come back meanwhile. Every simulation without forgery fails if a shard sets anything aside.
 
 ## Keeping them
 

@@ -20,9 +20,7 @@ bool wasNamed[3], hasSecondCopy;
 /* The check: what the lease was at its start, whom it asks next, and where it has found the object. */
 byte seenMoves, seenMovedTo, asking = NONE, found = NONE;
 
-#if defined(IGNORES_FORWARD)
-#define isCurrent (moves[0] == seenMoves)
-#elif defined(IGNORES_COUNT)
+#ifdef IGNORES_COUNT
 #define isCurrent (movedTo[0] == seenMovedTo)
 #else
 #define isCurrent (moves[0] == seenMoves && movedTo[0] == seenMovedTo)
