@@ -73,11 +73,12 @@ record ObjectReader(Table table, Snapshot snapshot, String object) {
         Rows.firstKeyResultAt(fromMillis),
         Rows.firstKeyResultAt(Long.MAX_VALUE),
         (key, value) -> {
+          leftBytes[0] -= key.length + value.length;
           if (!(RowKey.of(key) instanceof RowKey.KeyResultRow row)) {
-            return false;
+            // Hashed results are filed under the end of their period, which may lie ahead too.
+            return leftBytes[0] > 0;
           }
           reachedMillis[0] = row.millis();
-          leftBytes[0] -= key.length + value.length;
           String spelledOut = RowKey.spelledOutKeyIn(key);
           boolean isUnderOwnTime = spelledOut == null || Keys.timeOf(spelledOut) == row.millis();
           return leftBytes[0] > 0 && !(isUnderOwnTime && row.object().equals(object));
