@@ -12,7 +12,8 @@ class ObjectReaderTest {
     var table = new MemoryTable();
     ByteString hash = ByteString.copyFrom(new byte[HashedKeys.HASH_BYTES]);
     table.put(Rows.hashedResult(2000, "counter/other", hash), new byte[1]);
-    table.put(Rows.keyResult(0x9000, "counter/x", "00000000-9000-7000-8000-000000000000"), new byte[1]);
+    table.put(
+        Rows.keyResult(0x9000, "counter/x", "00000000-9000-7000-8000-000000000000"), new byte[1]);
     table.commit(1);
 
     var reader = new ObjectReader(table, table.snapshot(), "counter/x");
