@@ -15,6 +15,7 @@ import io.tenure.wire.MoveRecord;
 import io.tenure.wire.MoveRequest;
 import io.tenure.wire.MoveStatus;
 import io.tenure.wire.Question;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +46,7 @@ final class Moves {
   final GroupLocator groups;
   final PeerClient peers;
   final Departures departures;
+  final HomeAudit audit;
   private final Machine.Parts parts;
   private final Leadership leadership;
   private final ProposalBatcher batcher;
@@ -53,6 +55,9 @@ final class Moves {
 
   /** The latest moves that were given up because their objects wrote too fast. */
   private final SequencedSet<MoveRules.Id> tooBusy = new LinkedHashSet<>();
+
+  /** The latest moves that were given up because their targets have commits of the same name. */
+  private final SequencedSet<MoveRules.Id> refused = new LinkedHashSet<>();
 
   /** The objects whose first pieces wait for an heir. */
   private final Set<String> awaitingHeirs = new LinkedHashSet<>();
@@ -80,6 +85,7 @@ final class Moves {
     this.groups = groups;
     this.departures = new Departures(parts.loop(), ledger.moves);
     this.isHeldForBackup = isHeldForBackup;
+    this.audit = new HomeAudit(parts, this, batcher);
     this.peers = new PeerClient(parts, groups, () -> !isHeldForBackup.getAsBoolean());
   }
 
@@ -97,7 +103,10 @@ final class Moves {
       return;
     }
     MoveCommand.Builder command = MoveCommand.newBuilder().setObject(question.getObject());
-    if (question.hasMovePiece()) {
+    if (question.hasMovePiece() && hasOwnCommits(question.getObject())) {
+      // Unless this piece is a late repeat, one of the two shards has a second copy.
+      audit.suspect(question.getObject());
+    } else if (question.hasMovePiece()) {
       if (question.getMovePiece().getNumber() == 1) {
         makeWayFor(question);
         if (entriesToWait > 0
@@ -115,6 +124,10 @@ final class Moves {
       propose(command.setPiece(question.getMovePiece()));
     } else if (question.hasMoveVerdict()) {
       propose(command.setVerdict(question.getMoveVerdict()));
+    } else if (question.getMove().getDiscardsSecondCopy()) {
+      if (ledger.lease(question.getObject()).getIsSecondCopy()) {
+        propose(command.setDiscardSecondCopy(true));
+      }
     } else if (question.getMove().hasMoves() && mayBegin(question.getMove())) {
       proposeIfAtHome(command.setRequest(question.getMove()));
     }
@@ -145,15 +158,28 @@ final class Moves {
     }
   }
 
-  private boolean leadsHere(int home, String object) {
+  boolean leadsHere(int home, String object) {
     return home == shard() || ledger.shares.hasTaken(home, object);
+  }
+
+  /** The rows of a share that has left count for nothing, though they may await their sweep. */
+  private boolean hasOwnCommits(String object) {
+    return !ledger.shares.isGone(object) && MoveRules.hasOwnCommits(ledger.lease(object));
   }
 
   private boolean mayBegin(MoveRequest request) {
     int target = request.getToShard();
     return target == shard()
         ? request.getStays()
-        : !request.getStays() && outgoing.size() < limits.get().moves() && groups.isShard(target);
+        : !request.getStays() && hasRoomForMoveTo(target) && groups.isShard(target);
+  }
+
+  /** A shard that is down gets no further moves, and those that wait for it hold up no others. */
+  private boolean hasRoomForMoveTo(int target) {
+    int[] silent =
+        outgoing.values().stream().flatMapToInt(it -> it.silentTarget().stream()).toArray();
+    return outgoing.size() - silent.length < limits.get().moves()
+        && Arrays.stream(silent).noneMatch(it -> it == target);
   }
 
   /** A host may have claimed the name here, ahead of a home that went to another shard. */
@@ -171,14 +197,17 @@ final class Moves {
       return;
     }
     Lease lease = ledger.lease(question.getObject());
+    var latest = new MoveRules.Id(question.getObject(), lease.getMoves());
     MoveStatus.Builder status =
         MoveStatus.newBuilder()
             .setMoves(lease.getMoves())
             .setMovedTo(lease.getMovedTo())
             .setIncomingPieces(lease.getIncomingPieces())
             .setRequestedShard(lease.getRequestedShard())
-            .setWasTooBusy(
-                tooBusy.contains(new MoveRules.Id(question.getObject(), lease.getMoves())))
+            .setWasTooBusy(tooBusy.contains(latest))
+            .setMetSecondCopy(refused.contains(latest))
+            .setHasCommits(hasOwnCommits(question.getObject()))
+            .setIsSecondCopy(lease.getIsSecondCopy())
             .setIsLeaving(lease.getLeavingTo() != 0);
     if (lease.hasFollowing()) {
       status.setFollowing(lease.getFollowing());
@@ -231,6 +260,7 @@ final class Moves {
     outgoing.values().forEach(OutgoingMove::stopCopying);
     outgoing.clear();
     unproved.clear();
+    audit.leaderChanged();
     awaitingHeirs.clear();
     peers.startTerm(leadership.term());
     if (leadership.leads()) {
@@ -244,6 +274,7 @@ final class Moves {
 
   void tick() {
     peers.tick();
+    audit.tick();
     outgoing.values().forEach(OutgoingMove::advance);
   }
 
@@ -299,12 +330,26 @@ final class Moves {
    */
   boolean isTooBusy(MoveRules.Id id, long ownBytes) {
     if (commitBytes > limits.get().commitBytes() && ownBytes * outgoing.size() >= commitBytes) {
-      tooBusy.add(id);
-      if (tooBusy.size() > MOST_REMEMBERED) {
-        tooBusy.removeFirst();
-      }
+      remember(id, tooBusy);
     }
     return tooBusy.contains(id);
+  }
+
+  /** The move's target has commits of the same name. */
+  void noteRefusal(MoveRules.Id id) {
+    remember(id, refused);
+    audit.suspect(id.object());
+  }
+
+  boolean wasRefused(MoveRules.Id id) {
+    return refused.contains(id);
+  }
+
+  private static void remember(MoveRules.Id id, SequencedSet<MoveRules.Id> latest) {
+    latest.add(id);
+    if (latest.size() > MOST_REMEMBERED) {
+      latest.removeFirst();
+    }
   }
 
   Table table() {
