@@ -22,6 +22,31 @@ test.for([
   await expect(buildFrom(source)).rejects.toThrow(why);
 });
 
+const TREES = `
+  type Folder = { d: Uint8Array; children: Folder[] };
+  type Page = { d: string; children: Page[] };
+  type Chain = { next?: Chain | { d: string }; d: Uint8Array };
+  type Files = { children: Files[]; kind: "file"; d: Uint8Array };
+  type Texts = { children: Texts[]; kind: "text"; d: string };`;
+const taking = (type: string) => TREES + typeWith(`put(args: { v: ${type} }) {}`);
+
+test.for([
+  "Folder | Page",
+  "Chain",
+  "{ d: Uint8Array } | { d: t.Json }",
+  "{ d: Folder[] } | { d: unknown }",
+  '"none" | Uint8Array',
+  "Record<string, Uint8Array> | object",
+  "Record<`a${string}`, Uint8Array> | Record<string, string>",
+  "{ x: null; d: string } | { x?: number; d: Uint8Array }",
+])("%s could take a text for bytes, and is refused", async (type) => {
+  await expect(buildFrom(taking(type))).rejects.toThrow(/in 'v', .*cannot tell a string from/);
+});
+
+test.for(["Files | Texts", '"no" | Uint8Array', "Folder | null"])("%s is clear", async (type) => {
+  await expect(buildFrom(taking(type))).resolves.toHaveProperty("manifest.types.a");
+});
+
 test("a type has its inherited methods and hooks, and the same source gives the same file", async () => {
   const source = `
     export abstract class Box<T> extends t.DurableObject {

@@ -114,3 +114,27 @@ test("each module is as strict as under Node, and a sloppy one finds its depende
     }),
   ).toContain('[true,false,true,2,"missing","/","yes",7]');
 });
+
+test.for([
+  ["", "load", "node_modules/old/words/de.js is not in the bundle"],
+  ['"use strict";', "load", "node_modules/old/words/de.js is not in the bundle"],
+  ["", "require", "missing,ja"],
+  ['"use strict";', "require", "missing,ja"],
+] as const)(
+  "%s a package's %s() finds its file, or nothing loads",
+  async ([mode, loader, said]) => {
+    const source = `import { word } from "old"; ${typeWith("")} throw ["fr", "de"].map(word).join();`;
+
+    expect(
+      await load(source, {
+        "node_modules/old/index.d.ts": "export function word(language: string): string;",
+        "node_modules/old/words/de.js": "module.exports = 'ja';",
+        "node_modules/old/index.js": `${mode}
+        exports.word = function (language) {
+          var load = require;
+          try { return ${loader}("./words/" + language) } catch { return "missing" }
+        };`,
+      }),
+    ).toContain(said);
+  },
+);

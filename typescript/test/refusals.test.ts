@@ -39,3 +39,18 @@ test("bytes reach another object and come back as bytes, or are refused", async 
 test("a loop that retries a sound call gets its result", async () => {
   expect(await till.call("insist")).toBe(0);
 });
+
+test.for(["timer", "blocking", "clock"] as const)(
+  "a sound call does not wait for the %s pause before its retry",
+  async (pause) => {
+    expect(await till.call("backOff", { pause })).toBe(0);
+  },
+);
+
+test("a file that the bundle lacks fails each turn that needs it, unless Node lacks it too", async () => {
+  expect(await till.call("greet", { language: "fr" })).toBe("hello");
+
+  for (let i = 0; i < 4; i++) {
+    await expect(till.call("greet", { language: "de" })).rejects.toThrow("greetings/de.json");
+  }
+});

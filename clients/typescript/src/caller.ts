@@ -60,6 +60,9 @@ export class Caller {
       // A copy, so that every attempt sends the same.
       body = asBytes(large[1])!.slice();
       path += this.#queryOf({ ...args, [large[0]]: undefined }, headers, isString);
+      // With the body's name, the list counts as complete, and the host converts no argument.
+      const [strings, name] = [headers["Tenure-Strings"], headers["Tenure-Body"]];
+      headers["Tenure-Strings"] = strings === undefined ? name : `${strings},${name}`;
     }
     return this.#resultIn(await this.#sendOnce(path, { method: "POST", headers, body }, options));
   }

@@ -62,7 +62,7 @@ test("nulls and strings beside large bytes are named, and so are a read's nulls"
   const [write, read] = edge.requests;
   assert.deepEqual(
     [write.url, write.headers["tenure-nulls"], write.headers["tenure-strings"]],
-    ["/v1/objects/a/b/put?note=x", "to", "note"],
+    ["/v1/objects/a/b/put?note=x", "to", "note,data"],
   );
   assert.equal(read.headers["tenure-nulls"], "to");
 });

@@ -264,6 +264,9 @@ function keepWhole(name, value) {
     return marked(typeof value === "bigint" ? value : "-0");
   }
   if (typeof value === "number") {
+    if (Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < 1e21) {
+      return marked(BigInt(value));
+    }
     return Number.isFinite(value) ? value : String(value);
   }
   const bytes = asBytes(this[name]) ?? asBytes(value);
@@ -451,6 +454,8 @@ var Caller = class {
       headers["Tenure-Body"] = encodeURIComponent(large[0]);
       body = asBytes(large[1]).slice();
       path += this.#queryOf({ ...args, [large[0]]: void 0 }, headers, isString);
+      const [strings, name] = [headers["Tenure-Strings"], headers["Tenure-Body"]];
+      headers["Tenure-Strings"] = strings === void 0 ? name : `${strings},${name}`;
     }
     return this.#resultIn(await this.#sendOnce(path, { method: "POST", headers, body }, options));
   }

@@ -62,13 +62,18 @@ async function until(t, isSo) {
   }
 }
 
-/** nginx in front of a dead edge and two that this function plays. Returns nginx's URL. */
-async function proxyOf(t, answer) {
+/** An edge that this function plays. */
+async function edgeOf(t, answer) {
   const [key, cert] = ["tls.key", "tls.crt"].map((name) => readFileSync(`${CERTIFICATES}/${name}`));
   const server = createServer({ key, cert }, answer).listen(0, "127.0.0.1");
   await once(server, "listening");
   t.after(() => server.close().closeAllConnections());
-  const edge = `https://127.0.0.1:${server.address().port}`;
+  return { server, url: `https://127.0.0.1:${server.address().port}` };
+}
+
+/** nginx in front of a dead edge and two that this function plays. Returns nginx's URL. */
+async function proxyOf(t, answer) {
+  const { url: edge } = await edgeOf(t, answer);
   return startNginx(t, { ...cluster, edges: ["https://127.0.0.1:4", edge, edge] });
 }
 
@@ -143,6 +148,26 @@ describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
     }
 
     assert.deepEqual(seen, expected);
+  });
+
+  test("soon after an edge has frozen, no call goes to it over a pooled connection", async (t) => {
+    const frozen = await edgeOf(t, (_, response) => isFrozen || response.end());
+    const sound = await edgeOf(t, (_, response) => response.end());
+    let isFrozen = false;
+    frozen.server.keepAliveTimeout = 0;
+    const proxy = await startNginx(t, { ...cluster, edges: [frozen.url, sound.url, sound.url] });
+    const post = () =>
+      fetch(`${proxy}/v1/objects/a/b/c`, { method: "POST", signal: AbortSignal.timeout(30_000) });
+    await Promise.all(Array.from({ length: 9 }, post));
+
+    isFrozen = true;
+    // It still takes connections, as the kernel does for a stopped process, but shakes no hands.
+    frozen.server.removeAllListeners("connection").on("connection", (socket) => socket.resume());
+    await setTimeout(5_000);
+
+    for (let i = 0; i < 3; i++) {
+      assert.equal((await post()).status, 200);
+    }
   });
 
   test("a handler's longest headers get through, and no admin path does", async (t) => {

@@ -4,8 +4,10 @@ import path from "node:path";
 import { fileURLToPath } from "node:url";
 import * as esbuild from "esbuild";
 import type { Manifest } from "../manifest.js";
+import { ENDINGS } from "../worker/missing-files.js";
 import { BuildProblem } from "./problem.js";
 import { sloppyModules } from "./sloppy-modules.js";
+import { unseenFiles } from "./unseen-files.js";
 
 const ourFile = (name: string) => fileURLToPath(new URL(`../${name}`, import.meta.url));
 
@@ -29,6 +31,14 @@ const builtInsByRequire: esbuild.Plugin = {
     }));
   },
 };
+
+/** For `require("./words/" + name)`, esbuild bundles the folder, but looks only for the exact name. */
+function withNodesEndings(script: string): string {
+  return script.replace(
+    /^(var __glob = \((\w+)\) => \((\w+)\) => \{\s+var \w+ = )\2\[\3\]/m,
+    `$1${JSON.stringify(ENDINGS)}.map((ending) => $2[$3 + ending]).find(Boolean)`,
+  );
+}
 
 /** One script with the project's code, its packages, the worker and a source map. */
 export async function bundle(folder: string, entry: string, manifest: Manifest): Promise<string> {
@@ -59,12 +69,18 @@ export async function bundle(folder: string, entry: string, manifest: Manifest):
       logLevel: "silent",
     } satisfies esbuild.BuildOptions;
     const { metafile } = await esbuild.build({ ...options, sourcemap: false, metafile: true });
-    const plugins = [...options.plugins, sloppyModules(realpathSync(folder), metafile.inputs)];
-    const { outputFiles, warnings } = await esbuild.build({ ...options, plugins });
+    const project = realpathSync(folder);
+    const plugins = [...options.plugins, sloppyModules(project, metafile.inputs)];
+    const theirs = Object.keys(metafile.inputs).filter(
+      (name) => !path.join(project, name).startsWith(ourFile("")),
+    );
+    const unseen = JSON.stringify(unseenFiles(project, theirs));
+    const define = { ...options.define, TENURE_UNSEEN_FILES: unseen };
+    const { outputFiles, warnings } = await esbuild.build({ ...options, plugins, define });
     for (const warning of await esbuild.formatMessages(warnings, { kind: "warning" })) {
       console.warn(warning);
     }
-    return outputFiles[0]!.text;
+    return withNodesEndings(outputFiles[0]!.text);
   } catch (error) {
     const { errors } = error as Partial<esbuild.BuildFailure>;
     if (errors === undefined) {

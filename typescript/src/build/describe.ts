@@ -1,6 +1,7 @@
 import ts from "typescript";
 import type { Manifest, MethodDescription, TypeDescription } from "../manifest.js";
 import { type Schema, Schemas } from "../values/schema.js";
+import { pathToConfusedBytes } from "./ambiguity.js";
 import { BuildProblem } from "./problem.js";
 import { NotJson, TypeSchemas } from "./type-schemas.js";
 
@@ -267,7 +268,15 @@ export class Describer {
     }
     const type = this.#checker.getTypeOfSymbol(parameters[0]!);
     const schema = this.#schemas.of(type.isUnion() ? type.getNonNullableType() : type);
-    const variants = new Schemas(this.#schemas.definitions).variantsOf(schema);
+    const schemas = new Schemas(this.#schemas.definitions);
+    const confused = this.#schemas.hasMetBytes && pathToConfusedBytes(schema, schemas);
+    if (confused) {
+      const where = confused.map((name) => `in '${name}', `).join("");
+      throw new NotJson(
+        `${where}JSON cannot tell a string from a Uint8Array; give each its own member`,
+      );
+    }
+    const variants = schemas.variantsOf(schema);
     return variants.every((each) => (each.type ?? "object") === "object") ? schema : undefined;
   }
 

@@ -1,6 +1,5 @@
 import ts from "typescript";
 import { REFERENCE_PREFIX, type Schema } from "../values/schema.js";
-import { confusesBytes } from "./ambiguity.js";
 import { keyPatternOf } from "./key-patterns.js";
 
 /** A type has no form in JSON. */
@@ -105,9 +104,6 @@ export class TypeSchemas {
       } else {
         sibling.enum!.push(...schema.enum!);
       }
-    }
-    if (this.hasMetBytes && confusesBytes(variants)) {
-      throw new NotJson("JSON cannot tell a string from a Uint8Array; give each its own member");
     }
     // The first that fits is taken, so those that convert the JSON go last.
     variants.sort((a, b) => Number("format" in a) - Number("format" in b));

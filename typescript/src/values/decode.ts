@@ -3,6 +3,7 @@ import { randomUUID } from "node:crypto";
 /** Every integer of up to 15 digits is safe. */
 const LONG_INTEGER = /(?<![.\d])\d{16}/;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const STRING_OR_BRACE = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]/g;
 
 /** A fraction needs as many digits, or such an exponent, to be rounded to a whole number. */
 const LONG_NUMBER = /[\d.]{16}|\d[eE]-\d{3}/;
@@ -13,27 +14,73 @@ export class RoundedFraction {
   constructor(readonly nearest: number) {}
 }
 
+/** A whole number with a point or an exponent, which a `number` could not hold exactly. */
+export class WholeDecimal {
+  constructor(readonly exact: bigint) {}
+}
+
 /** As `JSON.parse`, but a whole number that a `number` could not hold exactly is a `bigint`. */
 export function parseJson(text: string): unknown {
   return parse(text, LONG_INTEGER, bigintIn);
 }
 
-/** The same for a value that a schema will read, which may therefore have a `RoundedFraction`. */
+/** The same for a value that a schema will read, which may therefore have the classes above. */
 export function parseArguments(text: string): unknown {
-  return parse(text, LONG_NUMBER, (token) => bigintIn(token) ?? roundedFractionIn(token));
+  return parse(text, LONG_NUMBER, (token) => bigintIn(token) ?? decimalIn(token));
 }
 
 function bigintIn(token: string): bigint | undefined {
   return /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? BigInt(token) : undefined;
 }
 
-function roundedFractionIn(token: string): RoundedFraction | undefined {
-  if (!Number.isInteger(Number(token))) {
+function decimalIn(token: string): RoundedFraction | WholeDecimal | undefined {
+  const nearest = Number(token);
+  if (!Number.isInteger(nearest)) {
     return undefined;
   }
+  const { digits, point } = digitsOf(token);
+  if (/[1-9]/.test(digits.slice(point))) {
+    return new RoundedFraction(nearest);
+  } else if (Number.isSafeInteger(nearest)) {
+    return undefined;
+  }
+  const exact = wholeIn(token);
+  // With an exponent and the fewest digits, it is how a `number` or a Java double is written.
+  const isNumber =
+    exact === BigInt(nearest) || (/e/i.test(token) && exact === wholeIn(nearest.toExponential()));
+  return isNumber ? undefined : new WholeDecimal(exact);
+}
+
+function digitsOf(token: string): { digits: string; point: number } {
   const [, whole = "", fraction = "", exponent = "0"] = NUMBER_PARTS.exec(token)!;
-  const afterPoint = (whole + fraction).slice(Math.max(0, whole.length + Number(exponent)));
-  return /[1-9]/.test(afterPoint) ? new RoundedFraction(Number(token)) : undefined;
+  return { digits: whole + fraction, point: Math.max(0, whole.length + Number(exponent)) };
+}
+
+function wholeIn(token: string): bigint {
+  const { digits, point } = digitsOf(token);
+  return BigInt(digits.slice(0, point).padEnd(point, "0")) * (token.startsWith("-") ? -1n : 1n);
+}
+
+/** A name that one object in this valid JSON has twice. `JSON.parse` keeps only its last value. */
+export function repeatedNameIn(json: string): string | undefined {
+  if (!json.includes(",")) {
+    return undefined;
+  }
+  const open: Set<string>[] = [];
+  for (const [token, quoted, colon] of json.matchAll(STRING_OR_BRACE)) {
+    if (token === "{") {
+      open.push(new Set());
+    } else if (token === "}") {
+      open.pop();
+    } else if (colon) {
+      const name = JSON.parse(quoted!) as string;
+      if (open.at(-1)!.has(name)) {
+        return name;
+      }
+      open.at(-1)!.add(name);
+    }
+  }
+  return undefined;
 }
 
 /** If the text has the sign, `special` is asked for each number, and may give another value for it. */

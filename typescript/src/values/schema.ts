@@ -1,4 +1,4 @@
-import { RoundedFraction } from "./decode.js";
+import { RoundedFraction, WholeDecimal } from "./decode.js";
 import { describePath, isPlainObject, MOST_DEPTH } from "./encode.js";
 
 /** The part of JSON Schema that the build makes from TypeScript's types. `{}` is any JSON. */
@@ -101,7 +101,8 @@ class Reading {
       return this.#readObject(schema, value, unknown, depth + 1);
     }
     const scalar = readScalar(schema, value);
-    this.#roundings += Number(typeof value === "bigint" && typeof scalar === "number");
+    const isLong = typeof value === "bigint" || value instanceof WholeDecimal;
+    this.#roundings += Number(isLong && typeof scalar === "number");
     return scalar;
   }
 
@@ -244,7 +245,7 @@ export function schemasOfOther(schema: Schema, name: string): Schema[] {
 }
 
 function readScalar({ type, format, "x-digits": digits }: Schema, given: unknown): unknown {
-  const value = given instanceof RoundedFraction && type !== "integer" ? given.nearest : given;
+  const value = formFor(type, given);
   if (typeof value === "number" && !Number.isFinite(value)) {
     throw new Misfit("is too large for a number");
   }
@@ -277,6 +278,13 @@ function readScalar({ type, format, "x-digits": digits }: Schema, given: unknown
   }
 }
 
+function formFor(type: Schema["type"], given: unknown): unknown {
+  if (given instanceof WholeDecimal) {
+    return type === "number" ? Number(given.exact) : given.exact;
+  }
+  return given instanceof RoundedFraction && type !== "integer" ? given.nearest : given;
+}
+
 /** JSON.stringify writes a `number` below 1e21 without an exponent. */
 function spellsNumber(value: bigint): boolean {
   return Math.abs(Number(value)) < 1e21 && String(Number(value)) === String(value);
@@ -290,8 +298,12 @@ function misfitIn(error: unknown): Misfit {
   return error;
 }
 
+export function isBase64(text: string): boolean {
+  return BASE64.test(text) && text.length % 4 === 0;
+}
+
 function bytesIn(text: string): Uint8Array {
-  demand(BASE64.test(text) && text.length % 4 === 0, "bytes in base64");
+  demand(isBase64(text), "bytes in base64");
   return new Uint8Array(Buffer.from(text, "base64"));
 }
 

@@ -3,7 +3,7 @@
 import type { Effect } from "../effects.js";
 import type { Alarm, EffectResult, Failure, Undelivered } from "../hooks.js";
 import type { Json } from "../types.js";
-import { fromStored, parseArguments, parseJson } from "../values/decode.js";
+import { fromStored, parseArguments, parseJson, repeatedNameIn } from "../values/decode.js";
 import { isPlainObject } from "../values/encode.js";
 import { Misfit, type Schema, schemasOfOther } from "../values/schema.js";
 import { types } from "./registry.js";
@@ -19,6 +19,10 @@ export class Mismatch {
 /** @param reading is "strict", "stored", or for a query a list of the names that are strings */
 export function argumentsOf(schema: Schema, reading: string, json: string): unknown {
   const given = objectIn(json);
+  const repeated = reading === "stored" ? undefined : repeatedNameIn(json);
+  if (repeated !== undefined) {
+    throw new Mismatch(`'${repeated}' is given twice`);
+  }
   try {
     const named = reading[0] === "[" ? fromQuery(schema, given, JSON.parse(reading)) : given;
     return types.schemas.read(schema, named, reading === "stored" ? "dropIfNull" : "refuse");

@@ -10,6 +10,11 @@ import { turns } from "./running.js";
 
 const TIMERS = ["Timeout", "Immediate"];
 
+interface TimeoutFields {
+  _destroyed?: boolean;
+  _idleTimeout: number;
+}
+
 let isWatching = false;
 let timeouts: NodeJS.Timeout[] = [];
 let immediates: NodeJS.Immediate[] = [];
@@ -49,6 +54,16 @@ export function trackLeftovers(): void {
 /** Whatever is started while this is true belongs to the running turn. */
 export function watchForLeftovers(watches: boolean): void {
   isWatching = watches;
+}
+
+/** Makes the turn's timers due. Node has no public way to change a timer's delay. */
+export function hastenTimers(): void {
+  for (const timeout of timeouts as (NodeJS.Timeout & TimeoutFields)[]) {
+    if (timeout.hasRef() && timeout._destroyed === false && timeout._idleTimeout > 1) {
+      timeout._idleTimeout = 1;
+      timeout.refresh();
+    }
+  }
 }
 
 /** Cancels the turn's timers, and says whether any was still waiting. */

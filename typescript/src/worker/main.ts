@@ -7,7 +7,9 @@ import { printInEffect, serveEffects } from "./effect-server.js";
 import { traceOf } from "./failures.js";
 import { quit, toHost } from "./frames.js";
 import { guardProcess } from "./guard.js";
+import { watchForMissingFiles } from "./missing-files.js";
 import { types } from "./registry.js";
+import { turns } from "./running.js";
 import { forbidFetch, printInTurn, serveTurns } from "./turn-server.js";
 
 const [role, hostPid] = process.argv.slice(-2);
@@ -17,6 +19,18 @@ if (role === "turns") {
   forbidFetch();
 }
 process.on("uncaughtException", refuseBundle).on("unhandledRejection", refuseBundle);
+let isLoaded = false;
+watchForMissingFiles((error) => (isLoaded ? abandonProcess(error) : refuseBundle(error)));
+
+function abandonProcess(error: Error): void {
+  const turn = turns.getStore();
+  if (turn?.isOpen) {
+    turn.fail(error);
+    turn.cutOff();
+  }
+  console.error(traceOf(error));
+  quit();
+}
 
 function refuseBundle(error: unknown): void {
   toHost.add(["broken", traceOf(error)]);
@@ -28,6 +42,7 @@ function refuseBundle(error: unknown): void {
 export function serve(manifest: Manifest, exported: Record<string, unknown>): void {
   requireAgreement(types.load(manifest, exported));
   process.off("uncaughtException", refuseBundle).off("unhandledRejection", refuseBundle);
+  isLoaded = true;
   toHost.add(["ready"]);
   toHost.send();
   if (role === "turns") {

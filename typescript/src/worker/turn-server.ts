@@ -13,7 +13,7 @@ import { type Kept, KeptInstances } from "./instances.js";
 import * as leftovers from "./leftovers.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
-import { Turn } from "./turn.js";
+import { MOST_MILLIS_AFTER_FAILURE, Turn } from "./turn.js";
 import { fieldsOfResponse, requestIn } from "./web.js";
 
 interface Run {
@@ -24,6 +24,7 @@ interface Run {
   result: Field[];
   /** Its instance was spoiled while it ran, so it counts for nothing and may be repeated. */
   isDisturbed?: boolean;
+  hurrying?: NodeJS.Timeout;
 }
 
 const instances = new KeptInstances();
@@ -32,6 +33,7 @@ let running: Run | undefined;
 
 export function serveTurns(): void {
   leftovers.trackLeftovers();
+  skipWaitsOfFailedRuns();
   process.on("uncaughtException", strayError);
   process.on("unhandledRejection", strayError);
   process.on("beforeExit", endStuckTurn);
@@ -104,6 +106,7 @@ function start(request: string[]): void {
   const turn = new Turn(kept?.owner ?? { name }, inputs, () => cutOff(run));
   const run: Run = { turn, type, method, hasKeptInstance: kept !== undefined, result: ["null"] };
   running = run;
+  turn.onFailure = () => hurry(run);
   leftovers.watchForLeftovers(true);
   turns.run(turn, () => {
     try {
@@ -165,10 +168,33 @@ function fail(run: Run, error: unknown): void {
   close(run);
 }
 
+/**
+ * A run that has failed counts for nothing, so the pauses between its retries are skipped. It is not
+ * just abandoned, since it may hold a module's lock. If it still goes on, its process ends.
+ */
+function hurry(run: Run): void {
+  if (run.turn.isOpen && !run.hurrying) {
+    const endMillis = performance.now() + MOST_MILLIS_AFTER_FAILURE;
+    const step = () => (performance.now() > endMillis ? cutOff(run) : leftovers.hastenTimers());
+    leftovers.watchForLeftovers(false);
+    run.hurrying = setInterval(step, 1);
+    leftovers.watchForLeftovers(true);
+  }
+}
+
+/** The same for a method that is not async, which can pause only in this way. */
+function skipWaitsOfFailedRuns(): void {
+  Atomics.wait = new Proxy(Atomics.wait, {
+    apply: (wait, self, args): unknown =>
+      turns.getStore()?.failure ? "timed-out" : Reflect.apply(wait, self, args),
+  });
+}
+
 /** The host hears of the end only after the promises that are due, so their time is the turn's. */
 function close(run: Run): void {
   if (run.turn.isOpen) {
     run.turn.isOpen = false;
+    clearInterval(run.hurrying);
     run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
     cancelTimers(run);
     leftovers.watchForLeftovers(false);

@@ -15,7 +15,7 @@ export interface Owner {
 const MOST_HELD_BYTES = 256 * 1024;
 
 /** How long code may go on catching its run's failure, as a loop that retries a call does. */
-const MOST_MILLIS_AFTER_FAILURE = 200;
+export const MOST_MILLIS_AFTER_FAILURE = 200;
 
 /** One run of a turn, through which alone its code reaches the host. */
 export class Turn {
@@ -27,6 +27,9 @@ export class Turn {
 
   /** Is set if the run has failed, whatever its code goes on to catch or to return. */
   failure: { error: unknown } | undefined;
+
+  /** Is called whenever the run is failed. */
+  onFailure: (() => void) | undefined;
 
   /** Whether an exchange with the host was left half done. */
   isTorn = false;
@@ -52,7 +55,7 @@ export class Turn {
   constructor(
     readonly owner: Owner,
     private readonly inputs: readonly string[],
-    private readonly cutOff: () => never,
+    readonly cutOff: () => never,
     readonly isInBatch = false,
   ) {
     this.lastEvent = Number(inputs[0]);
@@ -188,6 +191,7 @@ export class Turn {
   /** Returns the error, for the caller to throw. */
   fail<E>(error: E): E {
     this.failure ??= { error };
+    this.onFailure?.();
     return error;
   }
 }

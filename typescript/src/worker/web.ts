@@ -1,6 +1,7 @@
 // Carries the request and the response of an object's HTTP handler.
 
-import { Violation } from "../errors.js";
+import { isUtf8 } from "node:buffer";
+import { Rejected, Violation } from "../errors.js";
 import { Mismatch } from "./arguments.js";
 import type { Field } from "./frames.js";
 
@@ -32,7 +33,32 @@ export function requestIn(json: string): Request {
     body: body === "" || method === "GET" ? null : Buffer.from(body, "base64"),
   });
   // A Request escapes some characters, which would break a signature over the query as it was sent.
-  return Object.defineProperty(request, "url", { value: url });
+  return Object.defineProperty(withStrictText(request), "url", { value: url });
+}
+
+/** A plain Request would put U+FFFD in place of the bytes that are not UTF-8. */
+function withStrictText(request: Request): Request {
+  const text = async () => utf8In(Buffer.from(await request.arrayBuffer()));
+  return Object.assign(request, {
+    text,
+    json: async (): Promise<unknown> => JSON.parse(await text()),
+    clone: () => withStrictText(Request.prototype.clone.call(request)),
+    async formData() {
+      if (/^application\/x-www-form-urlencoded/i.test(request.headers.get("content-type") ?? "")) {
+        for (const [escapes] of (await request.clone().text()).matchAll(/(?:%[\da-f]{2})+/gi)) {
+          utf8In(Buffer.from(escapes.replaceAll("%", ""), "hex"));
+        }
+      }
+      return Request.prototype.formData.call(request);
+    },
+  });
+}
+
+function utf8In(bytes: Buffer): string {
+  if (!isUtf8(bytes)) {
+    throw new Rejected("bad_body", "the body is not UTF-8");
+  }
+  return new TextDecoder().decode(bytes);
 }
 
 export async function fieldsOfResponse(response: unknown): Promise<Field[]> {

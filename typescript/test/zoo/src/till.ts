@@ -1,8 +1,12 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { DurableObject, readOnly, Rejected } from "tenure-objects";
+import { greetingIn } from "./greetings/index.cjs";
 
 /** Wakes the promise that an earlier turn of this process has left behind. */
 let wakeLeftover = () => {};
+
+/** A run that was abandoned in its pause would block this for the rest of its process's life. */
+let queue: Promise<unknown> = Promise.resolve();
 
 /** Code that catches too much, or awaits too little. */
 export class Till extends DurableObject {
@@ -70,6 +74,30 @@ export class Till extends DurableObject {
     const bytes = new Uint8Array([1]);
     const args = { bytes, anything: hidesSome ? [bytes] : null };
     return this.object(Till, "other").call("take", args) instanceof Uint8Array;
+  }
+
+  async backOff({ pause }: { pause: "timer" | "blocking" | "clock" }): Promise<number> {
+    const endMillis = Date.now() + 60_000;
+    const pauses = {
+      timer: () => sleep(60_000),
+      blocking: () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 60_000),
+      async clock() {
+        while (Date.now() < endMillis) {
+          await sleep(100);
+        }
+      },
+    };
+    const attempt = () => this.object(Till, "other").call("total");
+    const result = queue.then(attempt).catch(async () => {
+      await pauses[pause]();
+      return attempt();
+    });
+    queue = result.catch(() => {});
+    return result;
+  }
+
+  greet({ language }: { language: string }): string {
+    return greetingIn(language);
   }
 
   insist(): number {

@@ -33,9 +33,14 @@ record Query(String text, String strings, String nulls) {
     return encode(arguments, jsonNames, text -> MAY_BE_JSON.matcher(text).lookingAt());
   }
 
-  /** The other arguments of a call with a raw body, which must fare as they would in JSON. */
-  static Query besideBody(Object arguments) {
-    return encode(arguments, Set.of(), _ -> true);
+  /**
+   * The other arguments of a call with a raw body, which must fare as they would in JSON. With the
+   * body's name, the list of strings counts as complete, and the host converts no argument.
+   */
+  static Query besideBody(String bodyName, Object arguments) {
+    Query others = encode(arguments, Set.of(), _ -> true);
+    String before = others.strings.isEmpty() ? "" : others.strings + ",";
+    return new Query(others.text, before + Encoding.inUrl(bodyName), others.nulls);
   }
 
   void addHeadersTo(HttpRequest.Builder request) {

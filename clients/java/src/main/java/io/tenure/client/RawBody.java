@@ -19,7 +19,8 @@ record RawBody(String name, HttpRequest.BodyPublisher bytes, Query others) {
           Map<?, ?> others = new LinkedHashMap<>(all);
           others.remove(it.getKey());
           var body = HttpRequest.BodyPublishers.ofByteArray(bytes.clone());
-          return Optional.of(new RawBody(it.getKey().toString(), body, Query.besideBody(others)));
+          String name = it.getKey().toString();
+          return Optional.of(new RawBody(name, body, Query.besideBody(name, others)));
         }
       }
     }

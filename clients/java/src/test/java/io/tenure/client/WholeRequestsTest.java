@@ -66,7 +66,7 @@ class WholeRequestsTest {
             Long.class);
 
     assertThat(seen.getFirst().getFirst("Tenure-Nulls")).isEqualTo("to");
-    assertThat(seen.getFirst().getFirst("Tenure-Strings")).isEqualTo("note");
+    assertThat(seen.getFirst().getFirst("Tenure-Strings")).isEqualTo("note,data");
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.tenure.host.idempotency;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.ParameterForm;
+import io.tenure.runtime.binding.ExactQuery;
 import io.tenure.runtime.outgoing.MarkedSets;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
@@ -70,12 +72,15 @@ public final class Fingerprints {
   /** The fingerprint that a call with a raw body would have had as JSON. */
   public static long asJson(KeyedRequest request) {
     Call call = request.call;
+    boolean isExact = ExactQuery.namesEveryString(call.getStringArgumentsList());
     long sum = EMPTY_OBJECT;
     try (JsonParser parser = new Arguments(call.getArguments(), /* fromQuery= */ true).parser()) {
       parser.nextToken();
       for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+        ParameterForm form =
+            isExact ? ParameterForm.EITHER : request.type().formOf(call.getMethod(), name);
         boolean holdsJson =
-            switch (request.type().formOf(call.getMethod(), name)) {
+            switch (form) {
               case TEXT, QUOTED -> false;
               case UNQUOTED -> true;
               case EITHER -> !call.getStringArgumentsList().contains(name);

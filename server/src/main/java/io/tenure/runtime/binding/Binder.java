@@ -25,7 +25,7 @@ final class Binder {
     var values = new Object[parameters.size()];
     var given = new boolean[parameters.size()];
     if (!ArgumentText.withoutByteOrderMark(arguments.json()).isEmpty()) {
-      read(arguments, values, given);
+      read(ExactQuery.asJson(arguments), values, given);
     }
     for (int i = 0; i < values.length; i++) {
       if (!given[i]) {

@@ -6,6 +6,7 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.binding.ArgumentText;
+import io.tenure.runtime.binding.ExactQuery;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.outgoing.Report;
@@ -17,7 +18,8 @@ final class ScriptArguments {
   private ScriptArguments() {}
 
   /** Adds two fields: how the JSON is to be read, and the JSON. */
-  static Frame.Builder addTo(Frame.Builder frame, ScriptType.Method method, Arguments arguments) {
+  static Frame.Builder addTo(Frame.Builder frame, ScriptType.Method method, Arguments given) {
+    Arguments arguments = ExactQuery.asJson(given);
     if (method.isHandler()) {
       return frame.add("strict").add(ScriptWeb.requestIn(arguments.json()));
     } else if (arguments.report() != null) {

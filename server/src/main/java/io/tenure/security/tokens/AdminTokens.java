@@ -31,7 +31,7 @@ public final class AdminTokens {
 
   /** Each line is a token, perhaps followed by "read-only". */
   public static AdminTokens in(Path file) throws IOException, GeneralSecurityException {
-    List<String> lines = SecretFiles.linesOf(file);
+    List<String> lines = SecretFiles.checkedLinesOf(file);
     List<Entry> entries = entriesAmong(lines);
     if (entries.size() < lines.size()) {
       throw new GeneralSecurityException(

@@ -6,6 +6,7 @@ import io.tenure.api.spi.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,15 +19,39 @@ public final class SecretFiles {
 
   private static final int SECRET_BYTES = 32;
 
-  private static final Pattern COMMENT = Pattern.compile("#|;|//.*[^\\w+/=]|--\\s");
+  /** It also takes in a line without a letter or a digit, such as a row of dashes. */
+  private static final Pattern COMMENT =
+      Pattern.compile("#|;|//.*[^\\w+/=]|--+\\s|[^\\p{L}\\p{N}]*$");
+
+  /** A random secret may start so, but so may one that an operator has meant to withdraw. */
+  private static final Pattern DOUBTFUL =
+      Pattern.compile("//|--|/\\*|<!--|(\\p{Punct})\\1\\1|\\p{Punct}+\\s");
 
   private SecretFiles() {}
 
-  /** Without blank lines and comments, whose text anybody may know. */
+  /** Without blank lines and whatever may be a comment, whose text anybody may know. */
   static List<String> linesOf(Path file) throws IOException {
-    return TextFiles.lines(file).stream()
+    return secretsAmong(TextFiles.lines(file));
+  }
+
+  /** The same, but it refuses a file with a line that may be either a comment or a secret. */
+  static List<String> checkedLinesOf(Path file) throws IOException, GeneralSecurityException {
+    List<String> lines = TextFiles.lines(file);
+    for (int i = 0; i < lines.size(); i++) {
+      String line = lines.get(i).strip();
+      if (DOUBTFUL.matcher(line).lookingAt() && !COMMENT.matcher(line).lookingAt()) {
+        throw new GeneralSecurityException(
+            "line %d may be a comment or a secret; put '#' before a comment, or replace the secret"
+                .formatted(i + 1));
+      }
+    }
+    return secretsAmong(lines);
+  }
+
+  private static List<String> secretsAmong(List<String> lines) {
+    return lines.stream()
         .map(String::strip)
-        .filter(line -> !line.isEmpty() && !COMMENT.matcher(line).lookingAt())
+        .filter(line -> !COMMENT.matcher(line).lookingAt() && !DOUBTFUL.matcher(line).lookingAt())
         .toList();
   }
 

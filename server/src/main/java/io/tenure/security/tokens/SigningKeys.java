@@ -82,7 +82,7 @@ public final class SigningKeys {
   }
 
   static List<byte[]> secretsIn(Path file) throws IOException, GeneralSecurityException {
-    List<String> lines = SecretFiles.linesOf(file);
+    List<String> lines = SecretFiles.checkedLinesOf(file);
     if (lines.stream().anyMatch(TRAILING_COMMENT.asPredicate())) {
       throw new GeneralSecurityException("a comment needs a line of its own");
     }

@@ -38,6 +38,29 @@ class ArgumentFormsTest {
   }
 
   @Test
+  void headerNamesEveryString_argumentsAreReadAsInJson() {
+    String first = till.post(QUERY, "abc", KEY, RAW, "Tenure-Strings: name,data");
+
+    assertThat(till.post(UPLOAD, JSON, KEY)).isEqualTo(first).contains("101 0 12 7 3");
+    assertThat(till.post(QUERY, "abc", RAW, "Tenure-Strings: data"))
+        .contains("'name' must be a string");
+    assertThat(till.post(QUERY, "abc", RAW, "Tenure-Strings: index,name,data"))
+        .contains("'index' must be an integer");
+    assertThat(till.post(QUERY, "abc", KEY, RAW, "Tenure-Strings: data")).contains("key_reused");
+  }
+
+  @Test
+  void headerNamesEveryString_anyOtherArgumentMustBeOneJsonValue() {
+    for (String index : new String[] {"", "x", "0+1", "0,%22note%22:7", "%5B0"}) {
+      String target = UPLOAD + "?name=a&index=" + index;
+
+      assertThat(till.post(target, "abc", RAW, "Tenure-Strings: name,data"))
+          .startsWith("HTTP/1.1 400")
+          .contains("'index' must be JSON");
+    }
+  }
+
+  @Test
   void headerNamesANull_itArrives() {
     assertThat(till.post(UPLOAD + "?index=0&name=a", "abc", RAW, "Tenure-Nulls: note"))
         .contains("101 0 a null 3");

@@ -91,7 +91,7 @@ class WithdrawalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"# ", "#", "; ", "// "})
+  @ValueSource(strings = {"# ", "#", "; ", "// ", "", "//", "--", "-*"})
   void aFileHasALongComment_thatIsNoSecret(String mark) throws Exception {
     String comment = mark + "=".repeat(40);
     Path file = Files.writeString(folder.resolve("secret"), "\ufeff" + comment + "\r\n" + SECRET);
@@ -125,6 +125,29 @@ class WithdrawalTest {
     Files.writeString(file, SECRET);
     tokens.reloadIfChanged();
     assertThat(tokens.trouble()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"//", "--", "/*", "<!--", "===", "% "})
+  void aSecretIsPutBehindADoubtfulMark_neitherFormCountsAndTheCauseIsNamed(String mark)
+      throws Exception {
+    Path file = Files.writeString(folder.resolve("list"), SECRET);
+    var tokens =
+        reloading(file, () -> AdminTokens.in(file), AdminTokens.NONE)
+            .keeping(it -> it.stillIn(file));
+    var keys =
+        reloading(file, () -> SigningKeys.inSecretFile(file), SigningKeys.NONE)
+            .keeping(it -> it.stillIn(file));
+
+    Files.writeString(file, "# withdrawn\n" + mark + SECRET);
+    checkThrice(tokens);
+    checkThrice(keys);
+
+    assertThat(tokens.get().accessOf(SECRET)).isEqualTo(Access.NONE);
+    assertThat(tokens.get().accessOf(mark + SECRET)).isEqualTo(Access.NONE);
+    assertThat(keys.get().candidatesFor(new JWSHeader(JWSAlgorithm.HS256))).isEmpty();
+    assertThat(tokens.trouble().orElseThrow()).contains("line 2 may be").doesNotContain(SECRET);
+    assertThat(keys.trouble().orElseThrow()).contains("line 2 may be");
   }
 
   @Test

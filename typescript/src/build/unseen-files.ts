@@ -1,0 +1,34 @@
+// A module may load a file in a way that esbuild cannot follow, as by another name for `require`.
+// The build notes what Node could find so, and the worker refuses to go on without it.
+
+import { existsSync, readdirSync, readFileSync } from "node:fs";
+import path from "node:path";
+import type { UnseenFiles } from "../worker/missing-files.js";
+
+/** Any mention but a call with a literal name. A false match costs only room in the bundle. */
+const UNSEEN_REQUIRE = /\bcreateRequire\b|\.require\b|\brequire\b(?!\(["'][^"']*["']\))/;
+
+const PACKAGE = /^(.*\/)?node_modules\/(@[^/]+\/)?[^/]+/;
+
+/** @param modules the bundled files, by their paths from the project's folder */
+export function unseenFiles(project: string, modules: string[]): UnseenFiles {
+  const folders = modules
+    .filter((name) => /\.[cm]?js$/.test(name) && existsSync(path.join(project, name)))
+    .filter((name) => UNSEEN_REQUIRE.test(readFileSync(path.join(project, name), "utf8")))
+    .map((name) => path.posix.dirname(name));
+  const roots = new Set(folders.map((folder) => PACKAGE.exec(folder)?.[0] ?? folder));
+  return {
+    folders: [...new Set(folders)].sort(),
+    files: [...roots].flatMap((root) => modulesBelow(project, root)).sort(),
+  };
+}
+
+function modulesBelow(project: string, folder: string): string[] {
+  return readdirSync(path.join(project, folder), { withFileTypes: true })
+    .filter(({ name }) => !/^(\.|node_modules$|package\.json$)/.test(name))
+    .flatMap((entry) => {
+      const name = path.posix.join(folder, entry.name);
+      return entry.isDirectory() ? modulesBelow(project, name) : [name];
+    })
+    .filter((name) => /\.(c?js|json)$/.test(name));
+}

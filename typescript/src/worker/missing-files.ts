@@ -1,0 +1,42 @@
+// A package may catch the failure to load one of its files, and compute something else than under Node.
+
+import Module from "node:module";
+import path from "node:path";
+import { Violation } from "../errors.js";
+
+/** The folders of the modules that may load what esbuild has not seen, and their packages' files. */
+export interface UnseenFiles {
+  folders: string[];
+  files: string[];
+}
+
+/** The build puts the value in place of this name. */
+declare const TENURE_UNSEEN_FILES: UnseenFiles;
+
+/** What Node tries after a required name. */
+export const ENDINGS = ["", ".js", ".json", "/index.js", "/index.json"];
+
+/** `stop` must end the process, since the package may remember that the file was missing. */
+export function watchForMissingFiles(stop: (error: Violation) => void): void {
+  Module.prototype.require = new Proxy(Module.prototype.require, {
+    apply(load, module, [name]: unknown[]): unknown {
+      try {
+        return Reflect.apply(load, module, [name]);
+      } catch (error) {
+        const file = typeof name === "string" && name.startsWith(".") && fileFor(name);
+        if (file) {
+          const why = "since the build cannot see how its package loads it; import it yourself";
+          stop(new Violation(`${file} is not in the bundle, ${why}`));
+        }
+        throw error;
+      }
+    },
+  });
+}
+
+function fileFor(name: string): string | undefined {
+  const { folders, files } = TENURE_UNSEEN_FILES;
+  return folders
+    .flatMap((folder) => ENDINGS.map((ending) => path.posix.join(folder, name + ending)))
+    .find((file) => files.includes(file));
+}

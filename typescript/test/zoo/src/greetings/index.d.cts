@@ -1,0 +1,1 @@
+export function greetingIn(language: string): string;
