@@ -77,10 +77,10 @@ export class Till extends DurableObject {
   }
 
   async backOff({ pause }: { pause: "timer" | "blocking" | "clock" }): Promise<number> {
-    const endMillis = Date.now() + 60_000;
+    const endMillis = Date.now() + 600_000;
     const pauses = {
-      timer: () => sleep(60_000),
-      blocking: () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 60_000),
+      timer: () => sleep(600_000),
+      blocking: () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 600_000),
       async clock() {
         while (Date.now() < endMillis) {
           await sleep(100);
