@@ -9,6 +9,9 @@
  * has prepared. Otherwise it waits. A turn that is aborted begins again, and may then do anything
  * else. A turn without calls is a client's plain read or write.
  *
+ * A throw and an independent call leave a turn without a vote, so the turn first checks its steps.
+ * Only roots do so here, and they go on afterwards, since a turn that gives up shows nothing more.
+ *
  * A fault is a failover, a caught time-out whose call runs on, or a late copy of a call. The replaced
  * owner of a callee stays frozen with its steps, and may wake. No wait ends because time has passed,
  * so a run that would need a time-out counts as a deadlock.
@@ -18,8 +21,9 @@
 #define FRESH_READS  2  /* a reading call sees every turn that has committed */
 #define NO_DEADLOCK  4  /* when nothing can happen, every turn has committed and every lock is free */
 #define NO_STARVING  8  /* no turn is aborted for one that came later */
+#define TRUE_OUTPUT  16 /* what a throw or an independent call rests on fits that order too */
 #ifndef PROMISES
-#define PROMISES 15
+#define PROMISES 31
 #define scratch hidden
 #else
 #define scratch     /* The breadth-first search for a counterexample cannot hide variables. */
@@ -41,7 +45,7 @@
 #define bit(n) (1 << (n))
 #define has(set, n) (((set) & bit(n)) != 0)
 
-mtype = { running, voting, queued, passedOver, begun, conflict };
+mtype = { running, checking, voting, queued, passedOver, begun, conflict };
 
 /* The sets in a turn are sets of objects, but for "earlier", "saw" and "before", which hold turns. */
 typedef Turn {
@@ -166,6 +170,19 @@ inline commit(t) {
   }
   order(t);
   up = turn[t].root; object[up].applied = object[up].writers; unlock(up)
+}
+
+/* Something leaves turn t, which therefore needs a place in the order as a turn that only reads. */
+inline speak(t) {
+  printf("turn %d throws, or makes an independent call\n", t);
+  first = turn[t].earlier; later = 0;
+  for (i : 0 .. OBJECTS - 1) {
+    first = first | turn[t].saw[i];
+    later = later | (has(turn[t].listed, i) -> object[i].writers & ~turn[t].saw[i] : 0)
+  }
+  for (i : 0 .. TURNS - 1) { first = first | (has(first, i) -> turn[i].before : 0) }
+  promise(TRUE_OUTPUT, (first & later) == 0);
+  turn[t].phase = running; turn[t].votes = bit(turn[t].root)
 }
 
 /* The code that runs in callee o returns. Its step is listed only if the result can reach the root. */
@@ -309,10 +326,18 @@ inline makeCall(o, p, reads) {
 #else
 #define mayReadPast(o) false
 #endif
+#ifdef NO_LOCK_CHECK
+#define toCheck(t) 0
+#else
+#define toCheck(t) (turn[t].listed & ~turn[t].votes)
+#endif
+#define isChecked(t, o) (turn[t].phase == checking && has(toCheck(t), o))
 #define isDue(t) (turn[t].phase == 0 && !has(committed, t))
 
 #define TURN_AT(t, o) \
   :: d_step { isDue(t) && !object[o].isLocked && o <= t -> begin(t, o) } \
+  :: d_step { isChecked(t, o) && hasItsStep(t, o) -> turn[t].votes = turn[t].votes | bit(o) } \
+  :: d_step { isChecked(t, o) && !hasItsStep(t, o) -> up = turn[t].root; unlock(up) } \
   :: d_step { isAsked(t, o) && hasItsStep(t, o) -> \
        printf("object %d votes for turn %d\n", o, t); turn[t].votes = turn[t].votes | bit(o); \
        if \
@@ -344,6 +369,8 @@ inline makeCall(o, p, reads) {
   :: d_step { mayReturn(t) -> printf("turn %d returns\n", t); turn[t].phase = voting } \
   :: d_step { mayReturn(t) -> printf("turn %d writes its root, and returns\n", t); \
        turn[t].phase = voting; turn[t].writes = turn[t].writes | bit(turn[t].root) } \
+  :: d_step { mayReturn(t) && turn[t].calls > 0 -> turn[t].phase = checking } \
+  :: d_step { turn[t].phase == checking && toCheck(t) == 0 -> speak(t) } \
   :: d_step { turn[t].phase == voting && toAsk(t) == 0 -> commit(t) }
 
 active proctype world() {

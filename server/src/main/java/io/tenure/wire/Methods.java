@@ -37,11 +37,14 @@ public final class Methods {
   /** From a locked callee: asks the root what has become of the transaction. */
   public static final String INQUIRE = "inquire()";
 
+  /** From a turn of a transaction: asks whether the transaction still holds the object. */
+  public static final String CHECK = "check()";
+
   private Methods() {}
 
-  /** Whether it is one of the three by which objects commit a transaction. They run no code. */
+  /** Whether it is one of those by which objects settle a transaction. They run no code. */
   public static boolean isSignal(String method) {
-    return method.equals(PREPARE) || method.equals(VERDICT) || method.equals(INQUIRE);
+    return method.equals(PREPARE) || method.equals(VERDICT) || method.equals(INQUIRE) || method.equals(CHECK);
   }
 
   /** Whether it is one that an operator makes, and that every type therefore has. */

@@ -36,7 +36,7 @@ class BankStormTest {
     }
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
 
-    LongStream.rangeClosed(1, Long.getLong("seeds", 100))
+    LongStream.rangeClosed(1, Long.getLong("seeds", 200))
         .parallel()
         .mapToObj(BankStorm::run)
         .forEach(run -> run.forEach((what, count) -> counts.merge(what, count, Integer::sum)));

@@ -37,10 +37,25 @@ final class CallKeys {
     return derive(turn, caller, method, occurrence);
   }
 
+  /** The keys of a turn that is called as a part of the one with the given keys. */
+  static TurnKeys ofCallee(TurnKeys turn, String caller, ObjectCall call, long occurrence) {
+    return derive(turn, caller, String.join("\0", "(part)", call.method(), call.callee()), occurrence);
+  }
+
   /**
-   * The occurrence counts the transaction's earlier calls with this callee, method and arguments.
+   * The occurrence counts the calling turn's own earlier calls with this callee, method and
+   * arguments. Those of other turns do not count, since a callee that is late never reports its own.
    */
   static TurnKeys ofIndependentCall(
+      TurnKeys turn, String caller, ObjectCall call, long fingerprint, long occurrence) {
+    return formerOfIndependentCall(turn, "(own)\0" + caller, call, fingerprint, occurrence);
+  }
+
+  /**
+   * The keys that an independent call had before the fourth format. The occurrence counts the whole
+   * transaction's earlier calls with this callee, method and arguments.
+   */
+  static TurnKeys formerOfIndependentCall(
       TurnKeys rootKeys, String root, ObjectCall call, long fingerprint, long occurrence) {
     String what = String.join("\0", call.method(), Long.toString(fingerprint), call.callee());
     return derive(rootKeys, root, what, occurrence);

@@ -90,6 +90,11 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   @Override
   public String idAt(int position, Layout layout) {
     noteRandomId();
-    return TurnIds.idOf(this, position, layout);
+    return TurnIds.idOf(this, Integer.toString(position), layout);
+  }
+
+  @Override
+  public String effectKeyAt(int position, Layout layout) {
+    return TurnIds.idOf(this, "effect " + position, layout);
   }
 }

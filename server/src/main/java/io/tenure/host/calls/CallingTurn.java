@@ -1,5 +1,12 @@
 package io.tenure.host.calls;
 
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.outgoing.TurnClock;
+import io.tenure.wire.ClockReadings;
+import io.tenure.wire.Formats;
+import io.tenure.wire.MessageId;
+import java.util.ArrayList;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Context;
@@ -55,6 +62,10 @@ public final class CallingTurn {
           "a turn and its callees may make %d calls of methods that write"
               .formatted(CallJournal.MAX_CALLS));
 
+  private static final Outcome CALLS_WRITE_TOO_MUCH =
+      new Outcome.Failed(
+          "a turn's calls may write %d MiB in all".formatted(Limits.WRITTEN_BYTES_OF_CALLS >> 20));
+
   private final CallingObject activation;
   private final CallingRequest request;
   private final Context context;
@@ -67,6 +78,14 @@ public final class CallingTurn {
 
   /** Stands in for the key of a turn that has none. */
   private final String spareKey;
+
+  /** Empty if the spare key stands in. */
+  private final String keyForCalleesIds;
+
+  private final CalleeClocks calleeClocks = new CalleeClocks();
+
+  /** The independent calls that the journal has answers to. */
+  private final List<OutgoingCall> independentCalls = new ArrayList<>(0);
 
   private CallJournal journal;
 
@@ -82,6 +101,10 @@ public final class CallingTurn {
   private Exchange call;
 
   private Ballot ballot;
+  private LockCheck check;
+
+  /** That of the latest call. */
+  private MessageId callNumber;
 
   /** Null until all callees have voted in favour. */
   private CommitDecision decision;
@@ -103,6 +126,7 @@ public final class CallingTurn {
     this.origin = request.call.getOrigin();
     this.earlier = earlier;
     this.journal = journal;
+    this.keyForCalleesIds = TurnIds.keyForCallees(request, context.layout());
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =
@@ -131,7 +155,7 @@ public final class CallingTurn {
     EarlierAttempts earlier = EarlierAttempts.read(request, state);
     return earlier == null
         ? null
-        : new CallingTurn(activation, request, earlier, new CallJournal(earlier.startOver()));
+        : new CallingTurn(activation, request, earlier, new CallJournal(TurnClock.readingsOf(earlier.startOver())));
   }
 
   public CallJournal journal() {
@@ -179,8 +203,9 @@ public final class CallingTurn {
     if (!isOpen()) {
       open();
     }
-    if (hasTooManyCalls()) {
-      return TOO_MANY_CALLS;
+    Outcome excess = excess();
+    if (excess != null) {
+      return excess;
     }
     ObjectCall wanted = journal.wanted();
     callsIndependently |= wanted.isIndependent() && wanted.mayWrite();
@@ -196,6 +221,7 @@ public final class CallingTurn {
         isRoot()
             ? Transaction.newBuilder().setId(activation.decisions().begin())
             : origin.getTransaction().toBuilder();
+    transaction.getProgressBuilder().putAllClockReadings(calleeClocks.kept());
     transaction.setFollowsPlainCalls(
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
     isAtomic = messaging.areCallsAtomic();
@@ -208,8 +234,14 @@ public final class CallingTurn {
     deadlineNanos = nowNanos + leftNanos - (origin.hasAge() ? marginNanos : 0);
   }
 
-  private boolean hasTooManyCalls() {
-    return isOpen() && transaction.getProgress().getWritingCalls() > CallJournal.MAX_CALLS;
+  /** The failure of a transaction that has passed one of its limits, or null. */
+  private Outcome excess() {
+    CallProgress progress = isOpen() ? transaction.getProgress() : CallProgress.getDefaultInstance();
+    if (progress.getWritingCalls() > CallJournal.MAX_CALLS) {
+      return TOO_MANY_CALLS;
+    }
+    long bytes = progress.getStepsList().stream().mapToLong(ListedStep::getBytes).sum();
+    return bytes > Limits.WRITTEN_BYTES_OF_CALLS ? CALLS_WRITE_TOO_MUCH : null;
   }
 
   /**
@@ -252,7 +284,10 @@ public final class CallingTurn {
    */
   public void callOut(Runnable resume) {
     if (hasSavedNotice) {
-      transaction.setRootKeys(orSpare(request.independentKeys()));
+      transaction.setRootKeys(orSpare(formerRootKeys()));
+    }
+    if (!isRoot() && !earlier.setsTheClock()) {
+      CalleeClocks.report(request.call, journal, transaction.getProgressBuilder());
     }
     ObjectCall wanted = journal.wanted();
     boolean isPart = isAtomic && !wanted.isIndependent();
@@ -272,17 +307,93 @@ public final class CallingTurn {
       resume.run();
     } else {
       address(outgoing, wanted, isPart);
-      Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
-      long timeoutNanos = NANOSECONDS.convert(Collections.min(List.of(wanted.timeout(), left)));
-      call =
-          outgoing.exchange(
-              timeoutNanos,
-              reply -> {
-                answered(outgoing, id, isPart, reply);
-                resume.run();
-              });
-      call.start();
+      Runnable send = () -> send(outgoing, id, isPart, resume);
+      if (wanted.isIndependent() && wanted.mayWrite()) {
+        checkBeforeIndependentCall(() -> (isAborted ? resume : send).run());
+      } else {
+        send.run();
+      }
     }
+  }
+
+  private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
+    Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
+    long timeoutNanos = NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
+    callNumber = outgoing.number();
+    call =
+        outgoing.exchange(
+            timeoutNanos,
+            reply -> {
+              answered(outgoing, id, isPart, reply);
+              resume.run();
+            });
+    call.start();
+  }
+
+  /** The call may rest on any step so far, and on the state of any turn that waits for this one. */
+  private void checkBeforeIndependentCall(Runnable then) {
+    Map<Long, ClockReadings> readings = transaction.getProgress().getClockReadingsMap();
+    List<ListedStep> held = new ArrayList<>(transaction.getCallersList());
+    held.addAll(transaction.getProgress().getStepsList());
+    if (!mayCheckLocks()) {
+      then.run();
+    } else if (isRoot() && !calleeClocks.keep(readings)) {
+      isAborted = true;
+      then.run();
+    } else if (held.isEmpty()) {
+      then.run();
+    } else {
+      checkLocks(held, readings, then);
+    }
+  }
+
+  /** Older hosts do not know the question. */
+  private boolean mayCheckLocks() {
+    return context.layout().hasFormat(Formats.FOURTH);
+  }
+
+  /**
+   * Whether the outcome may rest on steps that it drops, so that no ballot will ask for them. A turn
+   * that will be tried again as it is has said nothing, and code that cannot be stopped must not run
+   * again.
+   */
+  public boolean needsLockCheck(Outcome outcome) {
+    boolean isThrow =
+        switch (outcome) {
+          case Outcome.Returned _, Outcome.Unavailable _ -> false;
+          case Outcome.Harmed harm -> !harm.stillRuns();
+          default -> true;
+        };
+    return isThrow && isOpen() && mayCheckLocks() && !stepsOfOwnCalls().isEmpty();
+  }
+
+  /** The task runs when the throw may count, or when the attempt {@link #isAborted}. */
+  public void checkBeforeThrow(Runnable then) {
+    checkLocks(stepsOfOwnCalls(), Map.of(), then);
+  }
+
+  /** The others stay on the list of this turn's caller, who answers for them. */
+  private List<ListedStep> stepsOfOwnCalls() {
+    List<ListedStep> before = origin.getTransaction().getProgress().getStepsList();
+    return transaction.getProgress().getStepsList().stream().filter(it -> !before.contains(it)).toList();
+  }
+
+  private void checkLocks(List<ListedStep> held, Map<Long, ClockReadings> readings, Runnable then) {
+    check =
+        new LockCheck(activation, transaction.getId(), held, readings, ballotNanos,
+            areHeld -> {
+              check = null;
+              isAborted = !areHeld;
+              then.run();
+            });
+    check.start();
+  }
+
+  /** Answers a callee's {@link LockCheck}: whether this turn still waits for the call that it names. */
+  public boolean confirm(Signal question) {
+    return call != null
+        && callNumber.equals(question.getStep())
+        && calleeClocks.keep(question.getClockReadingsMap());
   }
 
   private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
@@ -292,15 +403,24 @@ public final class CallingTurn {
     }
     TurnKeys own = request.keys();
     if (wanted.isIndependent()) {
-      outgoing.makeIndependentOf(transaction);
+      outgoing.makeIndependentOf(transaction, keysForIndependentCalls(), independentCalls.stream().filter(outgoing::isLike).count());
     } else if (isPart) {
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
-      if (own.getKey().isEmpty()) {
-        outgoing.passOnSpareKey(orSpare(own), journal);
-      }
+      outgoing.passOnKeys(keysForIndependentCalls(), journal);
+      outgoing.passOnSpareKey(orSpare(TurnKeys.newBuilder().setKey(keyForCalleesIds).build()), journal);
     } else {
       outgoing.makePlain(orSpare(own), journal);
     }
+  }
+
+  /** They are empty until the root has saved its notice. */
+  private TurnKeys keysForIndependentCalls() {
+    return hasSavedNotice ? orSpare(request.independentKeys()) : origin.getTransaction().getCalleeKeys();
+  }
+
+  /** The keys from which those of all the transaction's independent calls used to follow. */
+  private TurnKeys formerRootKeys() {
+    return origin.getIsIndependent() ? request.keys() : request.independentKeys();
   }
 
   private TurnKeys orSpare(TurnKeys keys) {
@@ -322,6 +442,9 @@ public final class CallingTurn {
       isAborted = true;
     } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
+      if (journal.wanted().isIndependent()) {
+        independentCalls.add(outgoing);
+      }
       journal.answer(outgoing.answerIn(reply));
     } else {
       startOver();
@@ -330,7 +453,7 @@ public final class CallingTurn {
 
   /** Drops the steps and answers of this turn's calls, but stays in the same attempt. */
   private void startOver() {
-    journal = new CallJournal(earlier.startOver());
+    renewJournal(/* keepsClock= */ !earlier.setsTheClock());
     if (isOpen()) {
       List<String> locked = transaction.getProgress().getLockedList();
       transaction.setProgress(
@@ -338,11 +461,20 @@ public final class CallingTurn {
     }
   }
 
+  /** A plain call that has passed on a reading of the clock must be repeated with the same. */
+  private void renewJournal(boolean keepsClock) {
+    ClockReadings logged = TurnClock.readingsOf(earlier.startOver());
+    journal.rewind();
+    journal = new CallJournal(keepsClock ? journal.clockReadings() : logged);
+    independentCalls.clear();
+  }
+
   /** How the turn ends after a run that was not cut short. Null if it is to run again. */
   public Outcome judge(Outcome ran) {
+    Outcome excess = excess();
     Outcome outcome =
-        hasTooManyCalls() && ran instanceof Outcome.Returned
-            ? TOO_MANY_CALLS
+        excess != null && ran instanceof Outcome.Returned
+            ? excess
             : earlier.checked(journal.checked(ran));
     // A client can start afresh under another key, but saved work would fail so for ever.
     boolean mayRecover =
@@ -411,7 +543,7 @@ public final class CallingTurn {
     }
     CallProgress progress = transaction.getProgress();
     boolean isOver = request.isOverAfter(outcome);
-    boolean hasNewKeys = !request.independentKeys().equals(transaction.getRootKeys());
+    boolean hasNewKeys = !formerRootKeys().equals(transaction.getRootKeys());
     List<KeyedCall> spent =
         progress.getKeyedCallsList().stream()
             .filter(it -> isOver || (hasNewKeys && it.hasFingerprint()))
@@ -426,7 +558,7 @@ public final class CallingTurn {
    * What a called turn tells its caller. If it has left no step, as after a throw, then the steps
    * of its own calls are left out too.
    */
-  public static CallProgress.Builder progressOf(CallingRequest called, ListedStep step) {
+  public static CallProgress.Builder progressOf(CallingRequest called, ListedStep step, CallJournal journal) {
     CallProgress before = called.call.getOrigin().getTransaction().getProgress();
     CallProgress.Builder progress = before.toBuilder();
     if (called.isInMidTurn()) {
@@ -436,6 +568,7 @@ public final class CallingTurn {
               .clearLocked()
               .addAllLocked(calls.mayBeLocked());
     }
+    CalleeClocks.report(called.call, journal, progress);
     List<ListedStep> steps = before.getStepsList();
     if (step != null) {
       Stream<ListedStep> others =
@@ -458,9 +591,7 @@ public final class CallingTurn {
     }
     hasAppliedPlainCall |= call != null && wantsPlainWrite();
     close(List.of());
-    List<Long> logged = earlier.startOver();
-    // A plain call that has passed on a reading of the clock must be repeated with the same.
-    journal = new CallJournal(mayHaveChangedOthers() ? journal.clockReadings() : logged);
+    renewJournal(/* keepsClock= */ mayHaveChangedOthers());
   }
 
   private Set<String> mayBeLocked() {
@@ -484,6 +615,10 @@ public final class CallingTurn {
     if (ballot != null) {
       ballot.cancel();
     }
+    if (check != null) {
+      check.cancel();
+    }
+    check = null;
     transaction = null;
     call = null;
     ballot = null;

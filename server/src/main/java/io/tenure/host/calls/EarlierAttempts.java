@@ -190,6 +190,11 @@ public final class EarlierAttempts {
     return inputs.readsClockAfresh ? List.of() : clockReadings;
   }
 
+  /** Whether calls of the first format have left readings of the clock. */
+  boolean setsTheClock() {
+    return !clockReadings.isEmpty();
+  }
+
   /** Whether the next call is to run again if its callee has recorded a failure. */
   boolean asksAfresh(boolean canRollBack) {
     return inputs != Inputs.AS_BEFORE

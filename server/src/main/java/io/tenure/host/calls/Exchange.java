@@ -93,7 +93,7 @@ final class Exchange implements OutputGate.Output {
     needsAttempt = false;
     if (isOpen()) {
       call.setTimeLeftMillis(
-          (int) Math.min(NANOSECONDS.toMillis(leftNanos()), LONGEST_ATTEMPT_MILLIS));
+          (int) Math.clamp(NANOSECONDS.toMillis(leftNanos()), 1, LONGEST_ATTEMPT_MILLIS));
       sender.tenancy().messaging().router.route(call.build(), this::maySend, this::replied);
     }
   }

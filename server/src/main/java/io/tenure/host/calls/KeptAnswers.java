@@ -1,5 +1,8 @@
 package io.tenure.host.calls;
 
+import io.tenure.cluster.Layout;
+import io.tenure.host.idempotency.KeyedRequest;
+import io.tenure.host.idempotency.UsualSpelling;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.host.turn.TurnPlan;
@@ -52,9 +55,9 @@ public final class KeptAnswers {
   }
 
   /** Adds the copy of the record that the turn commits, if it needs one. */
-  public static void addTo(TurnState turn, Call call, KeyRecord record) {
-    if (areKeptFor(call)) {
-      addCopy(turn, call, record);
+  public static void addTo(TurnState turn, KeyedRequest request, KeyRecord record, Layout layout) {
+    if (areKeptFor(request.call)) {
+      addCopy(turn, UsualSpelling.keysToRecord(request, layout).getKey(), record);
     }
   }
 
@@ -63,13 +66,13 @@ public final class KeptAnswers {
    */
   public static void addIfMissing(TurnState turn, Call call, KeyRecord first) {
     if (first.getStatus() == Status.OK && !first.hasCallNumber() && areKeptFor(call)) {
-      addCopy(turn, call, first);
+      addCopy(turn, call.getKey(), first);
     }
   }
 
-  private static void addCopy(TurnState turn, Call call, KeyRecord record) {
+  private static void addCopy(TurnState turn, String key, KeyRecord record) {
     ByteString value = record.getValue();
-    List<String> names = rowNames(call.getKey(), value.size());
+    List<String> names = rowNames(key, value.size());
     for (int piece = 0; piece < names.size(); piece++) {
       KeyRecord.Builder row = piece == 0 ? record.toBuilder() : KeyRecord.newBuilder();
       int from = piece * PIECE_BYTES;
@@ -84,8 +87,13 @@ public final class KeptAnswers {
    *
    * @throws TurnState.NotLoaded if a row has to be fetched first
    */
-  public static FoundKey find(TurnState state, Call call) {
-    KeyRecord first = read(state, call.getKey());
+  public static FoundKey find(TurnState state, KeyedRequest request) {
+    FoundKey usual = find(state, UsualSpelling.keysOf(request).getKey());
+    return usual.hasRecord() ? usual : find(state, request.call.getKey());
+  }
+
+  private static FoundKey find(TurnState state, String key) {
+    KeyRecord first = read(state, key);
     KeyRecord last = first;
     ByteString value = ByteString.EMPTY;
     for (int next = 1; last != null && value.size() <= Limits.RESULT_BYTES; next++) {
@@ -95,7 +103,7 @@ public final class KeptAnswers {
             .setRecord(first.toBuilder().setValue(value).clearIsContinued())
             .build();
       }
-      last = read(state, nameOf(call.getKey(), next));
+      last = read(state, nameOf(key, next));
     }
     return FoundKey.newBuilder().setExpired(true).build();
   }

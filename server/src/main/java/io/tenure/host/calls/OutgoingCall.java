@@ -1,5 +1,7 @@
 package io.tenure.host.calls;
 
+import io.tenure.runtime.outgoing.TurnClock;
+import io.tenure.wire.MessageId;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -55,6 +57,11 @@ final class OutgoingCall {
     }
   }
 
+  /** Whether both have the same callee, method and arguments. */
+  boolean isLike(OutgoingCall other) {
+    return fingerprint == other.fingerprint && wanted.callee().equals(other.wanted.callee());
+  }
+
   /** The failure of a call that could only wait for its own turn. */
   Optional<CallAnswer> cycleIn(CallProgress progress) {
     List<String> chain = new ArrayList<>(origin.getWaitingList());
@@ -73,6 +80,10 @@ final class OutgoingCall {
                 "this turn has locked that object, so an independent call would wait for ever"));
   }
 
+  MessageId number() {
+    return origin.getCallNumber();
+  }
+
   void setInsists(boolean insists) {
     origin.setInsists(insists);
   }
@@ -84,12 +95,18 @@ final class OutgoingCall {
   /** The callee only looks the key up, in case an earlier attempt made this call as a plain one. */
   void makePartOf(Transaction.Builder transaction, TurnKeys turnKeys, CallJournal journal) {
     origin.setTransaction(transaction);
+    origin.getTransactionBuilder().addCallers(ListedStep.newBuilder().setObject(caller.object()).setStep(number()));
     setKeys(
         CallKeys.ofCall(
             turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
   }
 
-  /** Gives the callee the random ids that it will also get if the spare key becomes the turn's. */
+  /** Gives the callee the keys for its own independent calls. */
+  void passOnKeys(TurnKeys own, CallJournal journal) {
+    origin.getTransactionBuilder().setCalleeKeys(CallKeys.ofCallee(own, caller.object(), wanted, journal.earlierCallsLikeWanted()));
+  }
+
+  /** Gives the callee the key for its random ids. */
   void passOnSpareKey(TurnKeys spare, CallJournal journal) {
     origin.setSpareKey(
         CallKeys.ofCall(spare, caller.object(), wanted.method(), journal.earlierCallsLikeWanted())
@@ -98,13 +115,13 @@ final class OutgoingCall {
 
   /** Makes it a call of the first format. */
   void makePlain(TurnKeys turnKeys, CallJournal journal) {
-    origin.addAllClockReadings(journal.clockReadings());
+    origin.addAllClockReadings(TurnClock.listOf(journal.clockReadings()));
     setKeys(
         CallKeys.ofCall(
             turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
   }
 
-  void makeIndependentOf(Transaction.Builder transaction) {
+  void makeIndependentOf(Transaction.Builder transaction, TurnKeys own, long ownOccurrence) {
     CallProgress progress = transaction.getProgress();
     // The locked objects wait for this call too, so the callee's own calls must not reach them.
     List<String> waiting =
@@ -117,8 +134,11 @@ final class OutgoingCall {
             .filter(
                 it -> it.getFingerprint() == fingerprint && it.getCallee().equals(wanted.callee()))
             .count();
+    if (!own.getKey().isEmpty()) {
+      origin.setIndependentKeys(CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, ownOccurrence));
+    }
     setKeys(
-        CallKeys.ofIndependentCall(
+        CallKeys.formerOfIndependentCall(
             transaction.getRootKeys(),
             transaction.getId().getRoot(),
             wanted,
@@ -155,6 +175,7 @@ final class OutgoingCall {
           KeyedCall.newBuilder()
               .setCallee(wanted.callee())
               .setKey(call.getKey())
+.setIndependentKey(origin.getIndependentKeys().getKey())
               .setAnswerBytes(reply.getValue().size());
       after.addKeyedCalls(wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed);
     }

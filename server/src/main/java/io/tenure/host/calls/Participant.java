@@ -131,14 +131,10 @@ public final class Participant {
   }
 
   /**
-   * Locks the object, and keeps the changes of a turn that {@link #beginCall} has begun. Returns
-   * null if they are too large to commit.
+   * Locks the object, and keeps the changes of a turn that {@link #beginCall} has begun. They must fit one commit.
    */
   public ListedStep addStep(ObjectOrigin origin, Turn turn) {
     Changes changes = turn.changes();
-    if (!changes.fitOneCommit()) {
-      return null;
-    }
     if (lock == null) {
       lock(new Lock(origin.getTransaction().getId(), origin.getAge()));
       lock.outboxHead = turn.get(StateKeys.OUTBOX_HEAD);
@@ -147,7 +143,12 @@ public final class Participant {
     var step = new Step(activation.nextId(), changes);
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();
-    return ListedStep.newBuilder().setObject(activation.object()).setStep(step.id).build();
+    return ListedStep.newBuilder().setObject(activation.object()).setStep(step.id).setBytes((int) changes.bytes()).build();
+  }
+
+  /** Whether the object has been locked ever since it made the step that a check names. */
+  public boolean hasStep(Signal check) {
+    return indexOf(check.getTransaction(), check.getStep()) >= 0;
   }
 
   /** Writes the promise into the turn, and returns the vote that is due once that is durable. */

@@ -1,5 +1,7 @@
 package io.tenure.host.calls;
 
+import java.util.List;
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -26,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * <p>They outlive the object's deletion, and go with it into a move or a backup.
  */
 public final class TransactionRows {
-  private static final Logger log = LoggerFactory.getLogger(TransactionRows.class);
   private static final int PIECE_BYTES = 1 << 20;
   private static final int MOST_ROWS = Integer.MAX_VALUE / 2;
 
@@ -36,8 +37,10 @@ public final class TransactionRows {
    * Takes up what the object's last owner has left. No turn may run before this.
    *
    * @throws TurnState.NotLoaded if rows have to be fetched first
+   * @throws InvalidProtocolBufferException if a row is damaged. Nothing has been taken up then, and
+   *     the object must answer nobody, or a transaction could apply in some objects only
    */
-  public static void recover(CallingObject activation, TurnState state) {
+  public static void recover(CallingObject activation, TurnState state) throws InvalidProtocolBufferException {
     // The rows of EarlierAttempts lie just below, and come with the same load.
     var rows =
         state.range(
@@ -46,19 +49,20 @@ public final class TransactionRows {
             MOST_ROWS,
             /* downwards= */ false);
     ByteString prepared = ByteString.EMPTY;
+    List<CommitDecision> decisions = new ArrayList<>();
     for (Map.Entry<ByteString, ByteString> row : rows) {
       switch (row.getKey().byteAt(0)) {
         case StateKeys.PREPARED -> prepared = prepared.concat(row.getValue());
         case StateKeys.DECISION ->
-            parse(CommitDecision.parser(), row.getValue())
-                .ifPresent(activation.decisions()::announce);
+decisions.add(CommitDecision.parseFrom(row.getValue()));
         case StateKeys.WAS_PREPARED -> activation.tenancy().messaging().noteAtomicCalls();
         default -> {}
       }
     }
     if (!prepared.isEmpty()) {
-      parse(PreparedCommit.parser(), prepared).ifPresent(activation.participant()::recover);
+      activation.participant().recover(PreparedCommit.parseFrom(prepared));
     }
+    decisions.forEach(activation.decisions()::announce);
   }
 
   static void put(TurnState state, PreparedCommit prepared) {
@@ -98,13 +102,4 @@ public final class TransactionRows {
         ByteBuffer.allocate(1 + Integer.BYTES).put(StateKeys.PREPARED).putInt(piece).flip());
   }
 
-  /** Storage has checksums, so only a forged row is unreadable. It must not stop the host. */
-  private static <T> Optional<T> parse(Parser<T> parser, ByteString row) {
-    try {
-      return Optional.of(parser.parseFrom(row));
-    } catch (InvalidProtocolBufferException e) {
-      log.error("A stored row of a transaction cannot be read, and is passed over", e);
-      return Optional.empty();
-    }
-  }
 }

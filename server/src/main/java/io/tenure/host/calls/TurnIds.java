@@ -5,7 +5,7 @@ import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Call;
 
 /**
- * Makes a turn's random ids. Nothing is stored for them: each is a keyed hash of the turn's
+ * Makes a turn's random ids, and the keys of its effects. Nothing is stored for them: each is a keyed hash of the turn's
  * idempotency key and its position in the turn, under a secret that all hosts share. So every run
  * of the turn gets the same ids, on any owner. A key takes effect only once, so no other turn gets
  * them.
@@ -16,10 +16,20 @@ import io.tenure.wire.Call;
 public final class TurnIds {
   private TurnIds() {}
 
+  /** The key from which the ids of the turn's callees follow. Empty if the spare one stands in. */
+  static String keyForCallees(CallingRequest request, Layout layout) {
+    String given = request.call.getOrigin().getSpareKey();
+    if (!given.isEmpty()) {
+      return given;
+    }
+    boolean isUsual = request.chooseUsualIds(layout) && request.usualSpelling != null;
+    return (isUsual ? request.independentKeys() : request.keys()).getKey();
+  }
+
   /** To be called by the thread that runs the turn. */
-  public static String idOf(CallingRequest request, int position, Layout layout) {
+  static String idOf(CallingRequest request, String position, Layout layout) {
     Call call = request.call;
-    String key = request.independentKeys().getKey();
+    String key = call.getOrigin().hasCallNumber() ? keyForCallees(request, layout) : request.independentKeys().getKey();
     return RandomIds.derive(
         layout.map().getIdSecret(),
         call.getObject(),
@@ -27,6 +37,6 @@ public final class TurnIds {
         // A client can work out the key of an object's call, and must not get that call's ids.
         call.getOrigin().getObject(),
         key.isEmpty() ? request.spareKey(RandomIds::newKey) : key,
-        Integer.toString(position));
+        position);
   }
 }

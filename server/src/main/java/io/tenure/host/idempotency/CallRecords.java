@@ -2,7 +2,7 @@ package io.tenure.host.idempotency;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.reply.Replies;
-import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.TurnClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.MessageIds;
@@ -98,7 +98,7 @@ public final class CallRecords {
     ObjectOrigin origin = request.call.getOrigin();
     if (origin.hasCallNumber()) {
       List<Long> readings = origin.getClockReadingsList();
-      int count = Math.min(readings.size(), CallJournal.MAX_CLOCK_READINGS);
+      int count = Math.min(readings.size(), TurnClock.EXACT_READINGS);
       record.setCallNumber(origin.getCallNumber()).addAllClockReadings(readings.subList(0, count));
       record.setUnorderedFingerprint(origin.getUnorderedFingerprint());
     }
@@ -106,6 +106,7 @@ public final class CallRecords {
       // This record replaces the one in which 0af4bc01 left its log.
       record.setCallLog(request.earlierAttempt().getCallLog());
     }
+    record.setHasUsualIds(request.mayHaveChangedOthers() && request.hasChosenUsualIds());
     return record.setMayHaveChangedOthers(request.mayHaveChangedOthers()).build();
   }
 

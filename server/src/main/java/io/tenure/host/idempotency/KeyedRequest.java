@@ -1,5 +1,7 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.cluster.Layout;
+import io.tenure.wire.Formats;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.KeyRecord;
@@ -15,6 +17,9 @@ public abstract class KeyedRequest {
   private volatile boolean hasRandomId;
   private StoredKeys storedKeys;
   private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
+
+  /** Null until the turn first needs to know. */
+  private Boolean hasUsualIds;
 
   protected KeyedRequest(Call call) {
     this.call = call;
@@ -67,6 +72,25 @@ public abstract class KeyedRequest {
     return earlierAttempt;
   }
 
+  /**
+   * Whether all random ids of the turn and its callees follow from the keys of {@link
+   * UsualSpelling}. Before {@link Formats#FOURTH} some followed from the call's own key, and so they
+   * still do if an attempt from that time may have passed them on. The first answer stands.
+   */
+  public boolean chooseUsualIds(Layout layout) {
+    if (hasUsualIds == null) {
+      hasUsualIds =
+          earlierAttempt.getMayHaveChangedOthers()
+              ? earlierAttempt.getHasUsualIds()
+              : layout.hasFormat(Formats.FOURTH);
+    }
+    return hasUsualIds;
+  }
+
+  boolean hasChosenUsualIds() {
+    return hasUsualIds != null ? hasUsualIds : earlierAttempt.getHasUsualIds();
+  }
+
   /** The call is to run, although its key or its rival key has this record. */
   public void takeOver(KeyRecord earlier) {
     boolean hasLaterLog =
@@ -75,7 +99,7 @@ public abstract class KeyedRequest {
       earlierAttempt = earlierAttempt.toBuilder().setCallLog(earlier.getCallLog()).build();
     }
     if (earlier.getMayHaveChangedOthers()) {
-      earlierAttempt = earlierAttempt.toBuilder().setMayHaveChangedOthers(true).build();
+      earlierAttempt = earlierAttempt.toBuilder().setMayHaveChangedOthers(true).setHasUsualIds(earlier.getHasUsualIds()).build();
     }
   }
 }

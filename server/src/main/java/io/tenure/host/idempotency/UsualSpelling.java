@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.wire.TurnKeys;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
  * key as it was sent. They look up nothing else, so it is recorded that way for as long as one of
  * them could take the object over. From {@link Formats#SECOND} on it is recorded in the usual
  * spelling, where a retry in any spelling finds it.
+ *
+ * <p>An independent call has two sets of keys in the same way. Its own are those that hosts derived
+ * before {@link Formats#FOURTH}, and from then on it is recorded under the usual ones.
  */
 public final class UsualSpelling {
   /** Only its key, rival key and marker key matter. */
@@ -37,8 +41,13 @@ public final class UsualSpelling {
     this.keyMillis = Keys.timeOf(keys.getKey());
   }
 
-  /** Returns null unless the key is a client's, and is written in an unusual way. */
+  /** Returns null if the call has only one set of keys. */
   public static UsualSpelling of(Call call) {
+    if (call.getOrigin().hasIndependentKeys()) {
+      TurnKeys usual = call.getOrigin().getIndependentKeys();
+      return new UsualSpelling(
+          Call.newBuilder().setKey(usual.getKey()).setRivalKey(usual.getRivalKey()).setMarkerKey(usual.getMarkerKey()).build());
+    }
     if (call.getEdgeKey() || call.hasOrigin()) {
       return null;
     }
@@ -62,7 +71,8 @@ public final class UsualSpelling {
 
   /** A call with the key and the marker key under which the request's outcome is to be recorded. */
   public static Call keysToRecord(KeyedRequest request, Layout layout) {
-    return request.usualSpelling != null && layout.hasFormat(Formats.SECOND)
+    int since = request.call.hasOrigin() ? Formats.FOURTH : Formats.SECOND;
+    return request.usualSpelling != null && layout.hasFormat(since)
         ? request.usualSpelling.keys
         : request.call;
   }

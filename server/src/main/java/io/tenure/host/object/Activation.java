@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.Signal;
+import io.tenure.host.calls.CallingTurn;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -255,6 +257,12 @@ public final class Activation extends Resident
   public Decisions decisions() {
     attach().decisions = attached.decisions != null ? attached.decisions : new Decisions(this);
     return attached.decisions;
+  }
+
+  /** Whether a transaction still holds this object, by the step or the waiting turn that it names. */
+  boolean confirms(Signal check) {
+    CallingTurn turn = hasCalls() ? runner.waiting.first().calls() : null;
+    return (isLocked() && attached.participant.hasStep(check)) || (turn != null && turn.confirm(check));
   }
 
   boolean isLocked() {

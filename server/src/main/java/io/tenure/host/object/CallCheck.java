@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.TurnKeys;
 import io.tenure.cluster.Layout;
 import io.tenure.host.code.UnknownType;
 import io.tenure.host.reply.Replies;
@@ -30,7 +31,10 @@ public final class CallCheck {
         || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
-    if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call)) {
+    TurnKeys independent = call.getOrigin().getIndependentKeys();
+    if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call)
+        || (call.getOrigin().hasIndependentKeys() && independent.getKey().isEmpty())
+        || !fitsKey(independent.getKey(), call) || !fitsKey(independent.getRivalKey(), call) || !fitsKey(independent.getMarkerKey(), call)) {
       return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
     }
     if (call.getShard() != 0 && !layout.isShard(call.getShard())) {

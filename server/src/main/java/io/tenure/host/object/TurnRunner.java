@@ -1,5 +1,8 @@
 package io.tenure.host.object;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tenure.host.calls.CalleeClocks;
+import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.flow.Limiter;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
@@ -49,6 +52,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       new Outcome.Failed(
           "together, the calls of one turn to this object write more than a turn may");
 
+  /** It is retryable, so that messages and verdicts wait and are not lost. */
+  private static final Reply UNREADABLE_TRANSACTION =
+      Replies.error(Status.OVERLOADED, "the object's stored record of a transaction is damaged, so it takes no calls").build();
+
   /** What the first waiting call is doing. */
   private enum Phase {
     READY,
@@ -85,6 +92,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   private int misses;
 
   private long firstLoadNanos;
+
+  /** Whether the latest run began with plain fields that an earlier turn may have filled. */
+  private boolean runsOnUsedInstance;
 
   /** When the last run came back to the loop. */
   private long endedNanos;
@@ -182,6 +192,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } catch (TurnState.NotLoaded _) {
       load(look);
       return;
+    } catch (InvalidProtocolBufferException _) {
+      activation.refuseWaiting(UNREADABLE_TRANSACTION);
+      return;
     }
     live.isRecovered = true;
     if (activation.isLocked()) {
@@ -213,11 +226,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private void answerSignal(Request request) {
-    if (!request.call.getMethod().equals(Methods.INQUIRE)) {
+    String method = request.call.getMethod();
+    if (method.equals(Methods.PREPARE) || method.equals(Methods.VERDICT)) {
       woundWait().endCallsOf(request.call.getOrigin().getSignal().getTransaction());
     }
     boolean wasLocked = activation.isLocked();
-    if (wasLocked && phase == Phase.WORKING && request.call.getMethod().equals(Methods.PREPARE)) {
+    if (wasLocked && phase == Phase.WORKING && method.equals(Methods.PREPARE)) {
       request.reply(Replies.error(Status.POSTPONED, "a call that was given up is still running"));
       return;
     }
@@ -293,7 +307,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     if (request.calls() != null) {
       turn.replay(request.calls().journal());
+    } else if (request.work instanceof Work.Step) {
+      turn.replay(CalleeClocks.journalFor(request.call));
     }
+    runsOnUsedInstance = live.instance() != null;
     if (upkeep != null) {
       upkeep = upkeep.mayBeTriedAgain(startedNanos) ? null : upkeep;
       turn.follow(upkeep);
@@ -417,9 +434,16 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (turn.demandedUpkeep() != null && !(outcome instanceof Outcome.Harmed)) {
       live.discardInstance();
       upkeep = turn.demandedUpkeep();
+      if (!(waiting.first().work instanceof Work.Step)) {
+        // It may take an hour. A called turn's locks end sooner, when its root runs out of time.
+        waiting.first().abandonAttempt();
+      }
     } else if (turn.wantedCall() != null && !(outcome instanceof Outcome.Harmed)) {
       live.discardInstance();
-      callOut(waiting.first(), turn);
+      // Later runs have to repeat this call on new instances, so a used one must not choose it.
+      if (!runsOnUsedInstance) {
+        callOut(waiting.first(), turn);
+      }
     } else if (!turn.wasCalledOff()) {
       live.hadTurn(codeNanos, endedNanos);
       end(waiting.first().calls(), turn, outcome);
@@ -471,7 +495,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     CallingTurn calls = request.calls();
     Outcome refusal = calls.admitWanted();
     if (refusal != null) {
-      commit(turn, refusal);
+      conclude(calls, turn, refusal);
       return;
     }
     woundWait().holderChanged();
@@ -486,11 +510,25 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
   }
 
-  /** Commits the run, unless it is to be repeated or its callees have to vote first. */
+  /** Concludes the turn, unless it is to be repeated. */
   private void end(CallingTurn calls, Turn turn, Outcome ran) {
     Outcome outcome = calls == null ? ran : calls.judge(ran);
     if (outcome == null) {
       live.discardInstance();
+    } else {
+      conclude(calls, turn, outcome);
+    }
+  }
+
+  /** Commits the run, once the callees on which its outcome rests have stood by their answers. */
+  private void conclude(CallingTurn calls, Turn turn, Outcome outcome) {
+    if (outcome instanceof Outcome.Returned
+        && waiting.first().work instanceof Work.Step
+        && !turn.changes().fitOneCommit()) {
+      conclude(calls, turn, WRITES_TOO_MUCH);
+    } else if (calls != null && calls.needsLockCheck(outcome)) {
+      phase = Phase.CALLING;
+      calls.checkBeforeThrow(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
     } else if (calls != null && outcome instanceof Outcome.Returned && calls.needsVotes()) {
       phase = Phase.CALLING;
       calls.gatherVotes(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
@@ -553,7 +591,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       finish(
           live.newTurn(),
           null,
-          Replies.aborted().setProgress(CallingTurn.progressOf(request, null)),
+          Replies.aborted().setProgress(CallingTurn.progressOf(request, null, request.calls().journal())),
           null);
     } else {
       request.abandonAttempt();
@@ -586,7 +624,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       live.discardInstance();
     }
     if (request.work instanceof Work.Step) {
-      finishStep(request, turn, reply);
+      finishStep(request, turn, reply, ran.callJournal());
       return;
     }
     if (!turn.posted().isEmpty()) {
@@ -605,7 +643,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
    * A call that has returned leaves its changes as a step. One that has failed may have a strike to
    * commit.
    */
-  private void finishStep(Request request, Turn turn, Reply.Builder reply) {
+  private void finishStep(Request request, Turn turn, Reply.Builder reply, CallJournal journal) {
     ObjectOrigin origin = request.call.getOrigin();
     boolean hasReturned = reply.getStatus() == Status.OK;
     ListedStep step = null;
@@ -613,7 +651,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       reply = Replies.aborted();
     } else if (hasReturned && !request.isReadOnly()) {
       step = activation.participant().addStep(origin, turn);
-      reply = step != null ? reply : Replies.of(WRITES_TOO_MUCH);
     }
     if (reply.getStatus() != Status.OK || turn.deletesObject()) {
       live.discardInstance();
@@ -621,7 +658,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     finish(
         hasReturned ? live.newTurn() : turn,
         null,
-        reply.setProgress(CallingTurn.progressOf(request, step)),
+        reply.setProgress(CallingTurn.progressOf(request, step, journal)),
         null);
     if (step != null) {
       woundWait().holderChanged();

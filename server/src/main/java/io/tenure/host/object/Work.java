@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.wire.TransactionState;
 import com.google.protobuf.ByteString;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
@@ -447,6 +448,8 @@ public sealed interface Work {
       switch (request.call.getMethod()) {
         case Methods.PREPARE ->
             reply.setTransactionState(activation.participant().prepare(signal, turn));
+        case Methods.CHECK ->
+            reply.setTransactionState(activation.confirms(signal) ? TransactionState.TRANSACTION_OPEN : TransactionState.TRANSACTION_ABORTED);
         case Methods.VERDICT -> activation.participant().resolve(signal, turn);
         default ->
             reply.setTransactionState(

@@ -1,5 +1,6 @@
 package io.tenure.host.turn;
 
+import io.tenure.wire.Formats;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -39,9 +40,11 @@ import java.util.function.Supplier;
  * rolling back is forgetting.
  */
 public final class Turn implements TurnState {
-  /** Gives a turn its random ids, which are the same in every attempt at it. */
+  /** Gives a turn its random ids and the keys of its effects, which are the same in every attempt at it. */
   public interface IdSource {
     String idAt(int position, Layout layout);
+
+    String effectKeyAt(int position, Layout layout);
   }
 
   /** Lets running code wait for storage, on the turn's own thread. */
@@ -101,6 +104,14 @@ public final class Turn implements TurnState {
 
   private boolean deletesObject;
   private long skipsEventsThrough;
+
+  /** How many of the events are those of earlier calls in the same transaction. */
+  private int adoptedEvents;
+
+  /** Whether the last deletion was such a call's, and whether a later call has emitted. */
+  private boolean followsDeletion;
+
+  private boolean emitsAfterDeletion;
 
   /** Null unless the turn changes the strikes in the lease. */
   private Strikes strikes;
@@ -419,6 +430,13 @@ public final class Turn implements TurnState {
     clearInOwnCache(DELETABLE_KEYS);
     clears = Set.of();
     deletesObject = true;
+    followsDeletion = false;
+    emitsAfterDeletion = false;
+    if (adoptedEvents > 0) {
+      skipsEventsThrough = lastEvent() - events.size() + adoptedEvents;
+      events.subList(0, adoptedEvents).clear();
+      adoptedEvents = 0;
+    }
   }
 
   /** Also uses up the event numbers up to this one. Such a turn must emit nothing. */
@@ -510,13 +528,20 @@ public final class Turn implements TurnState {
 
   @Override
   public CallJournal callJournal() {
-    journal = journal != null ? journal : new CallJournal();
+    if (journal == null) {
+      replay(new CallJournal());
+    }
     return journal;
   }
 
   public void replay(CallJournal earlierRuns) {
     journal = earlierRuns;
     journal.rewind();
+    if (ids != null) {
+      IdSource source = ids;
+      Context host = context;
+      journal.takeEffectKeysFrom(position -> source.effectKeyAt(position, host.layout()));
+    }
   }
 
   /** What to ask of another object before running again. If not null, the outcome means nothing. */
@@ -534,7 +559,7 @@ public final class Turn implements TurnState {
     events.forEach(commit::addEvents);
     if (deletesObject || !clears.isEmpty()) {
       commit.setDeletesObject(deletesObject).addAllClears(clears);
-      commit.setSkipsEventsThrough(skipsEventsThrough);
+      commit.setSkipsEventsThrough(skipsEventsThrough).setEmitsAfterDeletion(emitsAfterDeletion);
     }
     if (strikes != null) {
       commit.setStrikes(strikes);
@@ -582,10 +607,14 @@ public final class Turn implements TurnState {
     Commit commit = changes.commit();
     if (commit.getDeletesObject()) {
       deleteObject();
+      followsDeletion = true;
+      emitsAfterDeletion = commit.getEmitsAfterDeletion();
+      skipsEventsThrough = commit.getSkipsEventsThrough();
     }
     commit.getClearsList().forEach(keys -> clear(keys.getFrom(), keys.getTo()));
     commit.getWritesList().forEach(this::write);
     events.addAll(commit.getEventsList());
+    adoptedEvents = events.size();
     socketOutputs = new ArrayList<>(changes.socketOutputs());
     posted = new ArrayList<>(changes.posted());
     postedBytes = changes.postedBytes();
@@ -594,12 +623,13 @@ public final class Turn implements TurnState {
   @Override
   public long emit(ByteString json) {
     events.add(json);
+    emitsAfterDeletion |= followsDeletion && context != null && context.layout().hasFormat(Formats.FOURTH);
     return lastEvent();
   }
 
   @Override
   public long lastEvent() {
-    return lastEventBefore + events.size();
+    return Math.max(lastEventBefore, skipsEventsThrough) + events.size();
   }
 
   /** The lease had run out when the turn was about to start, so the call is still to be run. */

@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
@@ -33,7 +34,11 @@ public final class GuardedState implements TurnState {
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
   private boolean hasWritten;
   private long writtenBytes;
-  private long writtenBytesAtDeletion;
+  private boolean hasWrittenSinceDeletion;
+
+  /** What each key counts for. Only its last write is kept, so only that one counts. */
+  private Map<ByteString, Integer> bytesByKey = Map.of();
+
   private int postedItems;
   private long postedBytes;
   private Set<ByteString> cleared = Set.of();
@@ -104,7 +109,7 @@ public final class GuardedState implements TurnState {
 
   /** Like {@link #hasWritten}, but a deletion of the object and what came before do not count. */
   public boolean hasWrittenSinceDeletion() {
-    return hasWritten && writtenBytes > writtenBytesAtDeletion;
+    return hasWritten && hasWrittenSinceDeletion;
   }
 
   /** Null if nothing went wrong. */
@@ -169,7 +174,7 @@ public final class GuardedState implements TurnState {
       deferred = Map.of();
       due.forEach(this::put);
     }
-    admitWrite(key.size() + value.size());
+    admitWriteOf(key, key.size() + value.size());
     try {
       state.put(key, value);
     } catch (Error e) {
@@ -196,7 +201,7 @@ public final class GuardedState implements TurnState {
 
   @Override
   public void delete(ByteString key) {
-    admitWrite(key.size());
+    admitWriteOf(key, key.size());
     try {
       state.delete(key);
     } catch (Error e) {
@@ -222,7 +227,7 @@ public final class GuardedState implements TurnState {
   @Override
   public void deleteObject() {
     admitWrite(0);
-    writtenBytesAtDeletion = writtenBytes;
+    hasWrittenSinceDeletion = false;
     try {
       state.deleteObject();
     } catch (Error e) {
@@ -310,11 +315,19 @@ public final class GuardedState implements TurnState {
     return state.lastEvent();
   }
 
+  private void admitWriteOf(ByteString key, int bytes) {
+    bytesByKey = bytesByKey.isEmpty() ? new HashMap<>() : bytesByKey;
+    Integer replaced = bytesByKey.put(key, bytes + Limits.WRITE_OVERHEAD_BYTES);
+    writtenBytes -= replaced == null ? 0 : replaced;
+    admitWrite(bytes);
+  }
+
   private void admitWrite(int bytes) {
     if (!writable) {
       throw remember(new Violation(whoMayNotWrite + " may not write or emit"));
     }
     hasWritten = true;
+    hasWrittenSinceDeletion = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
     if (writtenBytes > Limits.WRITTEN_BYTES) {
       throw remember(

@@ -1,5 +1,7 @@
 package io.tenure.runtime.outgoing;
 
+import io.tenure.wire.ClockReadings;
+import java.util.function.IntFunction;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
@@ -21,9 +23,6 @@ import java.util.UUID;
 public final class CallJournal {
   public static final int MAX_CALLS = 100;
 
-  /** Code that waits for the clock reads it without end. */
-  public static final int MAX_CLOCK_READINGS = 256;
-
   /** An exception's causes may form a ring. */
   private static final int MAX_CAUSES = 16;
 
@@ -36,11 +35,11 @@ public final class CallJournal {
   }
 
   private final List<Answered> answered = new ArrayList<>(0);
-  private final List<Instant> clockReadings = new ArrayList<>(0);
+  private final TurnClock clock;
   private final List<String> effectKeys = new ArrayList<>(0);
+  private IntFunction<String> effectKeyAt = _ -> UUID.randomUUID().toString();
   private int nextEffect;
   private int nextCall;
-  private int nextReading;
 
   /** What the calls of this run have thrown at the object's code. */
   private final List<Thrown> failures = new ArrayList<>(0);
@@ -48,20 +47,19 @@ public final class CallJournal {
   private int fatalCall = -1;
   private ObjectCall wanted;
 
-  public CallJournal() {}
+  public CallJournal() {
+    this(ClockReadings.getDefaultInstance());
+  }
 
-  /** A journal whose first readings of the clock are these, in nanoseconds since 1970. */
-  public CallJournal(List<Long> readings) {
-    readings.stream()
-        .limit(MAX_CLOCK_READINGS)
-        .map(it -> Instant.ofEpochSecond(0, it))
-        .forEach(clockReadings::add);
+  /** A journal whose first readings of the clock are these. */
+  public CallJournal(ClockReadings readings) {
+    clock = new TurnClock(readings);
   }
 
   /** To be called before each further run. */
   public void rewind() {
     nextCall = 0;
-    nextReading = 0;
+    clock.rewind();
     nextEffect = 0;
     wanted = null;
     failures.clear();
@@ -86,11 +84,8 @@ public final class CallJournal {
     rewind();
   }
 
-  /** In nanoseconds since 1970. */
-  public List<Long> clockReadings() {
-    return clockReadings.stream()
-        .map(it -> it.getEpochSecond() * 1_000_000_000 + it.getNano())
-        .toList();
+  public ClockReadings clockReadings() {
+    return clock.readings();
   }
 
   /** Notes what the call that was just answered is about to throw at the object's code. */
@@ -146,25 +141,27 @@ public final class CallJournal {
               .formatted(MAX_CALLS, Limits.RESULT_BYTES >> 20));
     }
 
-    wanted = wanted != null ? wanted : call;
+    if (wanted == null) {
+      wanted = call;
+      clock.settle();
+    }
     throw new TurnState.NotLoaded();
+  }
+
+  /** A host derives the keys from their positions, so that they outlast this journal. */
+  public void takeEffectKeysFrom(IntFunction<String> source) {
+    effectKeyAt = source;
   }
 
   /** The turn may pass an effect's key to a call, so every run gets the same one. */
   public String nextEffectKey() {
     if (nextEffect == effectKeys.size()) {
-      effectKeys.add(UUID.randomUUID().toString());
+      effectKeys.add(effectKeyAt.apply(nextEffect));
     }
     return effectKeys.get(nextEffect++);
   }
 
-  public Instant now(InstantSource clock) {
-    if (nextReading == MAX_CLOCK_READINGS) {
-      return clock.instant();
-    }
-    if (nextReading == clockReadings.size()) {
-      clockReadings.add(clock.instant());
-    }
-    return clockReadings.get(nextReading++);
+  public Instant now(InstantSource source) {
+    return clock.now(source);
   }
 }

@@ -37,7 +37,8 @@ import tools.jackson.databind.json.JsonMapper;
  *   <li>{@code refused}: a transfer whose every answer said {@code applied: "no"} left nothing
  *   <li>{@code isolated}: every step and event shows a state that the book has, and a step sees the
  *       earlier steps of its own transaction
- *   <li>{@code serializable}: one order of the transactions fits all books, reads and real time
+ *   <li>{@code serializable}: one order of the transactions fits all books, reads and real time,
+ *       also the reads of a turn that has thrown
  *   <li>{@code failure}: no call fails for good unless its plan gives a reason
  * </ul>
  */
@@ -203,7 +204,29 @@ public final class BankAudit {
       if (!answer.json().isEmpty()) {
         count("thrown after calls", root.calls().isEmpty() ? 0 : 1);
         commitIndependent(root, outcomeIn(answer), transfer, answer.time());
+        if (root.kind() != Kind.PEEK) {
+          String thrown = "the throw of " + transaction;
+          order.happened(thrown, transfer.sentAt, answer.time());
+          noteLockedReads(thrown, root, outcomeIn(answer), new HashSet<>());
+        }
       }
+    }
+  }
+
+  /**
+   * A turn that has thrown counts as one that only read. Its first step in each account saw a
+   * committed state, and its later ones saw writes of its own that were dropped.
+   */
+  private void noteLockedReads(String transaction, Step step, Outcome outcome, Set<String> locked) {
+    if (!outcome.hasReturned() || step.kind() == Kind.PEEK || step.kind() == Kind.INDEPENDENT) {
+      return;
+    }
+    if (locked.add(step.account())) {
+      demandState(step.account(), outcome.version(), outcome.digest(), step.id());
+      reads.add(new Read(transaction, step.account(), outcome.version()));
+    }
+    for (int i = 0; i < outcome.calls().size(); i++) {
+      noteLockedReads(transaction, step.calls().get(i), outcome.calls().get(i), locked);
     }
   }
 

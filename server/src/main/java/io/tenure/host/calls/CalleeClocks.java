@@ -1,0 +1,64 @@
+package io.tenure.host.calls;
+
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.TurnClock;
+import io.tenure.wire.Call;
+import io.tenure.wire.CallProgress;
+import io.tenure.wire.ClockReadings;
+import io.tenure.wire.Hashes;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What a root remembers of its callees' readings of the clock.
+ *
+ * <p>An independent call that passes on a reading is a repeat only if the next attempt reads the
+ * same. A callee remembers nothing of an attempt, so its readings travel in the transaction's
+ * progress. The root keeps them before each independent call, and begins its next attempt with them.
+ */
+public final class CalleeClocks {
+  /** Every call carries the progress. This is room for about 100,000 different readings. */
+  private static final int MOST_BYTES = 1 << 20;
+
+  private final Map<Long, ClockReadings> kept = new LinkedHashMap<>(0);
+
+  /** The journal with which the turn for this call begins. */
+  public static CallJournal journalFor(Call call) {
+    return new CallJournal(
+        call.getOrigin().getTransaction().getProgress().getClockReadingsOrDefault(turnOf(call), ClockReadings.getDefaultInstance()));
+  }
+
+  /** Adds the readings of the turn for this call. */
+  static void report(Call call, CallJournal journal, CallProgress.Builder progress) {
+    ClockReadings readings = journal.clockReadings();
+    if (readings.getNanosCount() > 0
+        && !call.getOrigin().getSpareKey().isEmpty()
+        && progress.build().getSerializedSize() < MOST_BYTES) {
+      progress.putClockReadings(turnOf(call), readings);
+    }
+  }
+
+  private static long turnOf(Call call) {
+    return Hashes.of(call.getObject() + "\0" + call.getOrigin().getSpareKey());
+  }
+
+  Map<Long, ClockReadings> kept() {
+    return kept;
+  }
+
+  /**
+   * Returns false if a turn has read other values than those that are kept for it, as when its call
+   * was sent twice. The transaction must then start afresh.
+   */
+  boolean keep(Map<Long, ClockReadings> reported) {
+    for (var turn : reported.entrySet()) {
+      ClockReadings earlier = kept.getOrDefault(turn.getKey(), ClockReadings.getDefaultInstance());
+      if (TurnClock.startsWith(turn.getValue(), earlier)) {
+        kept.put(turn.getKey(), turn.getValue());
+      } else if (!TurnClock.startsWith(earlier, turn.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

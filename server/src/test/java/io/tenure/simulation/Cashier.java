@@ -1,0 +1,110 @@
+package io.tenure.simulation;
+
+import io.tenure.api.CallFailed;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableObject;
+import io.tenure.api.Effect;
+import io.tenure.api.ObjectRef;
+import io.tenure.api.ReadOnly;
+import io.tenure.api.Rejected;
+import io.tenure.simulation.Actor.Deed;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Plays a script like an {@link Actor}, and passes on what it has seen or drawn. */
+public final class Cashier extends DurableObject {
+  /** A caller cannot read this, since it does not know which class to make. */
+  public interface Receipt {}
+
+  record Paper(long number) implements Receipt {}
+
+  record Errand() implements Effect {
+    @Override
+    public String run(Context context) {
+      return "done";
+    }
+  }
+
+  private final Cell<Long> total = cell("total", 0L);
+  private final DurableLog<String> notes = log("notes", String.class);
+  private Long cached;
+
+  public String play(List<Deed> script) {
+    var seen = new StringBuilder();
+    for (Deed deed : script) {
+      ObjectRef<Cashier> other = object(Cashier.class, deed.target());
+      switch (deed.kind()) {
+        case "add" -> total.update(it -> it + 1);
+        case "total" -> seen.append(total.get());
+        case "now" -> seen.append(now());
+        case "id" -> seen.append(randomId());
+        case "effect" -> seen.append(startEffect(new Errand()));
+        case "call" -> seen.append(other.within(Duration.ofSeconds(9)).call(Cashier::play, deed.script()));
+        case "try" -> seen.append(attempt(other, deed.script()));
+        case "note" -> seen.append(other.independently().call(Cashier::note, seen.toString()));
+        case "ticket" -> seen.append(other.independently().call(Cashier::note, "ticket"));
+        case "reject" -> throw new Rejected(seen.toString());
+        case "cache" -> cached = cached != null ? cached : other.call(Cashier::total);
+        case "emit" -> seen.append(emit("news"));
+        case "delete" -> deleteObject();
+        default -> throw new IllegalArgumentException(deed.kind());
+      }
+    }
+    return seen.toString();
+  }
+
+  private static String attempt(ObjectRef<Cashier> other, List<Deed> script) {
+    try {
+      return other.within(Duration.ofSeconds(2)).call(Cashier::play, script);
+    } catch (Rejected rejected) {
+      return rejected.getMessage();
+    } catch (CallFailed failed) {
+      return failed.code();
+    }
+  }
+
+  public long note(String text) {
+    notes.append(text);
+    return notes.size();
+  }
+
+  public Receipt charge() {
+    return new Paper(total.update(it -> it + 1));
+  }
+
+  public void chargeOrElsePay(String card) {
+    try {
+      object(Cashier.class, card).call(Cashier::charge);
+    } catch (RuntimeException _) {
+      charge();
+    }
+  }
+
+  public long millisOfACall(String callee) {
+    Instant start = now();
+    Instant end;
+    try {
+      object(Cashier.class, callee).call(Cashier::total);
+    } finally {
+      end = now();
+    }
+    return Duration.between(start, end).toMillis();
+  }
+
+  public void setAlarms(int count) {
+    IntStream.range(0, count).forEach(i -> setAlarm("%036d".formatted(i), now().plusSeconds(3600)));
+  }
+
+  @ReadOnly
+  public long total() {
+    return total.get();
+  }
+
+  @ReadOnly
+  public List<String> notes() {
+    return notes.last(100);
+  }
+}

@@ -1,0 +1,154 @@
+package io.tenure.simulation;
+
+import static io.tenure.simulation.Actor.add;
+import static io.tenure.simulation.Actor.call;
+import static io.tenure.simulation.Actor.deed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.simulation.Actor.Deed;
+import io.tenure.wire.Call;
+import io.tenure.wire.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What leaves a turn that calls rests on a state that existed, and leaves it once. */
+class TurnOutputTest {
+  private static final Deed TOTAL = deed("total");
+  private static final Deed NOTE = deed("note", "book");
+  private static final Deed TICKET = deed("ticket", "book");
+
+  private final Workbench bench = new Workbench(1, Duration.ofSeconds(90), Cashier.class);
+
+  @BeforeEach
+  void startTheObjects() {
+    List.of("root", "older", "middle", "x", "y", "gate", "book").forEach(this::play);
+  }
+
+  @Test
+  void aTurnLosesALock_itsRejectionRestsOnOneState() {
+    Result result = loseAConflict(call("x", TOTAL), call("gate"), call("y", TOTAL), deed("reject"));
+
+    assertThat(result.explanation().detail()).isEqualTo("11");
+  }
+
+  @Test
+  void aCalleeLosesALock_itsRejectionRestsOnOneState() {
+    Result result = loseAConflict(deed("try", "middle", call("x", TOTAL), call("gate"), call("y", TOTAL), deed("reject")));
+
+    assertThat(result.value().toStringUtf8()).isEqualTo("\"11\"");
+  }
+
+  @Test
+  void aTurnLosesALock_itsIndependentCallRestsOnOneState() {
+    loseAConflict(call("x", TOTAL), call("gate"), call("y", TOTAL), NOTE);
+
+    assertThat(notes()).containsExactly("11");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"now", "id", "effect"})
+  void aTurnLosesAConflict_whatItAndItsCalleesPassedOnStaysTheSame(String kind) {
+    Deed draw = deed(kind);
+    Result result = loseAConflict(draw, NOTE, call("x", draw), NOTE, call("middle", draw, NOTE, call("gate")));
+
+    assertThat(result.code()).isEqualTo(Code.OK);
+    assertThat(notes()).hasSize(3);
+  }
+
+  @Test
+  void aCalleesAnswerIsLost_itsCallerGetsAnotherTicket() {
+    bench.cluster.network.loses = it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
+
+    assertThat(play("root", deed("try", "middle", TICKET), TICKET)).isEqualTo("timeout2");
+  }
+
+  @Test
+  void aRetrySpellsItsKeyAnotherWay_aCalleeDrawsTheSameId() {
+    Map<String, ?> script = script(call("middle", deed("id"), NOTE), call("gate"));
+    holdCallsTo("gate");
+    assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
+    holdCallsTo("nobody");
+
+    assertThat(bench.await("cashier/root", "play", script, "\"key\"").code()).isEqualTo(Code.OK);
+    assertThat(notes()).hasSize(1);
+  }
+
+  @Test
+  void aCallerCatchesAResultThatItCannotRead_nothingIsSaved() {
+    Result result = bench.await("cashier/root", "chargeOrElsePay", Map.of("card", "x"), "key");
+
+    assertThat(result.code()).isEqualTo(Code.OBJECT_FAILED);
+    assertThat(play("root", TOTAL, call("x", TOTAL))).isEqualTo("00");
+  }
+
+  @Test
+  void aFinallyBlockReadsTheClock_itShowsTheTimeAfterTheCall() {
+    bench.home = "c";
+
+    assertThat(bench.call("cashier/root", "millisOfACall", Map.of("callee", "far")).asLong()).isPositive();
+  }
+
+  @Test
+  void anAnswerIsCachedInAPlainField_everyTurnSucceeds() {
+    for (int turn = 1; turn <= 3; turn++) {
+      assertThat(play("root", deed("cache", "y"), call("x", add(), TOTAL))).isEqualTo("" + turn);
+    }
+  }
+
+  @Test
+  void aTurnSetsAThousandAlarms_theirTableCountsOnce() {
+    assertThat(bench.await("cashier/root", "setAlarms", Map.of("count", 1000), "key").code()).isEqualTo(Code.OK);
+  }
+
+  /**
+   * The root stops at its call of "gate", which an older turn has locked. That turn then adds one
+   * to both "x" and "y", and so takes away any lock that the root has there.
+   */
+  private Result loseAConflict(Deed... script) {
+    List<Result> results = new ArrayList<>();
+    boolean[] isAtGate = {false};
+    bench.cluster.network.forger =
+        (_, _, message) -> {
+          if (!(message instanceof Call call) || !call.getOrigin().hasTransaction()) {
+            return message;
+          }
+          boolean isOlder = call.getOrigin().getObject().equals("cashier/older");
+          boolean isToGate = call.getObject().equals("cashier/gate");
+          isAtGate[0] |= isToGate && !isOlder;
+          // A host turns away a call for an unknown shard, and its sender tries again.
+          return isOlder && !isToGate && !isAtGate[0] ? call.toBuilder().setShard(999).build() : call;
+        };
+    bench.send("cashier/older", "play", script(call("gate"), call("x", add()), call("y", add())), "", results::add);
+    bench.world.runFor(500);
+    Result result = bench.await("cashier/root", "play", script(script), "key");
+    bench.world.runFor(1000);
+    assertThat(results).extracting(Result::code).containsExactly(Code.OK);
+    assertThat(bench.cluster.meters.counter("tenure.host.transaction.conflicts").count()).isPositive();
+    return result;
+  }
+
+  private void holdCallsTo(String name) {
+    bench.cluster.network.loses = it -> it instanceof Call call && call.getObject().equals("cashier/" + name);
+  }
+
+  private String play(String name, Deed... script) {
+    return bench.call("cashier/" + name, "play", script(script)).asString();
+  }
+
+  private List<String> notes() {
+    return bench.call("cashier/book", "notes", Map.of()).valueStream().map(JsonNode::asString).toList();
+  }
+
+  private static Map<String, ?> script(Deed... script) {
+    return Map.of("script", List.of(script));
+  }
+}
