@@ -40,6 +40,8 @@ public final class Cashier extends DurableObject {
         case "add" -> total.update(it -> it + 1);
         case "total" -> seen.append(total.get());
         case "now" -> seen.append(now());
+        case "stamp" -> IntStream.range(0, 300).forEach(_ -> now());
+        case "pay the chosen" -> object(Cashier.class, total.get().toString()).call(Cashier::play, List.of(Actor.add()));
         case "id" -> seen.append(randomId());
         case "effect" -> seen.append(startEffect(new Errand()));
         case "call" -> seen.append(other.within(Duration.ofSeconds(9)).call(Cashier::play, deed.script()));

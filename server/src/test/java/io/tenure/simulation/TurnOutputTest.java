@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.simulation.Actor.Deed;
+import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
+import io.tenure.wire.Commit;
+import io.tenure.wire.Formats;
+import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,6 +111,74 @@ class TurnOutputTest {
   @Test
   void aTurnSetsAThousandAlarms_theirTableCountsOnce() {
     assertThat(bench.await("cashier/root", "setAlarms", Map.of("count", 1000), "key").code()).isEqualTo(Code.OK);
+  }
+
+  @Test
+  void aTurnHasReadTheClock300Times_itsNextReadingIsTheSameInEachRun() {
+    play("root", deed("stamp"), deed("now"), NOTE);
+
+    assertThat(notes()).hasSize(1);
+  }
+
+  @Test
+  void oneCallEmitsAndTheNextDeletes_onlyLaterEventsAreSaved() {
+    List<Commit> deletions = new ArrayList<>();
+    bench.cluster.network.forger =
+        (_, _, message) -> {
+          if (message instanceof Batch batch) {
+            batch.getOperationsList().stream().map(Operation::getCommit).filter(Commit::getDeletesObject).forEach(deletions::add);
+          }
+          return message;
+        };
+
+    assertThat(play("root", call("x", deed("emit")), call("x", deed("delete")), call("x", deed("emit")))).isEqualTo("12");
+    assertThat(play("x", deed("emit"))).isEqualTo("3");
+    assertThat(deletions.getFirst().getEventsCount()).isOne();
+    assertThat(deletions.getFirst().getSkipsEventsThrough()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "\"key\""})
+  void theFormatRisesBetweenTwoAttempts_eachIndependentCallAppliesOnce(String key) {
+    Map<String, ?> script = script(TICKET, call("middle", TICKET, deed("id"), NOTE), TICKET, call("gate"));
+    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
+    holdCallsTo("gate");
+    assertThat(bench.await("cashier/root", "play", script, key).code().word).isEqualTo("timeout");
+    bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
+    assertThat(bench.await("cashier/root", "play", script, key).code().word).isEqualTo("timeout");
+    holdCallsTo("nobody");
+
+    assertThat(bench.await("cashier/root", "play", script, key).code()).isEqualTo(Code.OK);
+    assertThat(notes()).hasSize(4);
+  }
+
+  /** The wanted outcome is one note. A retry is a fresh turn, and reads the clock anew. */
+  @Test
+  void anIndependentCallPassesTheTime_aRetryAppliesItOnce_expectedToFail() {
+    Map<String, ?> script = script(deed("now"), NOTE, call("gate"));
+    holdCallsTo("gate");
+    assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
+    holdCallsTo("nobody");
+    bench.restartHosts();
+
+    assertThat(bench.await("cashier/root", "play", script, "key").code()).isEqualTo(Code.OK);
+    assertThat(notes()).hasSize(2);
+  }
+
+  /** The wanted outcome is one payment. At the first format, each call is saved at once. */
+  @Test
+  void aRetryChoosesAnotherCalleeAtTheFirstFormat_onlyOneIsPaid_expectedToFail() {
+    Workbench early = new Workbench(1, Cashier.class);
+    early.cluster.setFormat(Formats.FIRST, early.cluster.network.nodes.values());
+    Map<String, ?> script = script(deed("pay the chosen"), call("gate"));
+    early.cluster.network.loses = it -> it instanceof Call call && call.getObject().equals("cashier/gate");
+    assertThat(early.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
+    early.cluster.network.loses = _ -> false;
+    early.call("cashier/root", "play", script(add()));
+
+    assertThat(early.await("cashier/root", "play", script, "key").code()).isEqualTo(Code.OK);
+    assertThat(early.call("cashier/0", "total", Map.of()).asLong()).isOne();
+    assertThat(early.call("cashier/1", "total", Map.of()).asLong()).isOne();
   }
 
   /**

@@ -51,6 +51,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private boolean isChecked;
   private boolean hasAskedDirectory;
 
+  /** Such a call leaves no record, so a copy sent to a living host would start its work again. */
+  private boolean isPartOfATurn;
+
   /** An attempt got no answer from a living host. It may still be in its object's queue. */
   private boolean hasOverdueAttempt;
 
@@ -77,7 +80,12 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
    * The check sees each attempt before it is sent. It may add to it, or say no and end the call.
    */
   public void startChecked(Predicate<Call.Builder> check) {
-    this.beforeAttempt = check;
+    this.beforeAttempt =
+        attempt -> {
+          boolean mayLeave = check.test(attempt);
+          isPartOfATurn = attempt.getOrigin().hasTransaction();
+          return mayLeave;
+        };
     isChecked = true;
     start();
   }
@@ -394,7 +402,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   @Override
   public boolean mayBeQueued() {
-    return router.calls.admission.isOverloaded(object());
+    return isPartOfATurn || router.calls.admission.isOverloaded(object());
   }
 
   @Override

@@ -90,6 +90,10 @@ public final class Participant {
     return lock != null && lock.prepared != null;
   }
 
+  public Commit preparedCommit() {
+    return lock.prepared.getCommit();
+  }
+
   /** The transaction that holds the lock. */
   public TransactionId holder() {
     return lock.transaction;

@@ -269,6 +269,11 @@ public final class Activation extends Resident
     return attached.participant != null && attached.participant.isLocked();
   }
 
+  @Override
+  public Commit preparedCommit() {
+    return isPrepared() ? attached.participant.preparedCommit() : Commit.getDefaultInstance();
+  }
+
   boolean isPrepared() {
     return attached.participant != null && attached.participant.isPrepared();
   }

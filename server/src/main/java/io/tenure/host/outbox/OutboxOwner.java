@@ -1,5 +1,6 @@
 package io.tenure.host.outbox;
 
+import io.tenure.wire.Commit;
 import io.tenure.host.turn.HostedObject;
 import io.tenure.runtime.ObjectType;
 
@@ -14,6 +15,9 @@ public interface OutboxOwner extends HostedObject {
 
   /** Whether an effect may start on that type, which a deploy may have replaced. */
   boolean mayRunCode();
+
+  /** What the object has promised to apply as a callee. It is empty unless the object is prepared. */
+  Commit preparedCommit();
 
   /** Counts any use but an edge's call, so that the object is not released as idle. */
   void markUsed();

@@ -223,7 +223,7 @@ public final class Invocations {
       requireAllMembers(callee, call);
     }
     ByteString json = resultOf(state, callee, call, /* isKnownToFit= */ false);
-    return decode(json, invocation.resultType(), call);
+    return decode(state, json, invocation.resultType(), call);
   }
 
   public static ObjectCall callOf(
@@ -290,7 +290,11 @@ public final class Invocations {
     return JsonEncoder.ARGUMENTS.encode(new TreeMap<>(invocation.arguments()));
   }
 
-  public Object decode(ByteString json, Type type, ObjectCall call) {
+  /**
+   * A result that cannot be read fails the turn even if its code catches that. The call has
+   * succeeded, so it would be saved with a turn that takes it for failed.
+   */
+  public Object decode(GuardedState state, ByteString json, Type type, ObjectCall call) {
     if (type instanceof JavaType resolved && resolved.hasRawClass(void.class)) {
       return null;
     }
@@ -299,7 +303,7 @@ public final class Invocations {
     } catch (UnfitValue e) {
       String why =
           e.needsAnotherJar() ? " is refused: " + e.getMessage() : " does not fit its type";
-      throw Violation.jarMismatch(Limits.shorten("the result of " + call + why), e);
+      throw state.remember(Violation.jarMismatch(Limits.shorten("the result of " + call + why), e));
     }
   }
 

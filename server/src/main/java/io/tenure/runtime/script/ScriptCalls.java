@@ -46,7 +46,7 @@ final class ScriptCalls extends DurableObject {
         Invocations.callOf(caller.state(), callee, invocationIn(in), timeout, isIndependent);
     Invocations invocations = caller.type().invocations();
     ByteString json = invocations.resultOf(caller.state(), callee, call, fitsOwnBundle(in));
-    answer.addNullable(invocations.decode(json, Json.class, call));
+    answer.addNullable(invocations.decode(caller.state(), json, Json.class, call));
     answer.add(BytesJson.isBytes(json) && caller.type().isScript(callee.type()));
   }
 
