@@ -44,7 +44,10 @@ public final class Methods {
 
   /** Whether it is one of those by which objects settle a transaction. They run no code. */
   public static boolean isSignal(String method) {
-    return method.equals(PREPARE) || method.equals(VERDICT) || method.equals(INQUIRE) || method.equals(CHECK);
+    return method.equals(PREPARE)
+        || method.equals(VERDICT)
+        || method.equals(INQUIRE)
+        || method.equals(CHECK);
   }
 
   /** Whether it is one that an operator makes, and that every type therefore has. */

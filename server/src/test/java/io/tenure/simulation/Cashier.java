@@ -41,10 +41,12 @@ public final class Cashier extends DurableObject {
         case "total" -> seen.append(total.get());
         case "now" -> seen.append(now());
         case "stamp" -> IntStream.range(0, 300).forEach(_ -> now());
-        case "pay the chosen" -> object(Cashier.class, total.get().toString()).call(Cashier::play, List.of(Actor.add()));
+        case "pay the chosen" ->
+            object(Cashier.class, total.get().toString()).call(Cashier::play, List.of(Actor.add()));
         case "id" -> seen.append(randomId());
         case "effect" -> seen.append(startEffect(new Errand()));
-        case "call" -> seen.append(other.within(Duration.ofSeconds(9)).call(Cashier::play, deed.script()));
+        case "call" ->
+            seen.append(other.within(Duration.ofSeconds(9)).call(Cashier::play, deed.script()));
         case "try" -> seen.append(attempt(other, deed.script()));
         case "note" -> seen.append(other.independently().call(Cashier::note, seen.toString()));
         case "ticket" -> seen.append(other.independently().call(Cashier::note, "ticket"));

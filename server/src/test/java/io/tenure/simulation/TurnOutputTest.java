@@ -46,7 +46,10 @@ class TurnOutputTest {
 
   @Test
   void aCalleeLosesALock_itsRejectionRestsOnOneState() {
-    Result result = loseAConflict(deed("try", "middle", call("x", TOTAL), call("gate"), call("y", TOTAL), deed("reject")));
+    Result result =
+        loseAConflict(
+            deed(
+                "try", "middle", call("x", TOTAL), call("gate"), call("y", TOTAL), deed("reject")));
 
     assertThat(result.value().toStringUtf8()).isEqualTo("\"11\"");
   }
@@ -62,7 +65,8 @@ class TurnOutputTest {
   @ValueSource(strings = {"now", "id", "effect"})
   void aTurnLosesAConflict_whatItAndItsCalleesPassedOnStaysTheSame(String kind) {
     Deed draw = deed(kind);
-    Result result = loseAConflict(draw, NOTE, call("x", draw), NOTE, call("middle", draw, NOTE, call("gate")));
+    Result result =
+        loseAConflict(draw, NOTE, call("x", draw), NOTE, call("middle", draw, NOTE, call("gate")));
 
     assertThat(result.code()).isEqualTo(Code.OK);
     assertThat(notes()).hasSize(3);
@@ -70,7 +74,8 @@ class TurnOutputTest {
 
   @Test
   void aCalleesAnswerIsLost_itsCallerGetsAnotherTicket() {
-    bench.cluster.network.loses = it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
+    bench.cluster.network.loses =
+        it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
 
     assertThat(play("root", deed("try", "middle", TICKET), TICKET)).isEqualTo("timeout2");
   }
@@ -98,7 +103,8 @@ class TurnOutputTest {
   void aFinallyBlockReadsTheClock_itShowsTheTimeAfterTheCall() {
     bench.home = "c";
 
-    assertThat(bench.call("cashier/root", "millisOfACall", Map.of("callee", "far")).asLong()).isPositive();
+    assertThat(bench.call("cashier/root", "millisOfACall", Map.of("callee", "far")).asLong())
+        .isPositive();
   }
 
   @Test
@@ -110,7 +116,8 @@ class TurnOutputTest {
 
   @Test
   void aTurnSetsAThousandAlarms_theirTableCountsOnce() {
-    assertThat(bench.await("cashier/root", "setAlarms", Map.of("count", 1000), "key").code()).isEqualTo(Code.OK);
+    assertThat(bench.await("cashier/root", "setAlarms", Map.of("count", 1000), "key").code())
+        .isEqualTo(Code.OK);
   }
 
   @Test
@@ -126,12 +133,21 @@ class TurnOutputTest {
     bench.cluster.network.forger =
         (_, _, message) -> {
           if (message instanceof Batch batch) {
-            batch.getOperationsList().stream().map(Operation::getCommit).filter(Commit::getDeletesObject).forEach(deletions::add);
+            batch.getOperationsList().stream()
+                .map(Operation::getCommit)
+                .filter(Commit::getDeletesObject)
+                .forEach(deletions::add);
           }
           return message;
         };
 
-    assertThat(play("root", call("x", deed("emit")), call("x", deed("delete")), call("x", deed("emit")))).isEqualTo("12");
+    assertThat(
+            play(
+                "root",
+                call("x", deed("emit")),
+                call("x", deed("delete")),
+                call("x", deed("emit"))))
+        .isEqualTo("12");
     assertThat(play("x", deed("emit"))).isEqualTo("3");
     assertThat(deletions.getFirst().getEventsCount()).isOne();
     assertThat(deletions.getFirst().getSkipsEventsThrough()).isOne();
@@ -140,7 +156,8 @@ class TurnOutputTest {
   @ParameterizedTest
   @ValueSource(strings = {"key", "\"key\""})
   void theFormatRisesBetweenTwoAttempts_eachIndependentCallAppliesOnce(String key) {
-    Map<String, ?> script = script(TICKET, call("middle", TICKET, deed("id"), NOTE), TICKET, call("gate"));
+    Map<String, ?> script =
+        script(TICKET, call("middle", TICKET, deed("id"), NOTE), TICKET, call("gate"));
     bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
     holdCallsTo("gate");
     assertThat(bench.await("cashier/root", "play", script, key).code().word).isEqualTo("timeout");
@@ -171,7 +188,8 @@ class TurnOutputTest {
     Workbench early = new Workbench(1, Cashier.class);
     early.cluster.setFormat(Formats.FIRST, early.cluster.network.nodes.values());
     Map<String, ?> script = script(deed("pay the chosen"), call("gate"));
-    early.cluster.network.loses = it -> it instanceof Call call && call.getObject().equals("cashier/gate");
+    early.cluster.network.loses =
+        it -> it instanceof Call call && call.getObject().equals("cashier/gate");
     assertThat(early.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
     early.cluster.network.loses = _ -> false;
     early.call("cashier/root", "play", script(add()));
@@ -197,19 +215,28 @@ class TurnOutputTest {
           boolean isToGate = call.getObject().equals("cashier/gate");
           isAtGate[0] |= isToGate && !isOlder;
           // A host turns away a call for an unknown shard, and its sender tries again.
-          return isOlder && !isToGate && !isAtGate[0] ? call.toBuilder().setShard(999).build() : call;
+          return isOlder && !isToGate && !isAtGate[0]
+              ? call.toBuilder().setShard(999).build()
+              : call;
         };
-    bench.send("cashier/older", "play", script(call("gate"), call("x", add()), call("y", add())), "", results::add);
+    bench.send(
+        "cashier/older",
+        "play",
+        script(call("gate"), call("x", add()), call("y", add())),
+        "",
+        results::add);
     bench.world.runFor(500);
     Result result = bench.await("cashier/root", "play", script(script), "key");
     bench.world.runFor(1000);
     assertThat(results).extracting(Result::code).containsExactly(Code.OK);
-    assertThat(bench.cluster.meters.counter("tenure.host.transaction.conflicts").count()).isPositive();
+    assertThat(bench.cluster.meters.counter("tenure.host.transaction.conflicts").count())
+        .isPositive();
     return result;
   }
 
   private void holdCallsTo(String name) {
-    bench.cluster.network.loses = it -> it instanceof Call call && call.getObject().equals("cashier/" + name);
+    bench.cluster.network.loses =
+        it -> it instanceof Call call && call.getObject().equals("cashier/" + name);
   }
 
   private String play(String name, Deed... script) {
@@ -217,7 +244,11 @@ class TurnOutputTest {
   }
 
   private List<String> notes() {
-    return bench.call("cashier/book", "notes", Map.of()).valueStream().map(JsonNode::asString).toList();
+    return bench
+        .call("cashier/book", "notes", Map.of())
+        .valueStream()
+        .map(JsonNode::asString)
+        .toList();
   }
 
   private static Map<String, ?> script(Deed... script) {

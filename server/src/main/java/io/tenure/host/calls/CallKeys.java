@@ -39,12 +39,14 @@ final class CallKeys {
 
   /** The keys of a turn that is called as a part of the one with the given keys. */
   static TurnKeys ofCallee(TurnKeys turn, String caller, ObjectCall call, long occurrence) {
-    return derive(turn, caller, String.join("\0", "(part)", call.method(), call.callee()), occurrence);
+    return derive(
+        turn, caller, String.join("\0", "(part)", call.method(), call.callee()), occurrence);
   }
 
   /**
    * The occurrence counts the calling turn's own earlier calls with this callee, method and
-   * arguments. Those of other turns do not count, since a callee that is late never reports its own.
+   * arguments. Those of other turns do not count, since a callee that is late never reports its
+   * own.
    */
   static TurnKeys ofIndependentCall(
       TurnKeys turn, String caller, ObjectCall call, long fingerprint, long occurrence) {

@@ -14,7 +14,8 @@ import java.util.Map;
  *
  * <p>An independent call that passes on a reading is a repeat only if the next attempt reads the
  * same. A callee remembers nothing of an attempt, so its readings travel in the transaction's
- * progress. The root keeps them before each independent call, and begins its next attempt with them.
+ * progress. The root keeps them before each independent call, and begins its next attempt with
+ * them.
  */
 public final class CalleeClocks {
   /** Every call carries the progress. This is room for about 100,000 different readings. */
@@ -25,7 +26,10 @@ public final class CalleeClocks {
   /** The journal with which the turn for this call begins. */
   public static CallJournal journalFor(Call call) {
     return new CallJournal(
-        call.getOrigin().getTransaction().getProgress().getClockReadingsOrDefault(turnOf(call), ClockReadings.getDefaultInstance()));
+        call.getOrigin()
+            .getTransaction()
+            .getProgress()
+            .getClockReadingsOrDefault(turnOf(call), ClockReadings.getDefaultInstance()));
   }
 
   /** Adds the readings of the turn for this call. */

@@ -1,12 +1,5 @@
 package io.tenure.host.calls;
 
-import io.tenure.runtime.Limits;
-import io.tenure.runtime.outgoing.TurnClock;
-import io.tenure.wire.ClockReadings;
-import io.tenure.wire.Formats;
-import io.tenure.wire.MessageId;
-import java.util.ArrayList;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Context;
@@ -14,18 +7,23 @@ import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.Turn;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.runtime.outgoing.TurnClock;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.CallProgress;
+import io.tenure.wire.ClockReadings;
 import io.tenure.wire.CommitDecision;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.KeyedCall;
 import io.tenure.wire.ListedStep;
+import io.tenure.wire.MessageId;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
@@ -35,9 +33,11 @@ import io.tenure.wire.Transaction;
 import io.tenure.wire.TurnAge;
 import io.tenure.wire.TurnKeys;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -155,7 +155,11 @@ public final class CallingTurn {
     EarlierAttempts earlier = EarlierAttempts.read(request, state);
     return earlier == null
         ? null
-        : new CallingTurn(activation, request, earlier, new CallJournal(TurnClock.readingsOf(earlier.startOver())));
+        : new CallingTurn(
+            activation,
+            request,
+            earlier,
+            new CallJournal(TurnClock.readingsOf(earlier.startOver())));
   }
 
   public CallJournal journal() {
@@ -236,7 +240,8 @@ public final class CallingTurn {
 
   /** The failure of a transaction that has passed one of its limits, or null. */
   private Outcome excess() {
-    CallProgress progress = isOpen() ? transaction.getProgress() : CallProgress.getDefaultInstance();
+    CallProgress progress =
+        isOpen() ? transaction.getProgress() : CallProgress.getDefaultInstance();
     if (progress.getWritingCalls() > CallJournal.MAX_CALLS) {
       return TOO_MANY_CALLS;
     }
@@ -318,7 +323,8 @@ public final class CallingTurn {
 
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
     Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
-    long timeoutNanos = NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
+    long timeoutNanos =
+        NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
     callNumber = outgoing.number();
     call =
         outgoing.exchange(
@@ -353,9 +359,9 @@ public final class CallingTurn {
   }
 
   /**
-   * Whether the outcome may rest on steps that it drops, so that no ballot will ask for them. A turn
-   * that will be tried again as it is has said nothing, and code that cannot be stopped must not run
-   * again.
+   * Whether the outcome may rest on steps that it drops, so that no ballot will ask for them. A
+   * turn that will be tried again as it is has said nothing, and code that cannot be stopped must
+   * not run again.
    */
   public boolean needsLockCheck(Outcome outcome) {
     boolean isThrow =
@@ -375,12 +381,19 @@ public final class CallingTurn {
   /** The others stay on the list of this turn's caller, who answers for them. */
   private List<ListedStep> stepsOfOwnCalls() {
     List<ListedStep> before = origin.getTransaction().getProgress().getStepsList();
-    return transaction.getProgress().getStepsList().stream().filter(it -> !before.contains(it)).toList();
+    return transaction.getProgress().getStepsList().stream()
+        .filter(it -> !before.contains(it))
+        .toList();
   }
 
   private void checkLocks(List<ListedStep> held, Map<Long, ClockReadings> readings, Runnable then) {
     check =
-        new LockCheck(activation, transaction.getId(), held, readings, ballotNanos,
+        new LockCheck(
+            activation,
+            transaction.getId(),
+            held,
+            readings,
+            ballotNanos,
             areHeld -> {
               check = null;
               isAborted = !areHeld;
@@ -389,7 +402,9 @@ public final class CallingTurn {
     check.start();
   }
 
-  /** Answers a callee's {@link LockCheck}: whether this turn still waits for the call that it names. */
+  /**
+   * Answers a callee's {@link LockCheck}: whether this turn still waits for the call that it names.
+   */
   public boolean confirm(Signal question) {
     return call != null
         && callNumber.equals(question.getStep())
@@ -403,11 +418,15 @@ public final class CallingTurn {
     }
     TurnKeys own = request.keys();
     if (wanted.isIndependent()) {
-      outgoing.makeIndependentOf(transaction, keysForIndependentCalls(), independentCalls.stream().filter(outgoing::isLike).count());
+      outgoing.makeIndependentOf(
+          transaction,
+          keysForIndependentCalls(),
+          independentCalls.stream().filter(outgoing::isLike).count());
     } else if (isPart) {
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
       outgoing.passOnKeys(keysForIndependentCalls(), journal);
-      outgoing.passOnSpareKey(orSpare(TurnKeys.newBuilder().setKey(keyForCalleesIds).build()), journal);
+      outgoing.passOnSpareKey(
+          orSpare(TurnKeys.newBuilder().setKey(keyForCalleesIds).build()), journal);
     } else {
       outgoing.makePlain(orSpare(own), journal);
     }
@@ -415,7 +434,9 @@ public final class CallingTurn {
 
   /** They are empty until the root has saved its notice. */
   private TurnKeys keysForIndependentCalls() {
-    return hasSavedNotice ? orSpare(request.independentKeys()) : origin.getTransaction().getCalleeKeys();
+    return hasSavedNotice
+        ? orSpare(request.independentKeys())
+        : origin.getTransaction().getCalleeKeys();
   }
 
   /** The keys from which those of all the transaction's independent calls used to follow. */
@@ -558,7 +579,8 @@ public final class CallingTurn {
    * What a called turn tells its caller. If it has left no step, as after a throw, then the steps
    * of its own calls are left out too.
    */
-  public static CallProgress.Builder progressOf(CallingRequest called, ListedStep step, CallJournal journal) {
+  public static CallProgress.Builder progressOf(
+      CallingRequest called, ListedStep step, CallJournal journal) {
     CallProgress before = called.call.getOrigin().getTransaction().getProgress();
     CallProgress.Builder progress = before.toBuilder();
     if (called.isInMidTurn()) {

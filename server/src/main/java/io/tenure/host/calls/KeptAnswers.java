@@ -1,10 +1,10 @@
 package io.tenure.host.calls;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.cluster.Layout;
 import io.tenure.host.idempotency.KeyedRequest;
 import io.tenure.host.idempotency.UsualSpelling;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;

@@ -48,7 +48,8 @@ final class LockCheck {
         signal.putAllClockReadings(readings);
       }
       // As with a vote, the answer then relies on no clock.
-      Call.Builder call = Exchange.signal(asker, step.getObject(), Methods.CHECK, signal).setQuorum(true);
+      Call.Builder call =
+          Exchange.signal(asker, step.getObject(), Methods.CHECK, signal).setQuorum(true);
       questions.add(new Exchange(asker, call, timeoutNanos, Exchange::isOk, this::count));
     }
   }

@@ -1,16 +1,16 @@
 package io.tenure.host.calls;
 
-import io.tenure.runtime.outgoing.TurnClock;
-import io.tenure.wire.MessageId;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.runtime.outgoing.TurnClock;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallProgress;
 import io.tenure.wire.KeyedCall;
 import io.tenure.wire.ListedStep;
+import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -95,7 +95,9 @@ final class OutgoingCall {
   /** The callee only looks the key up, in case an earlier attempt made this call as a plain one. */
   void makePartOf(Transaction.Builder transaction, TurnKeys turnKeys, CallJournal journal) {
     origin.setTransaction(transaction);
-    origin.getTransactionBuilder().addCallers(ListedStep.newBuilder().setObject(caller.object()).setStep(number()));
+    origin
+        .getTransactionBuilder()
+        .addCallers(ListedStep.newBuilder().setObject(caller.object()).setStep(number()));
     setKeys(
         CallKeys.ofCall(
             turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
@@ -103,7 +105,10 @@ final class OutgoingCall {
 
   /** Gives the callee the keys for its own independent calls. */
   void passOnKeys(TurnKeys own, CallJournal journal) {
-    origin.getTransactionBuilder().setCalleeKeys(CallKeys.ofCallee(own, caller.object(), wanted, journal.earlierCallsLikeWanted()));
+    origin
+        .getTransactionBuilder()
+        .setCalleeKeys(
+            CallKeys.ofCallee(own, caller.object(), wanted, journal.earlierCallsLikeWanted()));
   }
 
   /** Gives the callee the key for its random ids. */
@@ -135,7 +140,8 @@ final class OutgoingCall {
                 it -> it.getFingerprint() == fingerprint && it.getCallee().equals(wanted.callee()))
             .count();
     if (!own.getKey().isEmpty()) {
-      origin.setIndependentKeys(CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, ownOccurrence));
+      origin.setIndependentKeys(
+          CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, ownOccurrence));
     }
     setKeys(
         CallKeys.formerOfIndependentCall(
@@ -175,7 +181,7 @@ final class OutgoingCall {
           KeyedCall.newBuilder()
               .setCallee(wanted.callee())
               .setKey(call.getKey())
-.setIndependentKey(origin.getIndependentKeys().getKey())
+              .setIndependentKey(origin.getIndependentKeys().getKey())
               .setAnswerBytes(reply.getValue().size());
       after.addKeyedCalls(wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed);
     }

@@ -135,7 +135,8 @@ public final class Participant {
   }
 
   /**
-   * Locks the object, and keeps the changes of a turn that {@link #beginCall} has begun. They must fit one commit.
+   * Locks the object, and keeps the changes of a turn that {@link #beginCall} has begun. They must
+   * fit one commit.
    */
   public ListedStep addStep(ObjectOrigin origin, Turn turn) {
     Changes changes = turn.changes();
@@ -147,7 +148,11 @@ public final class Participant {
     var step = new Step(activation.nextId(), changes);
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();
-    return ListedStep.newBuilder().setObject(activation.object()).setStep(step.id).setBytes((int) changes.bytes()).build();
+    return ListedStep.newBuilder()
+        .setObject(activation.object())
+        .setStep(step.id)
+        .setBytes((int) changes.bytes())
+        .build();
   }
 
   /** Whether the object has been locked ever since it made the step that a check names. */

@@ -1,20 +1,16 @@
 package io.tenure.host.calls;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.CommitDecision;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.PreparedCommit;
 import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Where transactions lie among an object's keys. This is a stored format:
@@ -40,7 +36,8 @@ public final class TransactionRows {
    * @throws InvalidProtocolBufferException if a row is damaged. Nothing has been taken up then, and
    *     the object must answer nobody, or a transaction could apply in some objects only
    */
-  public static void recover(CallingObject activation, TurnState state) throws InvalidProtocolBufferException {
+  public static void recover(CallingObject activation, TurnState state)
+      throws InvalidProtocolBufferException {
     // The rows of EarlierAttempts lie just below, and come with the same load.
     var rows =
         state.range(
@@ -53,8 +50,7 @@ public final class TransactionRows {
     for (Map.Entry<ByteString, ByteString> row : rows) {
       switch (row.getKey().byteAt(0)) {
         case StateKeys.PREPARED -> prepared = prepared.concat(row.getValue());
-        case StateKeys.DECISION ->
-decisions.add(CommitDecision.parseFrom(row.getValue()));
+        case StateKeys.DECISION -> decisions.add(CommitDecision.parseFrom(row.getValue()));
         case StateKeys.WAS_PREPARED -> activation.tenancy().messaging().noteAtomicCalls();
         default -> {}
       }
@@ -101,5 +97,4 @@ decisions.add(CommitDecision.parseFrom(row.getValue()));
     return ByteString.copyFrom(
         ByteBuffer.allocate(1 + Integer.BYTES).put(StateKeys.PREPARED).putInt(piece).flip());
   }
-
 }

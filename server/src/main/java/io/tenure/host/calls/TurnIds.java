@@ -5,10 +5,10 @@ import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Call;
 
 /**
- * Makes a turn's random ids, and the keys of its effects. Nothing is stored for them: each is a keyed hash of the turn's
- * idempotency key and its position in the turn, under a secret that all hosts share. So every run
- * of the turn gets the same ids, on any owner. A key takes effect only once, so no other turn gets
- * them.
+ * Makes a turn's random ids, and the keys of its effects. Nothing is stored for them: each is a
+ * keyed hash of the turn's idempotency key and its position in the turn, under a secret that all
+ * hosts share. So every run of the turn gets the same ids, on any owner. A key takes effect only
+ * once, so no other turn gets them.
  *
  * <p>A turn without a key, such as an alarm's, draws a {@linkplain Request#spareKey spare} one.
  * That is saved as the alarm's key before anything outside the turn can keep one of its ids.
@@ -29,7 +29,10 @@ public final class TurnIds {
   /** To be called by the thread that runs the turn. */
   static String idOf(CallingRequest request, String position, Layout layout) {
     Call call = request.call;
-    String key = call.getOrigin().hasCallNumber() ? keyForCallees(request, layout) : request.independentKeys().getKey();
+    String key =
+        call.getOrigin().hasCallNumber()
+            ? keyForCallees(request, layout)
+            : request.independentKeys().getKey();
     return RandomIds.derive(
         layout.map().getIdSecret(),
         call.getObject(),

@@ -1,9 +1,9 @@
 package io.tenure.host.idempotency;
 
 import io.tenure.cluster.Layout;
-import io.tenure.wire.Formats;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 
@@ -74,8 +74,8 @@ public abstract class KeyedRequest {
 
   /**
    * Whether all random ids of the turn and its callees follow from the keys of {@link
-   * UsualSpelling}. Before {@link Formats#FOURTH} some followed from the call's own key, and so they
-   * still do if an attempt from that time may have passed them on. The first answer stands.
+   * UsualSpelling}. Before {@link Formats#FOURTH} some followed from the call's own key, and so
+   * they still do if an attempt from that time may have passed them on. The first answer stands.
    */
   public boolean chooseUsualIds(Layout layout) {
     if (hasUsualIds == null) {
@@ -99,7 +99,11 @@ public abstract class KeyedRequest {
       earlierAttempt = earlierAttempt.toBuilder().setCallLog(earlier.getCallLog()).build();
     }
     if (earlier.getMayHaveChangedOthers()) {
-      earlierAttempt = earlierAttempt.toBuilder().setMayHaveChangedOthers(true).setHasUsualIds(earlier.getHasUsualIds()).build();
+      earlierAttempt =
+          earlierAttempt.toBuilder()
+              .setMayHaveChangedOthers(true)
+              .setHasUsualIds(earlier.getHasUsualIds())
+              .build();
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.wire.TurnKeys;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
@@ -10,6 +9,7 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.KeySpellings;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Methods;
+import io.tenure.wire.TurnKeys;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -46,7 +46,11 @@ public final class UsualSpelling {
     if (call.getOrigin().hasIndependentKeys()) {
       TurnKeys usual = call.getOrigin().getIndependentKeys();
       return new UsualSpelling(
-          Call.newBuilder().setKey(usual.getKey()).setRivalKey(usual.getRivalKey()).setMarkerKey(usual.getMarkerKey()).build());
+          Call.newBuilder()
+              .setKey(usual.getKey())
+              .setRivalKey(usual.getRivalKey())
+              .setMarkerKey(usual.getMarkerKey())
+              .build());
     }
     if (call.getEdgeKey() || call.hasOrigin()) {
       return null;

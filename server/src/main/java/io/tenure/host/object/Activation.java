@@ -1,7 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.Signal;
-import io.tenure.host.calls.CallingTurn;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -9,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.AlarmOwner;
 import io.tenure.host.calls.CallingObject;
+import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.Decisions;
 import io.tenure.host.calls.Participant;
 import io.tenure.host.code.CodeVersion;
@@ -32,6 +31,7 @@ import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
 import java.util.List;
 import java.util.Optional;
@@ -259,10 +259,13 @@ public final class Activation extends Resident
     return attached.decisions;
   }
 
-  /** Whether a transaction still holds this object, by the step or the waiting turn that it names. */
+  /**
+   * Whether a transaction still holds this object, by the step or the waiting turn that it names.
+   */
   boolean confirms(Signal check) {
     CallingTurn turn = hasCalls() ? runner.waiting.first().calls() : null;
-    return (isLocked() && attached.participant.hasStep(check)) || (turn != null && turn.confirm(check));
+    return (isLocked() && attached.participant.hasStep(check))
+        || (turn != null && turn.confirm(check));
   }
 
   boolean isLocked() {

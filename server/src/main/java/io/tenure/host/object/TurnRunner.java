@@ -1,9 +1,8 @@
 package io.tenure.host.object;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.host.calls.CalleeClocks;
-import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.flow.Limiter;
+import io.tenure.host.calls.CalleeClocks;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
 import io.tenure.host.commit.OutputGate;
@@ -21,6 +20,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.Load;
@@ -54,7 +54,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** It is retryable, so that messages and verdicts wait and are not lost. */
   private static final Reply UNREADABLE_TRANSACTION =
-      Replies.error(Status.OVERLOADED, "the object's stored record of a transaction is damaged, so it takes no calls").build();
+      Replies.error(
+              Status.OVERLOADED,
+              "the object's stored record of a transaction is damaged, so it takes no calls")
+          .build();
 
   /** What the first waiting call is doing. */
   private enum Phase {
@@ -591,7 +594,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       finish(
           live.newTurn(),
           null,
-          Replies.aborted().setProgress(CallingTurn.progressOf(request, null, request.calls().journal())),
+          Replies.aborted()
+              .setProgress(CallingTurn.progressOf(request, null, request.calls().journal())),
           null);
     } else {
       request.abandonAttempt();

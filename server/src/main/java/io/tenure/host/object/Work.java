@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.wire.TransactionState;
 import com.google.protobuf.ByteString;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.UsualSpelling;
@@ -23,6 +22,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
 import io.tenure.wire.Transaction;
+import io.tenure.wire.TransactionState;
 import io.tenure.wire.TurnKeys;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -449,7 +449,10 @@ public sealed interface Work {
         case Methods.PREPARE ->
             reply.setTransactionState(activation.participant().prepare(signal, turn));
         case Methods.CHECK ->
-            reply.setTransactionState(activation.confirms(signal) ? TransactionState.TRANSACTION_OPEN : TransactionState.TRANSACTION_ABORTED);
+            reply.setTransactionState(
+                activation.confirms(signal)
+                    ? TransactionState.TRANSACTION_OPEN
+                    : TransactionState.TRANSACTION_ABORTED);
         case Methods.VERDICT -> activation.participant().resolve(signal, turn);
         default ->
             reply.setTransactionState(

@@ -176,10 +176,15 @@ public final class OutboxDispatcher {
   }
 
   boolean mayRunCode() {
-    return !activation.tenancy().holdsSavedWork() && activation.mayRunCode() && !hasPromisedToCancel();
+    return !activation.tenancy().holdsSavedWork()
+        && activation.mayRunCode()
+        && !hasPromisedToCancel();
   }
 
-  /** The root may have confirmed the cancelling to its client already, long before its verdict comes. */
+  /**
+   * The root may have confirmed the cancelling to its client already, long before its verdict
+   * comes.
+   */
   private boolean hasPromisedToCancel() {
     List<Long> cancelled = new ArrayList<>(0);
     Cancellations.forEachIn(activation.preparedCommit(), readThrough, cancelled::add);

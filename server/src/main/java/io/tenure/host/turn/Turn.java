@@ -1,6 +1,5 @@
 package io.tenure.host.turn;
 
-import io.tenure.wire.Formats;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -16,6 +15,7 @@ import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
@@ -40,7 +40,10 @@ import java.util.function.Supplier;
  * rolling back is forgetting.
  */
 public final class Turn implements TurnState {
-  /** Gives a turn its random ids and the keys of its effects, which are the same in every attempt at it. */
+  /**
+   * Gives a turn its random ids and the keys of its effects, which are the same in every attempt at
+   * it.
+   */
   public interface IdSource {
     String idAt(int position, Layout layout);
 
@@ -623,7 +626,8 @@ public final class Turn implements TurnState {
   @Override
   public long emit(ByteString json) {
     events.add(json);
-    emitsAfterDeletion |= followsDeletion && context != null && context.layout().hasFormat(Formats.FOURTH);
+    emitsAfterDeletion |=
+        followsDeletion && context != null && context.layout().hasFormat(Formats.FOURTH);
     return lastEvent();
   }
 

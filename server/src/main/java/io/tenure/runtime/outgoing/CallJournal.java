@@ -1,16 +1,16 @@
 package io.tenure.runtime.outgoing;
 
-import io.tenure.wire.ClockReadings;
-import java.util.function.IntFunction;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
+import io.tenure.wire.ClockReadings;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntFunction;
 
 /**
  * Lets a turn wait for other objects without holding a thread. When the turn makes a call whose

@@ -39,7 +39,8 @@ record NameIndex(Table table) {
     }
     boolean exists =
         commit.writes().stream().anyMatch(it -> it.hasValue() && !StateKeys.isLasting(it.key()))
-            || (!commit.events().isEmpty() && !commit.deletesObject()) || commit.rest().getEmitsAfterDeletion();
+            || (!commit.events().isEmpty() && !commit.deletesObject())
+            || commit.rest().getEmitsAfterDeletion();
     if (exists != lease.getIsListed()) {
       table.putIn(Rows.names(), object.getBytes(UTF_8), exists ? NO_VALUE : null);
       lease.setIsListed(exists);
