@@ -267,7 +267,9 @@ inline makeCall(o, p, reads) {
 #else
 #define mayBePassedOver false
 #endif
-#define mayCall(o) (runs(o) && !object[o].isOver && !isVotingRoot(o) && turnOf(o).calls < CALLS)
+#define isCheckingRoot(o) (object[o].caller == CLIENT && turnOf(o).phase == checking)
+#define mayCall(o) (runs(o) && !object[o].isOver && !isVotingRoot(o) && !isCheckingRoot(o) \
+                    && turnOf(o).calls < CALLS)
 
 #define PAIR(o, p) \
   :: d_step { mayCall(o) -> makeCall(o, p, true) } \
@@ -337,6 +339,7 @@ inline makeCall(o, p, reads) {
 #define TURN_AT(t, o) \
   :: d_step { isDue(t) && !object[o].isLocked && o <= t -> begin(t, o) } \
   :: d_step { isChecked(t, o) && hasItsStep(t, o) -> turn[t].votes = turn[t].votes | bit(o) } \
+  :: d_step { isChecked(t, o) && has(turn[t].frozen, o) -> turn[t].votes = turn[t].votes | bit(o) } \
   :: d_step { isChecked(t, o) && !hasItsStep(t, o) -> up = turn[t].root; unlock(up) } \
   :: d_step { isAsked(t, o) && hasItsStep(t, o) -> \
        printf("object %d votes for turn %d\n", o, t); turn[t].votes = turn[t].votes | bit(o); \

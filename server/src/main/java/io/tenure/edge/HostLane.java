@@ -49,20 +49,23 @@ public final class HostLane implements CallRouter, Receiver {
     RoutedCall.Arrival arrival =
         (result, reply, _) ->
             context.loop().execute(() -> then.accept(reply != null ? reply : unanswered(result)));
-    new RoutedCall(lane.router(), invocation, null, arrival)
-        .startChecked(
-            attempt -> {
-              long spentMillis = NANOSECONDS.toMillis(context.nanoTime() - startedNanos);
-              int leftMillis = (int) (call.getTimeLeftMillis() - spentMillis);
-              // The key is the host's own choice, even if it is empty: a message needs none.
-              attempt.setOrigin(call.getOrigin()).setKey(call.getKey()).clearEdgeKey();
-              attempt.setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey());
-              attempt.setTimeLeftMillis(Math.min(leftMillis, attempt.getTimeLeftMillis()));
-              if (call.hasTrace()) {
-                attempt.setTrace(call.getTrace());
-              }
-              return leftMillis > 0 && maySend.getAsBoolean();
-            });
+    var routed = new RoutedCall(lane.router(), invocation, null, arrival);
+    if (call.getOrigin().hasCallNumber()) {
+      routed.waitForSlowHost();
+    }
+    routed.startChecked(
+        attempt -> {
+          long spentMillis = NANOSECONDS.toMillis(context.nanoTime() - startedNanos);
+          int leftMillis = (int) (call.getTimeLeftMillis() - spentMillis);
+          // The key is the host's own choice, even if it is empty: a message needs none.
+          attempt.setOrigin(call.getOrigin()).setKey(call.getKey()).clearEdgeKey();
+          attempt.setRivalKey(call.getRivalKey()).setMarkerKey(call.getMarkerKey());
+          attempt.setTimeLeftMillis(Math.min(leftMillis, attempt.getTimeLeftMillis()));
+          if (call.hasTrace()) {
+            attempt.setTrace(call.getTrace());
+          }
+          return leftMillis > 0 && maySend.getAsBoolean();
+        });
   }
 
   private static Reply unanswered(Result result) {

@@ -26,9 +26,6 @@ public final class Limits {
   /** For a turn's keys, values and events together. */
   public static final int WRITTEN_BYTES = 16 << 20;
 
-  /** For all that a turn's calls write, in all objects. They are all prepared at one moment. */
-  public static final int WRITTEN_BYTES_OF_CALLS = 32 << 20;
-
   /** What each write counts for beyond its bytes, since millions of tiny ones are not cheap. */
   public static final int WRITE_OVERHEAD_BYTES = 32;
 

@@ -10,9 +10,13 @@ import io.tenure.api.Failure;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
 import io.tenure.edge.Code;
+import io.tenure.wire.Call;
+import io.tenure.wire.Methods;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Here an effect's thread does nothing until the test runs it. */
 class CancelledEffectsTest {
   private static final String X = "agent/x";
+  private static final Set<String> BEGUN = ConcurrentHashMap.newKeySet();
 
   private final Workbench bench = new Workbench(1, Agent.class);
   private final List<Runnable> threads = new ArrayList<>();
@@ -32,6 +37,7 @@ class CancelledEffectsTest {
     record Speak() implements Effect {
       @Override
       public Object run(Context context) throws InterruptedException {
+        BEGUN.add(context.key());
         context.emit("word");
         return "done";
       }
@@ -77,6 +83,7 @@ class CancelledEffectsTest {
 
   @BeforeEach
   void holdEffects() {
+    BEGUN.clear();
     bench.cluster.effectThreads =
         task -> {
           threads.add(task);
@@ -164,6 +171,24 @@ class CancelledEffectsTest {
     }
 
     assertThat(report()).startsWith(expected).contains("cancelled", "done");
+  }
+
+  @Test
+  void theVerdictOnACancellingIsLate_theEffectDoesNotBeginMeanwhile() {
+    String key = start();
+    bench.cluster.network.loses =
+        it ->
+            it instanceof Call call
+                && List.of(Methods.VERDICT, Methods.INQUIRE).contains(call.getMethod());
+    bench.call("agent/other", "cancelInX", Map.of("key", key, "thenFails", false));
+
+    threads.getFirst().run();
+    bench.world.runFor(3000);
+    bench.cluster.network.loses = _ -> false;
+
+    assertThat(BEGUN).doesNotContain(key);
+    assertThat(report()).isEqualTo("cancelled 0");
+    assertThat(threads).hasSize(1);
   }
 
   private String start() {

@@ -1,13 +1,16 @@
 package io.tenure.simulation;
 
+import io.tenure.api.Alarm;
 import io.tenure.api.CallFailed;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Effect;
+import io.tenure.api.EffectResult;
 import io.tenure.api.ObjectRef;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import io.tenure.api.TypeOf;
 import io.tenure.simulation.Actor.Deed;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +33,7 @@ public final class Cashier extends DurableObject {
 
   private final Cell<Long> total = cell("total", 0L);
   private final DurableLog<String> notes = log("notes", String.class);
+  private final Cell<List<Deed>> planned = cell("planned", new TypeOf<List<Deed>>() {}, List.of());
   private Long cached;
 
   public String play(List<Deed> script) {
@@ -41,12 +45,25 @@ public final class Cashier extends DurableObject {
         case "total" -> seen.append(total.get());
         case "now" -> seen.append(now());
         case "stamp" -> IntStream.range(0, 300).forEach(_ -> now());
-        case "pay the chosen" ->
-            object(Cashier.class, total.get().toString()).call(Cashier::play, List.of(Actor.add()));
+
         case "id" -> seen.append(randomId());
         case "effect" -> seen.append(startEffect(new Errand()));
         case "call" ->
             seen.append(other.within(Duration.ofSeconds(9)).call(Cashier::play, deed.script()));
+        case "call briefly" ->
+            other.within(Duration.ofSeconds(2)).call(Cashier::play, deed.script());
+        case "call independently" ->
+            seen.append(other.independently().call(Cashier::play, deed.script()));
+        case "send" -> other.send(Cashier::play, deed.script());
+        case "alarm" -> {
+          planned.set(deed.script());
+          setAlarm("play", now());
+        }
+        case "hook" -> {
+          planned.set(deed.script());
+          startEffect(new Errand());
+        }
+        case "read id" -> seen.append(other.call(Cashier::idOf, "y"));
         case "try" -> seen.append(attempt(other, deed.script()));
         case "note" -> seen.append(other.independently().call(Cashier::note, seen.toString()));
         case "ticket" -> seen.append(other.independently().call(Cashier::note, "ticket"));
@@ -68,6 +85,23 @@ public final class Cashier extends DurableObject {
     } catch (CallFailed failed) {
       return failed.code();
     }
+  }
+
+  @Override
+  protected void onAlarm(Alarm alarm) {
+    play(planned.get());
+  }
+
+  @Override
+  protected void onEffect(EffectResult result) {
+    play(planned.get());
+  }
+
+  @ReadOnly
+  public String idOf(String drawer) {
+    return name().equals(drawer)
+        ? randomId()
+        : object(Cashier.class, drawer).call(Cashier::idOf, drawer);
   }
 
   public long note(String text) {
@@ -99,7 +133,8 @@ public final class Cashier extends DurableObject {
   }
 
   public void setAlarms(int count) {
-    IntStream.range(0, count).forEach(i -> setAlarm("%036d".formatted(i), now().plusSeconds(3600)));
+    IntStream.range(0, count)
+        .forEach(i -> setAlarm("%0255d".formatted(i), now().plusSeconds(3600)));
   }
 
   @ReadOnly

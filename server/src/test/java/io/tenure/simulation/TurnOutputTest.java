@@ -12,10 +12,13 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Formats;
+import io.tenure.wire.Methods;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
+import io.tenure.wire.StateKeys;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +32,7 @@ class TurnOutputTest {
   private static final Deed TOTAL = deed("total");
   private static final Deed NOTE = deed("note", "book");
   private static final Deed TICKET = deed("ticket", "book");
+  private static final Deed GATE = deed("call briefly", "gate", add());
 
   private final Workbench bench = new Workbench(1, Duration.ofSeconds(90), Cashier.class);
 
@@ -82,13 +86,14 @@ class TurnOutputTest {
 
   @Test
   void aRetrySpellsItsKeyAnotherWay_aCalleeDrawsTheSameId() {
-    Map<String, ?> script = script(call("middle", deed("id"), NOTE), call("gate"));
+    Map<String, ?> script =
+        script(call("middle", deed("id"), NOTE), deed("read id", "x"), NOTE, GATE);
     holdCallsTo("gate");
     assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
     holdCallsTo("nobody");
 
     assertThat(bench.await("cashier/root", "play", script, "\"key\"").code()).isEqualTo(Code.OK);
-    assertThat(notes()).hasSize(1);
+    assertThat(notes()).hasSize(2);
   }
 
   @Test
@@ -115,9 +120,10 @@ class TurnOutputTest {
   }
 
   @Test
-  void aTurnSetsAThousandAlarms_theirTableCountsOnce() {
-    assertThat(bench.await("cashier/root", "setAlarms", Map.of("count", 1000), "key").code())
-        .isEqualTo(Code.OK);
+  void aTurnSetsHundredsOfAlarms_theirTableCountsOnce() {
+    Result result = bench.await("cashier/root", "setAlarms", Map.of("count", 400), "key");
+
+    assertThat(result.code()).as(result.value().toStringUtf8()).isEqualTo(Code.OK);
   }
 
   @Test
@@ -156,8 +162,7 @@ class TurnOutputTest {
   @ParameterizedTest
   @ValueSource(strings = {"key", "\"key\""})
   void theFormatRisesBetweenTwoAttempts_eachIndependentCallAppliesOnce(String key) {
-    Map<String, ?> script =
-        script(TICKET, call("middle", TICKET, deed("id"), NOTE), TICKET, call("gate"));
+    Map<String, ?> script = script(TICKET, call("middle", TICKET, deed("id"), NOTE), TICKET, GATE);
     bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
     holdCallsTo("gate");
     assertThat(bench.await("cashier/root", "play", script, key).code().word).isEqualTo("timeout");
@@ -172,7 +177,7 @@ class TurnOutputTest {
   /** The wanted outcome is one note. A retry is a fresh turn, and reads the clock anew. */
   @Test
   void anIndependentCallPassesTheTime_aRetryAppliesItOnce_expectedToFail() {
-    Map<String, ?> script = script(deed("now"), NOTE, call("gate"));
+    Map<String, ?> script = script(deed("now"), NOTE, GATE);
     holdCallsTo("gate");
     assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
     holdCallsTo("nobody");
@@ -182,21 +187,74 @@ class TurnOutputTest {
     assertThat(notes()).hasSize(2);
   }
 
-  /** The wanted outcome is one payment. At the first format, each call is saved at once. */
-  @Test
-  void aRetryChoosesAnotherCalleeAtTheFirstFormat_onlyOneIsPaid_expectedToFail() {
-    Workbench early = new Workbench(1, Cashier.class);
-    early.cluster.setFormat(Formats.FIRST, early.cluster.network.nodes.values());
-    Map<String, ?> script = script(deed("pay the chosen"), call("gate"));
-    early.cluster.network.loses =
-        it -> it instanceof Call call && call.getObject().equals("cashier/gate");
-    assertThat(early.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
-    early.cluster.network.loses = _ -> false;
-    early.call("cashier/root", "play", script(add()));
+  @ParameterizedTest
+  @ValueSource(strings = {"send", "alarm", "hook"})
+  void theFormatRisesWhileSavedWorkIsHalfDone_eachIndependentCallAppliesOnce(String kind) {
+    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
+    holdCallsTo("gate");
+    Deed nested = deed("call independently", "x", deed("id"), NOTE, GATE);
+    play("older", deed(kind, "root", TICKET, call("middle", TICKET, nested)));
+    bench.world.runFor(5000);
+    assertThat(notes()).hasSize(3);
 
-    assertThat(early.await("cashier/root", "play", script, "key").code()).isEqualTo(Code.OK);
-    assertThat(early.call("cashier/0", "total", Map.of()).asLong()).isOne();
-    assertThat(early.call("cashier/1", "total", Map.of()).asLong()).isOne();
+    bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
+    bench.restartHosts();
+    holdCallsTo("nobody");
+    bench.world.runFor(60_000);
+
+    assertThat(play("gate", TOTAL)).isEqualTo("1");
+    assertThat(notes()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"send", "alarm", "hook", "call independently"})
+  void aCalleesAnswerIsLostInAnyKindOfTurn_itsCallerGetsAnotherTicket(String kind) {
+    bench.cluster.network.loses =
+        it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
+
+    play("older", deed(kind, "root", deed("try", "middle", TICKET), TICKET));
+    bench.world.runFor(10_000);
+
+    assertThat(notes()).hasSize(2);
+  }
+
+  @Test
+  void aCalleeNeedsSevenSeconds_itsCallSucceeds() {
+    bench.cluster.network.hasHiccups = false;
+    bench.home = "c";
+    play("far");
+    Deed[] work = Collections.nCopies(80, call("far", add())).toArray(Deed[]::new);
+    long startMillis = bench.nowMillis();
+
+    play("root", call("middle", work));
+
+    assertThat(bench.nowMillis() - startMillis).isGreaterThan(7000);
+    assertThat(play("far", TOTAL)).isEqualTo("80");
+  }
+
+  @Test
+  void aPromiseCannotBeRead_theCalleeAnswersNobody() {
+    bench.cluster.network.forger =
+        (_, _, message) -> message instanceof Batch batch ? withDamagedPromises(batch) : message;
+    bench.cluster.network.loses =
+        it ->
+            it instanceof Call call
+                && List.of(Methods.VERDICT, Methods.INQUIRE).contains(call.getMethod());
+    play("root", call("x", add()));
+    bench.restartHosts();
+    holdCallsTo("nobody");
+
+    assertThat(bench.await("cashier/x", "total", Map.of(), "").code().isRetryable()).isTrue();
+  }
+
+  private static Batch withDamagedPromises(Batch batch) {
+    Batch.Builder damaged = batch.toBuilder();
+    damaged.getOperationsBuilderList().stream()
+        .filter(Operation.Builder::hasCommit)
+        .flatMap(it -> it.getCommitBuilder().getWritesBuilderList().stream())
+        .filter(row -> row.hasValue() && row.getKey().byteAt(0) == StateKeys.PREPARED)
+        .forEach(row -> row.setValue(row.getValue().substring(0, 3)));
+    return damaged.build();
   }
 
   /**

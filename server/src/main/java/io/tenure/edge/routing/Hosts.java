@@ -56,7 +56,7 @@ public final class Hosts {
 
     default void view(PresenceView view) {}
 
-    /** Whether its object is overloaded, so that a missing answer is late rather than lost. */
+    /** Whether a missing answer is to be taken for late rather than lost, as in an overload. */
     default boolean mayBeQueued() {
       return false;
     }

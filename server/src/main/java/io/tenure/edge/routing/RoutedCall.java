@@ -50,9 +50,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private boolean contests;
   private boolean isChecked;
   private boolean hasAskedDirectory;
-
-  /** Such a call leaves no record, so a copy sent to a living host would start its work again. */
-  private boolean isPartOfATurn;
+  private boolean waitsForSlowHost;
 
   /** An attempt got no answer from a living host. It may still be in its object's queue. */
   private boolean hasOverdueAttempt;
@@ -77,15 +75,18 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   }
 
   /**
+   * Has the call wait for as long as its host lives. That is for a call whose callee may keep no
+   * record of it, so that a copy would start the work again.
+   */
+  public void waitForSlowHost() {
+    waitsForSlowHost = true;
+  }
+
+  /**
    * The check sees each attempt before it is sent. It may add to it, or say no and end the call.
    */
   public void startChecked(Predicate<Call.Builder> check) {
-    this.beforeAttempt =
-        attempt -> {
-          boolean mayLeave = check.test(attempt);
-          isPartOfATurn = attempt.getOrigin().hasTransaction();
-          return mayLeave;
-        };
+    this.beforeAttempt = check;
     isChecked = true;
     start();
   }
@@ -402,7 +403,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   @Override
   public boolean mayBeQueued() {
-    return isPartOfATurn || router.calls.admission.isOverloaded(object());
+    return waitsForSlowHost || router.calls.admission.isOverloaded(object());
   }
 
   @Override

@@ -20,6 +20,9 @@ public final class AlarmAttempt {
   /** In a stored key, this is followed by the number of the last attempt that threw. */
   private static final String AFTER_THROW = "#";
 
+  /** A stored key begins with this if the calls of the alarm's turn get chained keys. */
+  private static final String CHAINED = "+";
+
   private final LongSupplier nowMillis;
   private final IntConsumer chosen;
   private final Predicate<AlarmTable.Entry> mayRing;
@@ -79,12 +82,16 @@ public final class AlarmAttempt {
 
   /** It is the same in every attempt, and empty until the alarm's turn makes a plain call. */
   public String callKey() {
-    return alarm.callKey().split(AFTER_THROW, -1)[0];
+    return independentCallKey().split(AFTER_THROW, -1)[0];
   }
 
   /** It changes with each attempt that throws. */
   public String independentCallKey() {
-    return alarm.callKey();
+    return alarm.callKey().substring(hasChainedKeys() ? CHAINED.length() : 0);
+  }
+
+  public boolean hasChainedKeys() {
+    return alarm.callKey().startsWith(CHAINED);
   }
 
   public String name() {
@@ -92,8 +99,8 @@ public final class AlarmAttempt {
   }
 
   /** Gives the alarm a key, and leaves it due. */
-  public void keyIn(TurnState turn, String callKey) {
-    alarm = alarm.withCallKey(callKey);
+  public void keyIn(TurnState turn, String callKey, boolean hasChainedKeys) {
+    alarm = alarm.withCallKey(hasChainedKeys ? CHAINED + callKey : callKey);
     table.withFirstReplacedBy(alarm).writeTo(turn);
   }
 

@@ -31,11 +31,9 @@ final class AnswerRelease implements OutputGate.Output {
     this.tenancy = tenancy;
     this.caller = caller;
     for (KeyedCall call : calls) {
-      Set<String> rows = rowsByCallee.computeIfAbsent(call.getCallee(), _ -> new LinkedHashSet<>());
-      rows.addAll(KeptAnswers.rowNames(call.getKey(), call.getAnswerBytes()));
-      if (!call.getIndependentKey().isEmpty()) {
-        rows.addAll(KeptAnswers.rowNames(call.getIndependentKey(), call.getAnswerBytes()));
-      }
+      rowsByCallee
+          .computeIfAbsent(call.getCallee(), _ -> new LinkedHashSet<>())
+          .addAll(KeptAnswers.rowNames(call.getKey(), call.getAnswerBytes()));
     }
   }
 

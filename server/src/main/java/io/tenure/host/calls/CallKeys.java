@@ -15,6 +15,11 @@ import java.util.UUID;
 /**
  * The idempotency keys of a turn's calls. They follow from the key of whatever started the turn, so
  * that every attempt at it, on any host, uses the same ones. All versions must agree on them.
+ *
+ * <p>From the fourth format on, keys are <em>chained</em>: each callee gets keys of its own from
+ * those of its caller, and counts only its own independent calls. Before, all were derived from the
+ * root's and counted together, although a callee that is late never reports its count. Work that
+ * may have begun with those keys keeps them, so that a retry is still recognised.
  */
 final class CallKeys {
   private CallKeys() {}
@@ -43,24 +48,11 @@ final class CallKeys {
         turn, caller, String.join("\0", "(part)", call.method(), call.callee()), occurrence);
   }
 
-  /**
-   * The occurrence counts the calling turn's own earlier calls with this callee, method and
-   * arguments. Those of other turns do not count, since a callee that is late never reports its
-   * own.
-   */
+  /** The occurrence counts earlier calls with this callee, method and arguments. */
   static TurnKeys ofIndependentCall(
       TurnKeys turn, String caller, ObjectCall call, long fingerprint, long occurrence) {
-    return formerOfIndependentCall(turn, "(own)\0" + caller, call, fingerprint, occurrence);
-  }
-
-  /**
-   * The keys that an independent call had before the fourth format. The occurrence counts the whole
-   * transaction's earlier calls with this callee, method and arguments.
-   */
-  static TurnKeys formerOfIndependentCall(
-      TurnKeys rootKeys, String root, ObjectCall call, long fingerprint, long occurrence) {
     String what = String.join("\0", call.method(), Long.toString(fingerprint), call.callee());
-    return derive(rootKeys, root, what, occurrence);
+    return derive(turn, caller, what, occurrence);
   }
 
   /** Another attempt at the turn may have had the rival key, and made the call under that. */

@@ -2,12 +2,15 @@ package io.tenure.host.calls;
 
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.TurnClock;
+import io.tenure.runtime.outgoing.TurnClock.Stretch;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallProgress;
 import io.tenure.wire.ClockReadings;
 import io.tenure.wire.Hashes;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * What a root remembers of its callees' readings of the clock.
@@ -25,25 +28,36 @@ public final class CalleeClocks {
 
   /** The journal with which the turn for this call begins. */
   public static CallJournal journalFor(Call call) {
+    CallProgress progress = call.getOrigin().getTransaction().getProgress();
     return new CallJournal(
-        call.getOrigin()
-            .getTransaction()
-            .getProgress()
-            .getClockReadingsOrDefault(turnOf(call), ClockReadings.getDefaultInstance()));
+        decode(
+            progress.getClockReadingsOrDefault(turnOf(call), ClockReadings.getDefaultInstance())));
   }
 
   /** Adds the readings of the turn for this call. */
   static void report(Call call, CallJournal journal, CallProgress.Builder progress) {
-    ClockReadings readings = journal.clockReadings();
+    ClockReadings readings = encode(journal.clockReadings());
     if (readings.getNanosCount() > 0
-        && !call.getOrigin().getSpareKey().isEmpty()
+        && call.getOrigin().getTransaction().hasCalleeKeys()
         && progress.build().getSerializedSize() < MOST_BYTES) {
       progress.putClockReadings(turnOf(call), readings);
     }
   }
 
   private static long turnOf(Call call) {
-    return Hashes.of(call.getObject() + "\0" + call.getOrigin().getSpareKey());
+    return Hashes.of(call.getOrigin().getTransaction().getCalleeKeys().getKey());
+  }
+
+  private static ClockReadings encode(List<Stretch> stretches) {
+    ClockReadings.Builder readings = ClockReadings.newBuilder();
+    stretches.forEach(it -> readings.addNanos(it.nanos()).addEnds(it.end()));
+    return readings.build();
+  }
+
+  private static List<Stretch> decode(ClockReadings readings) {
+    return IntStream.range(0, Math.min(readings.getNanosCount(), readings.getEndsCount()))
+        .mapToObj(i -> new Stretch(readings.getNanos(i), readings.getEnds(i)))
+        .toList();
   }
 
   Map<Long, ClockReadings> kept() {
@@ -56,10 +70,12 @@ public final class CalleeClocks {
    */
   boolean keep(Map<Long, ClockReadings> reported) {
     for (var turn : reported.entrySet()) {
-      ClockReadings earlier = kept.getOrDefault(turn.getKey(), ClockReadings.getDefaultInstance());
-      if (TurnClock.startsWith(turn.getValue(), earlier)) {
+      List<Stretch> earlier =
+          decode(kept.getOrDefault(turn.getKey(), ClockReadings.getDefaultInstance()));
+      List<Stretch> latest = decode(turn.getValue());
+      if (TurnClock.startsWith(latest, earlier)) {
         kept.put(turn.getKey(), turn.getValue());
-      } else if (!TurnClock.startsWith(earlier, turn.getValue())) {
+      } else if (!TurnClock.startsWith(earlier, latest)) {
         return false;
       }
     }

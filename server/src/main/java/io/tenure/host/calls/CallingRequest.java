@@ -42,6 +42,13 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   /** The keys from which those of its independent calls follow. */
   protected abstract TurnKeys independentKeys();
 
+  /**
+   * Whether its calls get {@linkplain CallKeys chained keys}. Every attempt must choose alike.
+   *
+   * @param ifUndecided the answer if no earlier attempt can have used a key
+   */
+  protected abstract boolean hasChainedKeys(boolean ifUndecided);
+
   /** How much its turn may send and start. */
   protected abstract OutboxAllowance outboxAllowance();
 
@@ -85,6 +92,11 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   public boolean mayHaveChangedOthers() {
     return earlierAttempt().getMayHaveChangedOthers()
         || (calls != null && calls.mayHaveChangedOthers());
+  }
+
+  @Override
+  public boolean hasUsedChainedKeys() {
+    return calls != null ? calls.hasChainedKeys() : earlierAttempt().getHasChainedKeys();
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.Turn;
-import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -62,10 +61,6 @@ public final class CallingTurn {
           "a turn and its callees may make %d calls of methods that write"
               .formatted(CallJournal.MAX_CALLS));
 
-  private static final Outcome CALLS_WRITE_TOO_MUCH =
-      new Outcome.Failed(
-          "a turn's calls may write %d MiB in all".formatted(Limits.WRITTEN_BYTES_OF_CALLS >> 20));
-
   private final CallingObject activation;
   private final CallingRequest request;
   private final Context context;
@@ -79,8 +74,7 @@ public final class CallingTurn {
   /** Stands in for the key of a turn that has none. */
   private final String spareKey;
 
-  /** Empty if the spare key stands in. */
-  private final String keyForCalleesIds;
+  private final boolean hasChainedKeys;
 
   private final CalleeClocks calleeClocks = new CalleeClocks();
 
@@ -126,7 +120,7 @@ public final class CallingTurn {
     this.origin = request.call.getOrigin();
     this.earlier = earlier;
     this.journal = journal;
-    this.keyForCalleesIds = TurnIds.keyForCallees(request, context.layout());
+    this.hasChainedKeys = request.hasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =
@@ -196,6 +190,10 @@ public final class CallingTurn {
     return callsIndependently;
   }
 
+  boolean hasChainedKeys() {
+    return hasChainedKeys;
+  }
+
   private boolean isRoot() {
     return !origin.hasTransaction();
   }
@@ -207,9 +205,8 @@ public final class CallingTurn {
     if (!isOpen()) {
       open();
     }
-    Outcome excess = excess();
-    if (excess != null) {
-      return excess;
+    if (hasTooManyCalls()) {
+      return TOO_MANY_CALLS;
     }
     ObjectCall wanted = journal.wanted();
     callsIndependently |= wanted.isIndependent() && wanted.mayWrite();
@@ -238,15 +235,8 @@ public final class CallingTurn {
     deadlineNanos = nowNanos + leftNanos - (origin.hasAge() ? marginNanos : 0);
   }
 
-  /** The failure of a transaction that has passed one of its limits, or null. */
-  private Outcome excess() {
-    CallProgress progress =
-        isOpen() ? transaction.getProgress() : CallProgress.getDefaultInstance();
-    if (progress.getWritingCalls() > CallJournal.MAX_CALLS) {
-      return TOO_MANY_CALLS;
-    }
-    long bytes = progress.getStepsList().stream().mapToLong(ListedStep::getBytes).sum();
-    return bytes > Limits.WRITTEN_BYTES_OF_CALLS ? CALLS_WRITE_TOO_MUCH : null;
+  private boolean hasTooManyCalls() {
+    return isOpen() && transaction.getProgress().getWritingCalls() > CallJournal.MAX_CALLS;
   }
 
   /**
@@ -279,7 +269,7 @@ public final class CallingTurn {
   public KeyRecord writeNotice(Turn turn) {
     AlarmAttempt alarm = request.alarm();
     if (alarm != null && alarm.callKey().isEmpty()) {
-      alarm.keyIn(turn, spareKey);
+      alarm.keyIn(turn, spareKey, hasChainedKeys);
     }
     return CallRecords.unfinished(request, activation.wallMillis());
   }
@@ -289,7 +279,7 @@ public final class CallingTurn {
    */
   public void callOut(Runnable resume) {
     if (hasSavedNotice) {
-      transaction.setRootKeys(orSpare(formerRootKeys()));
+      transaction.setRootKeys(orSpare(request.independentKeys()));
     }
     if (!isRoot() && !earlier.setsTheClock()) {
       CalleeClocks.report(request.call, journal, transaction.getProgressBuilder());
@@ -418,30 +408,24 @@ public final class CallingTurn {
     }
     TurnKeys own = request.keys();
     if (wanted.isIndependent()) {
-      outgoing.makeIndependentOf(
-          transaction,
-          keysForIndependentCalls(),
-          independentCalls.stream().filter(outgoing::isLike).count());
+      outgoing.makeIndependentOf(transaction);
+      if (hasChainedKeys) {
+        outgoing.chainIndependentKeys(
+            orSpare(request.independentKeys()),
+            independentCalls.stream().filter(outgoing::isLike).count());
+      } else {
+        outgoing.deriveKeysFromRoot(transaction);
+      }
     } else if (isPart) {
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
-      outgoing.passOnKeys(keysForIndependentCalls(), journal);
-      outgoing.passOnSpareKey(
-          orSpare(TurnKeys.newBuilder().setKey(keyForCalleesIds).build()), journal);
+      if (hasChainedKeys) {
+        outgoing.chainCalleeKeys(orSpare(request.independentKeys()), journal);
+      } else if (own.getKey().isEmpty()) {
+        outgoing.passOnSpareKey(orSpare(own), journal);
+      }
     } else {
       outgoing.makePlain(orSpare(own), journal);
     }
-  }
-
-  /** They are empty until the root has saved its notice. */
-  private TurnKeys keysForIndependentCalls() {
-    return hasSavedNotice
-        ? orSpare(request.independentKeys())
-        : origin.getTransaction().getCalleeKeys();
-  }
-
-  /** The keys from which those of all the transaction's independent calls used to follow. */
-  private TurnKeys formerRootKeys() {
-    return origin.getIsIndependent() ? request.keys() : request.independentKeys();
   }
 
   private TurnKeys orSpare(TurnKeys keys) {
@@ -484,7 +468,7 @@ public final class CallingTurn {
 
   /** A plain call that has passed on a reading of the clock must be repeated with the same. */
   private void renewJournal(boolean keepsClock) {
-    ClockReadings logged = TurnClock.readingsOf(earlier.startOver());
+    List<TurnClock.Stretch> logged = TurnClock.readingsOf(earlier.startOver());
     journal.rewind();
     journal = new CallJournal(keepsClock ? journal.clockReadings() : logged);
     independentCalls.clear();
@@ -492,10 +476,9 @@ public final class CallingTurn {
 
   /** How the turn ends after a run that was not cut short. Null if it is to run again. */
   public Outcome judge(Outcome ran) {
-    Outcome excess = excess();
     Outcome outcome =
-        excess != null && ran instanceof Outcome.Returned
-            ? excess
+        hasTooManyCalls() && ran instanceof Outcome.Returned
+            ? TOO_MANY_CALLS
             : earlier.checked(journal.checked(ran));
     // A client can start afresh under another key, but saved work would fail so for ever.
     boolean mayRecover =
@@ -564,7 +547,7 @@ public final class CallingTurn {
     }
     CallProgress progress = transaction.getProgress();
     boolean isOver = request.isOverAfter(outcome);
-    boolean hasNewKeys = !formerRootKeys().equals(transaction.getRootKeys());
+    boolean hasNewKeys = !request.independentKeys().equals(transaction.getRootKeys());
     List<KeyedCall> spent =
         progress.getKeyedCallsList().stream()
             .filter(it -> isOver || (hasNewKeys && it.hasFingerprint()))

@@ -2,9 +2,6 @@ package io.tenure.host.calls;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.tenure.cluster.Layout;
-import io.tenure.host.idempotency.KeyedRequest;
-import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.turn.TurnPlan;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
@@ -55,9 +52,9 @@ public final class KeptAnswers {
   }
 
   /** Adds the copy of the record that the turn commits, if it needs one. */
-  public static void addTo(TurnState turn, KeyedRequest request, KeyRecord record, Layout layout) {
-    if (areKeptFor(request.call)) {
-      addCopy(turn, UsualSpelling.keysToRecord(request, layout).getKey(), record);
+  public static void addTo(TurnState turn, Call call, KeyRecord record) {
+    if (areKeptFor(call)) {
+      addCopy(turn, call, record);
     }
   }
 
@@ -66,13 +63,13 @@ public final class KeptAnswers {
    */
   public static void addIfMissing(TurnState turn, Call call, KeyRecord first) {
     if (first.getStatus() == Status.OK && !first.hasCallNumber() && areKeptFor(call)) {
-      addCopy(turn, call.getKey(), first);
+      addCopy(turn, call, first);
     }
   }
 
-  private static void addCopy(TurnState turn, String key, KeyRecord record) {
+  private static void addCopy(TurnState turn, Call call, KeyRecord record) {
     ByteString value = record.getValue();
-    List<String> names = rowNames(key, value.size());
+    List<String> names = rowNames(call.getKey(), value.size());
     for (int piece = 0; piece < names.size(); piece++) {
       KeyRecord.Builder row = piece == 0 ? record.toBuilder() : KeyRecord.newBuilder();
       int from = piece * PIECE_BYTES;
@@ -87,13 +84,8 @@ public final class KeptAnswers {
    *
    * @throws TurnState.NotLoaded if a row has to be fetched first
    */
-  public static FoundKey find(TurnState state, KeyedRequest request) {
-    FoundKey usual = find(state, UsualSpelling.keysOf(request).getKey());
-    return usual.hasRecord() ? usual : find(state, request.call.getKey());
-  }
-
-  private static FoundKey find(TurnState state, String key) {
-    KeyRecord first = read(state, key);
+  public static FoundKey find(TurnState state, Call call) {
+    KeyRecord first = read(state, call.getKey());
     KeyRecord last = first;
     ByteString value = ByteString.EMPTY;
     for (int next = 1; last != null && value.size() <= Limits.RESULT_BYTES; next++) {
@@ -103,7 +95,7 @@ public final class KeptAnswers {
             .setRecord(first.toBuilder().setValue(value).clearIsContinued())
             .build();
       }
-      last = read(state, nameOf(key, next));
+      last = read(state, nameOf(call.getKey(), next));
     }
     return FoundKey.newBuilder().setExpired(true).build();
   }

@@ -103,15 +103,16 @@ final class OutgoingCall {
             turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
   }
 
-  /** Gives the callee the keys for its own independent calls. */
-  void passOnKeys(TurnKeys own, CallJournal journal) {
+  /** Gives the callee the keys for its random ids and its independent calls. */
+  void chainCalleeKeys(TurnKeys own, CallJournal journal) {
     origin
+        .setHasChainedKeys(true)
         .getTransactionBuilder()
         .setCalleeKeys(
             CallKeys.ofCallee(own, caller.object(), wanted, journal.earlierCallsLikeWanted()));
   }
 
-  /** Gives the callee the key for its random ids. */
+  /** Gives the callee the random ids that it will also get if the spare key becomes the turn's. */
   void passOnSpareKey(TurnKeys spare, CallJournal journal) {
     origin.setSpareKey(
         CallKeys.ofCall(spare, caller.object(), wanted.method(), journal.earlierCallsLikeWanted())
@@ -126,7 +127,7 @@ final class OutgoingCall {
             turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
   }
 
-  void makeIndependentOf(Transaction.Builder transaction, TurnKeys own, long ownOccurrence) {
+  void makeIndependentOf(Transaction.Builder transaction) {
     CallProgress progress = transaction.getProgress();
     // The locked objects wait for this call too, so the callee's own calls must not reach them.
     List<String> waiting =
@@ -134,17 +135,25 @@ final class OutgoingCall {
             .distinct()
             .toList();
     origin.setIsIndependent(true).clearWaiting().addAllWaiting(waiting);
+  }
+
+  /** The occurrence counts the like calls that the calling turn has made before. */
+  void chainIndependentKeys(TurnKeys own, long occurrence) {
+    setKeys(CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, occurrence));
+    // A method that only reads has no use for the call's key, and takes its ids from the spare one.
+    origin.setHasChainedKeys(true).setSpareKey(call.getKey());
+  }
+
+  /** Gives an independent call the keys that it had before the fourth format. */
+  void deriveKeysFromRoot(Transaction.Builder transaction) {
     long occurrence =
-        progress.getKeyedCallsList().stream()
+        transaction.getProgress().getKeyedCallsList().stream()
             .filter(
                 it -> it.getFingerprint() == fingerprint && it.getCallee().equals(wanted.callee()))
             .count();
-    if (!own.getKey().isEmpty()) {
-      origin.setIndependentKeys(
-          CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, ownOccurrence));
-    }
+
     setKeys(
-        CallKeys.formerOfIndependentCall(
+        CallKeys.ofIndependentCall(
             transaction.getRootKeys(),
             transaction.getId().getRoot(),
             wanted,
@@ -181,7 +190,6 @@ final class OutgoingCall {
           KeyedCall.newBuilder()
               .setCallee(wanted.callee())
               .setKey(call.getKey())
-              .setIndependentKey(origin.getIndependentKeys().getKey())
               .setAnswerBytes(reply.getValue().size());
       after.addKeyedCalls(wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed);
     }

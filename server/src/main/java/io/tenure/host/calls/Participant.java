@@ -90,8 +90,9 @@ public final class Participant {
     return lock != null && lock.prepared != null;
   }
 
+  /** What the object has promised to apply. It is empty unless the object is prepared. */
   public Commit preparedCommit() {
-    return lock.prepared.getCommit();
+    return isPrepared() ? lock.prepared.getCommit() : Commit.getDefaultInstance();
   }
 
   /** The transaction that holds the lock. */
@@ -148,11 +149,7 @@ public final class Participant {
     var step = new Step(activation.nextId(), changes);
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();
-    return ListedStep.newBuilder()
-        .setObject(activation.object())
-        .setStep(step.id)
-        .setBytes((int) changes.bytes())
-        .build();
+    return ListedStep.newBuilder().setObject(activation.object()).setStep(step.id).build();
   }
 
   /** Whether the object has been locked ever since it made the step that a check names. */

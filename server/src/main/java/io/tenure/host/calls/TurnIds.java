@@ -16,23 +16,10 @@ import io.tenure.wire.Call;
 public final class TurnIds {
   private TurnIds() {}
 
-  /** The key from which the ids of the turn's callees follow. Empty if the spare one stands in. */
-  static String keyForCallees(CallingRequest request, Layout layout) {
-    String given = request.call.getOrigin().getSpareKey();
-    if (!given.isEmpty()) {
-      return given;
-    }
-    boolean isUsual = request.chooseUsualIds(layout) && request.usualSpelling != null;
-    return (isUsual ? request.independentKeys() : request.keys()).getKey();
-  }
-
   /** To be called by the thread that runs the turn. */
   static String idOf(CallingRequest request, String position, Layout layout) {
     Call call = request.call;
-    String key =
-        call.getOrigin().hasCallNumber()
-            ? keyForCallees(request, layout)
-            : request.independentKeys().getKey();
+    String key = request.independentKeys().getKey();
     return RandomIds.derive(
         layout.map().getIdSecret(),
         call.getObject(),

@@ -106,7 +106,7 @@ public final class CallRecords {
       // This record replaces the one in which 0af4bc01 left its log.
       record.setCallLog(request.earlierAttempt().getCallLog());
     }
-    record.setHasUsualIds(request.mayHaveChangedOthers() && request.hasChosenUsualIds());
+    record.setHasChainedKeys(request.mayHaveChangedOthers() && request.hasUsedChainedKeys());
     return record.setMayHaveChangedOthers(request.mayHaveChangedOthers()).build();
   }
 

@@ -1,9 +1,7 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.cluster.Layout;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 
@@ -17,9 +15,6 @@ public abstract class KeyedRequest {
   private volatile boolean hasRandomId;
   private StoredKeys storedKeys;
   private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
-
-  /** Null until the turn first needs to know. */
-  private Boolean hasUsualIds;
 
   protected KeyedRequest(Call call) {
     this.call = call;
@@ -51,6 +46,9 @@ public abstract class KeyedRequest {
   /** Whether this attempt or an earlier one has made a call that cannot be rolled back. */
   public abstract boolean mayHaveChangedOthers();
 
+  /** Whether the calls of this attempt, or else those of an earlier one, have had chained keys. */
+  public abstract boolean hasUsedChainedKeys();
+
   /** Null unless the key has had to be looked up. */
   public StoredKeys storedKeys() {
     return storedKeys;
@@ -72,25 +70,6 @@ public abstract class KeyedRequest {
     return earlierAttempt;
   }
 
-  /**
-   * Whether all random ids of the turn and its callees follow from the keys of {@link
-   * UsualSpelling}. Before {@link Formats#FOURTH} some followed from the call's own key, and so
-   * they still do if an attempt from that time may have passed them on. The first answer stands.
-   */
-  public boolean chooseUsualIds(Layout layout) {
-    if (hasUsualIds == null) {
-      hasUsualIds =
-          earlierAttempt.getMayHaveChangedOthers()
-              ? earlierAttempt.getHasUsualIds()
-              : layout.hasFormat(Formats.FOURTH);
-    }
-    return hasUsualIds;
-  }
-
-  boolean hasChosenUsualIds() {
-    return hasUsualIds != null ? hasUsualIds : earlierAttempt.getHasUsualIds();
-  }
-
   /** The call is to run, although its key or its rival key has this record. */
   public void takeOver(KeyRecord earlier) {
     boolean hasLaterLog =
@@ -102,7 +81,7 @@ public abstract class KeyedRequest {
       earlierAttempt =
           earlierAttempt.toBuilder()
               .setMayHaveChangedOthers(true)
-              .setHasUsualIds(earlier.getHasUsualIds())
+              .setHasChainedKeys(earlier.getHasChainedKeys())
               .build();
     }
   }

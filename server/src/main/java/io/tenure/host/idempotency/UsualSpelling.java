@@ -9,7 +9,6 @@ import io.tenure.wire.KeyRecord;
 import io.tenure.wire.KeySpellings;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Methods;
-import io.tenure.wire.TurnKeys;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -21,9 +20,6 @@ import java.util.function.Consumer;
  * key as it was sent. They look up nothing else, so it is recorded that way for as long as one of
  * them could take the object over. From {@link Formats#SECOND} on it is recorded in the usual
  * spelling, where a retry in any spelling finds it.
- *
- * <p>An independent call has two sets of keys in the same way. Its own are those that hosts derived
- * before {@link Formats#FOURTH}, and from then on it is recorded under the usual ones.
  */
 public final class UsualSpelling {
   /** Only its key, rival key and marker key matter. */
@@ -41,17 +37,8 @@ public final class UsualSpelling {
     this.keyMillis = Keys.timeOf(keys.getKey());
   }
 
-  /** Returns null if the call has only one set of keys. */
+  /** Returns null unless the key is a client's, and is written in an unusual way. */
   public static UsualSpelling of(Call call) {
-    if (call.getOrigin().hasIndependentKeys()) {
-      TurnKeys usual = call.getOrigin().getIndependentKeys();
-      return new UsualSpelling(
-          Call.newBuilder()
-              .setKey(usual.getKey())
-              .setRivalKey(usual.getRivalKey())
-              .setMarkerKey(usual.getMarkerKey())
-              .build());
-    }
     if (call.getEdgeKey() || call.hasOrigin()) {
       return null;
     }
@@ -75,8 +62,7 @@ public final class UsualSpelling {
 
   /** A call with the key and the marker key under which the request's outcome is to be recorded. */
   public static Call keysToRecord(KeyedRequest request, Layout layout) {
-    int since = request.call.hasOrigin() ? Formats.FOURTH : Formats.SECOND;
-    return request.usualSpelling != null && layout.hasFormat(since)
+    return request.usualSpelling != null && layout.hasFormat(Formats.SECOND)
         ? request.usualSpelling.keys
         : request.call;
   }

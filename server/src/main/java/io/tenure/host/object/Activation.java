@@ -272,9 +272,11 @@ public final class Activation extends Resident
     return attached.participant != null && attached.participant.isLocked();
   }
 
-  @Override
-  public Commit preparedCommit() {
-    return isPrepared() ? attached.participant.preparedCommit() : Commit.getDefaultInstance();
+  /** The object may have made a promise as a callee, or been released from one. */
+  void promiseChanged() {
+    if (attached.outbox != null) {
+      attached.outbox.promised(participant().preparedCommit());
+    }
   }
 
   boolean isPrepared() {

@@ -14,7 +14,6 @@ import io.tenure.wire.Methods;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
-import io.tenure.wire.TurnKeys;
 
 /**
  * Checks what an edge or another host names, before this host claims or stores anything under it. A
@@ -31,13 +30,7 @@ public final class CallCheck {
         || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
-    TurnKeys independent = call.getOrigin().getIndependentKeys();
-    if (!fitsKey(call.getRivalKey(), call)
-        || !fitsKey(call.getMarkerKey(), call)
-        || (call.getOrigin().hasIndependentKeys() && independent.getKey().isEmpty())
-        || !fitsKey(independent.getKey(), call)
-        || !fitsKey(independent.getRivalKey(), call)
-        || !fitsKey(independent.getMarkerKey(), call)) {
+    if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call)) {
       return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
     }
     if (call.getShard() != 0 && !layout.isShard(call.getShard())) {

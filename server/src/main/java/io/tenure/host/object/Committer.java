@@ -62,7 +62,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   int save(Request request, Turn turn, KeyRecord ordinary) {
     KeyRecord record = recordToStore(request, turn, ordinary);
     if (record != null) {
-      KeptAnswers.addTo(turn, request, record, tenancy.shared.context().layout());
+      KeptAnswers.addTo(turn, request.call, record);
     }
     // A token that may only read must not be able to fill the stores with the records of keys.
     // So its turn has one only if somebody could tell that it had run twice.

@@ -42,7 +42,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     } else if (seen.getExpired() && KeptAnswers.areKeptFor(request.call)) {
       // A load would wait for the very room that the key's lookup holds.
       request.releaseLookupPermit();
-      seen = KeptAnswers.find(turn, request);
+      seen = KeptAnswers.find(turn, request.call);
     }
     KeyRecord first = seen.getRecord();
     if (seen.getExpired() && request.call.hasOrder()) {

@@ -178,6 +178,11 @@ public final class Request extends CallingRequest {
   }
 
   @Override
+  protected boolean hasChainedKeys(boolean ifUndecided) {
+    return work.hasChainedKeys(this, ifUndecided);
+  }
+
+  @Override
   protected OutboxAllowance outboxAllowance() {
     return work.outboxAllowance(this);
   }

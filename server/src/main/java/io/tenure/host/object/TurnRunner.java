@@ -242,6 +242,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Turn turn = phase == Phase.WORKING ? Turn.onEmptyState() : live.newTurn();
     var answer = (Start.Answer) request.work.prepare(request, activation, turn);
     committer().send(committer().commit(request, turn, answer.record(), answer.reply()));
+    if (wasLocked) {
+      activation.promiseChanged();
+    }
     if (wasLocked && !activation.isLocked()) {
       woundWait().unlocked();
     }

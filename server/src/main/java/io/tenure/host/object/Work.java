@@ -17,6 +17,7 @@ import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.sql.OperatorQuery;
 import io.tenure.wire.Call;
 import io.tenure.wire.Formats;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
@@ -85,6 +86,15 @@ public sealed interface Work {
   /** The keys from which those of its independent calls follow. */
   default TurnKeys independentKeys(Request request) {
     return request.usualSpelling == null ? keys(request) : keysIn(UsualSpelling.keysOf(request));
+  }
+
+  /** See {@link Request#hasChainedKeys}. */
+  default boolean hasChainedKeys(Request request, boolean ifUndecided) {
+    if (request.call.hasOrigin()) {
+      return request.call.getOrigin().getHasChainedKeys();
+    }
+    KeyRecord earlier = request.earlierAttempt();
+    return earlier.getMayHaveChangedOthers() ? earlier.getHasChainedKeys() : ifUndecided;
   }
 
   private static TurnKeys keysIn(Call call) {
@@ -213,6 +223,12 @@ public sealed interface Work {
       }
       activation.participant().beginCall(transaction, turn, /* mayWrite= */ !request.isReadOnly());
       return runUnlessQuarantined(activation);
+    }
+
+    @Override
+    public TurnKeys independentKeys(Request request) {
+      Transaction transaction = request.call.getOrigin().getTransaction();
+      return transaction.hasCalleeKeys() ? transaction.getCalleeKeys() : keys(request);
     }
   }
 
@@ -355,6 +371,11 @@ public sealed interface Work {
     public TurnKeys independentKeys(Request request) {
       return only(alarm.independentCallKey());
     }
+
+    @Override
+    public boolean hasChainedKeys(Request request, boolean ifUndecided) {
+      return alarm.callKey().isEmpty() ? ifUndecided : alarm.hasChainedKeys();
+    }
   }
 
   /** A message from another object. */
@@ -392,6 +413,11 @@ public sealed interface Work {
     public TurnKeys keys(Request request) {
       return only(message.callKey());
     }
+
+    @Override
+    public boolean hasChainedKeys(Request request, boolean ifUndecided) {
+      return request.call.getOrigin().getEnvelope().getHasChainedKeys();
+    }
   }
 
   /** The host's own bookkeeping, or a hook that comes with some. */
@@ -428,6 +454,11 @@ public sealed interface Work {
     @Override
     public TurnKeys keys(Request request) {
       return only(plan.callKey());
+    }
+
+    @Override
+    public boolean hasChainedKeys(Request request, boolean ifUndecided) {
+      return plan.hasChainedKeys();
     }
   }
 

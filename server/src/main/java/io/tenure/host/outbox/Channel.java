@@ -142,6 +142,7 @@ final class Channel {
             .setMayFollowFailure(mayFollowFailure)
             .setStage(message.getStage())
             .setIsUnchecked(message.getIsUnchecked())
+            .setHasChainedKeys(message.getHasChainedKeys())
             .setWaitsForJar(outbox.shardMillis() < message.getWaitsForJarUntilMillis())
             .setOutboxFill(outbox.fill());
     return Call.newBuilder()

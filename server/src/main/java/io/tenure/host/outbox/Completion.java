@@ -148,6 +148,11 @@ final class Completion implements TurnPlan {
     return "completion %s %s".formatted(item.getId().getEpoch(), item.getId().getNumber());
   }
 
+  @Override
+  public boolean hasChainedKeys() {
+    return item.getHasChainedKeys();
+  }
+
   private boolean isEffect() {
     return item.getReceiver().isEmpty();
   }

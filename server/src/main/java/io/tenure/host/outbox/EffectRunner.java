@@ -308,7 +308,7 @@ final class EffectRunner {
 
     @Override
     public boolean mayStart() {
-      return !isOver && outbox.hasLease();
+      return !isOver && outbox.hasLease() && !outbox.hasPromisedToCancel();
     }
 
     /** Runs on the effect's thread. */

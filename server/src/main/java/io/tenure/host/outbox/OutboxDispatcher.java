@@ -16,6 +16,7 @@ import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Formats;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.OutboxWakes;
@@ -78,6 +79,7 @@ public final class OutboxDispatcher {
   private boolean isBookkeepingRequested;
   private boolean wasBookkeepingRefused;
   private boolean hasUnreadItems;
+  private volatile boolean hasPromisedToCancel;
 
   /** The items up to these numbers have been read, and are known to be durable. */
   private long readThrough;
@@ -123,6 +125,7 @@ public final class OutboxDispatcher {
   }
 
   void append(Turn turn, OutboxItem.Builder row) {
+    row.setHasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
     wakeMillis = new OutboxRows(turn).append(row, epoch(), nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();
@@ -135,6 +138,17 @@ public final class OutboxDispatcher {
    */
   public void committing(Commit commit) {
     Cancellations.forEachIn(commit, readThrough, effects::cancel);
+  }
+
+  /**
+   * Takes note of what the object has promised to apply as a callee, which is empty once it is
+   * free. No effect starts while that cancels one, since the root may confirm the cancelling to its
+   * client long before its verdict comes.
+   */
+  public void promised(Commit prepared) {
+    List<Long> cancelled = new ArrayList<>(0);
+    Cancellations.forEachIn(prepared, readThrough, cancelled::add);
+    hasPromisedToCancel = !cancelled.isEmpty();
   }
 
   /** Roughly how much memory it takes. */
@@ -178,17 +192,12 @@ public final class OutboxDispatcher {
   boolean mayRunCode() {
     return !activation.tenancy().holdsSavedWork()
         && activation.mayRunCode()
-        && !hasPromisedToCancel();
+        && !hasPromisedToCancel;
   }
 
-  /**
-   * The root may have confirmed the cancelling to its client already, long before its verdict
-   * comes.
-   */
-  private boolean hasPromisedToCancel() {
-    List<Long> cancelled = new ArrayList<>(0);
-    Cancellations.forEachIn(activation.preparedCommit(), readThrough, cancelled::add);
-    return !cancelled.isEmpty();
+  /** Any thread may ask. */
+  boolean hasPromisedToCancel() {
+    return hasPromisedToCancel;
   }
 
   boolean isClosed() {

@@ -2,7 +2,6 @@ package io.tenure.host.outbox;
 
 import io.tenure.host.turn.HostedObject;
 import io.tenure.runtime.ObjectType;
-import io.tenure.wire.Commit;
 
 /** What an outbox needs of the object whose messages and effects it holds. */
 public interface OutboxOwner extends HostedObject {
@@ -15,11 +14,6 @@ public interface OutboxOwner extends HostedObject {
 
   /** Whether an effect may start on that type, which a deploy may have replaced. */
   boolean mayRunCode();
-
-  /**
-   * What the object has promised to apply as a callee. It is empty unless the object is prepared.
-   */
-  Commit preparedCommit();
 
   /** Counts any use but an edge's call, so that the object is not released as idle. */
   void markUsed();

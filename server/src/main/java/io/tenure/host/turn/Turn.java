@@ -435,7 +435,7 @@ public final class Turn implements TurnState {
     deletesObject = true;
     followsDeletion = false;
     emitsAfterDeletion = false;
-    if (adoptedEvents > 0) {
+    if (adoptedEvents > 0 && hasFormat(Formats.THIRD)) {
       skipsEventsThrough = lastEvent() - events.size() + adoptedEvents;
       events.subList(0, adoptedEvents).clear();
       adoptedEvents = 0;
@@ -626,9 +626,12 @@ public final class Turn implements TurnState {
   @Override
   public long emit(ByteString json) {
     events.add(json);
-    emitsAfterDeletion |=
-        followsDeletion && context != null && context.layout().hasFormat(Formats.FOURTH);
+    emitsAfterDeletion |= followsDeletion && hasFormat(Formats.FOURTH);
     return lastEvent();
+  }
+
+  private boolean hasFormat(int format) {
+    return context != null && context.layout().hasFormat(format);
   }
 
   @Override

@@ -36,4 +36,9 @@ public interface TurnPlan {
   default String callKey() {
     throw new UnsupportedOperationException("this turn runs no code");
   }
+
+  /** Whether the turn's calls get chained keys. It is the same in every attempt too. */
+  default boolean hasChainedKeys() {
+    throw new UnsupportedOperationException("this turn runs no code");
+  }
 }

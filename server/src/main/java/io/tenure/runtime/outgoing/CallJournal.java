@@ -4,7 +4,6 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
-import io.tenure.wire.ClockReadings;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -48,11 +47,11 @@ public final class CallJournal {
   private ObjectCall wanted;
 
   public CallJournal() {
-    this(ClockReadings.getDefaultInstance());
+    this(List.of());
   }
 
   /** A journal whose first readings of the clock are these. */
-  public CallJournal(ClockReadings readings) {
+  public CallJournal(List<TurnClock.Stretch> readings) {
     clock = new TurnClock(readings);
   }
 
@@ -84,7 +83,7 @@ public final class CallJournal {
     rewind();
   }
 
-  public ClockReadings clockReadings() {
+  public List<TurnClock.Stretch> clockReadings() {
     return clock.readings();
   }
 

@@ -1,11 +1,12 @@
 package io.tenure.runtime.outgoing;
 
-import io.tenure.wire.ClockReadings;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Gives each run of a turn the readings of the clock that led to the turn's calls so far. */
 public final class TurnClock {
@@ -15,10 +16,15 @@ public final class TurnClock {
    */
   public static final int EXACT_READINGS = 256;
 
-  private static final Duration STEP = Duration.ofMillis(1);
+  private static final long STEP_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** Equal readings in a row. {@code end} counts the turn's readings up to the last of them. */
-  private record Stretch(Instant time, long end) {}
+  /**
+   * Equal readings in a row.
+   *
+   * @param nanos the time since 1970
+   * @param end how many readings the turn has taken by the last of them
+   */
+  public record Stretch(long nanos, long end) {}
 
   private final List<Stretch> stretches = new ArrayList<>(0);
 
@@ -28,35 +34,31 @@ public final class TurnClock {
   private long taken;
   private int current;
 
-  TurnClock(ClockReadings earlier) {
-    for (int i = 0; i < Math.min(earlier.getNanosCount(), earlier.getEndsCount()); i++) {
-      if (earlier.getEnds(i) > settled) {
-        settled = earlier.getEnds(i);
-        stretches.add(new Stretch(Instant.ofEpochSecond(0, earlier.getNanos(i)), settled));
-      }
-    }
+  TurnClock(List<Stretch> earlier) {
+    stretches.addAll(earlier);
+    settled = earlier.isEmpty() ? 0 : earlier.getLast().end;
   }
 
   /** For readings that are listed one by one, in nanoseconds since 1970. */
-  public static ClockReadings readingsOf(List<Long> nanos) {
-    ClockReadings.Builder readings = ClockReadings.newBuilder();
-    nanos.forEach(it -> readings.addNanos(it).addEnds(readings.getNanosCount()));
-    return readings.build();
+  public static List<Stretch> readingsOf(List<Long> nanos) {
+    return IntStream.range(0, nanos.size())
+        .mapToObj(i -> new Stretch(nanos.get(i), i + 1L))
+        .toList();
   }
 
   /** The first readings one by one, as calls of the first format carry them. */
-  public static List<Long> listOf(ClockReadings readings) {
+  public static List<Long> listOf(List<Stretch> readings) {
     List<Long> nanos = new ArrayList<>();
-    for (int i = 0; i < readings.getNanosCount(); i++) {
-      while (nanos.size() < Math.min(readings.getEnds(i), EXACT_READINGS)) {
-        nanos.add(readings.getNanos(i));
+    for (Stretch stretch : readings) {
+      while (nanos.size() < Math.min(stretch.end, EXACT_READINGS)) {
+        nanos.add(stretch.nanos);
       }
     }
     return nanos;
   }
 
   /** Whether a turn that has taken all the readings has taken those of the start first. */
-  public static boolean startsWith(ClockReadings all, ClockReadings start) {
+  public static boolean startsWith(List<Stretch> all, List<Stretch> start) {
     var cut = new TurnClock(all);
     cut.settled = new TurnClock(start).settled;
     cut.rewind();
@@ -69,19 +71,18 @@ public final class TurnClock {
       current++;
     }
     if (current == stretches.size()) {
-      Instant time = clock.instant();
-      if (current > 0 && countsAsSame(stretches.getLast().time, time)) {
-        time = stretches.remove(--current).time;
+      long nanos = Instant.EPOCH.until(clock.instant(), ChronoUnit.NANOS);
+      if (current > 0 && countsAsLast(nanos)) {
+        nanos = stretches.remove(--current).nanos;
       }
-      stretches.add(new Stretch(time, taken));
+      stretches.add(new Stretch(nanos, taken));
     }
-    return stretches.get(current).time;
+    return Instant.ofEpochSecond(0, stretches.get(current).nanos);
   }
 
-  private boolean countsAsSame(Instant last, Instant time) {
-    return stretches.size() < EXACT_READINGS
-        ? last.equals(time)
-        : Duration.between(last, time).abs().compareTo(STEP) < 0;
+  private boolean countsAsLast(long nanos) {
+    long stepNanos = stretches.size() < EXACT_READINGS ? 1 : STEP_NANOS;
+    return Math.abs(nanos - stretches.getLast().nanos) < stepNanos;
   }
 
   /** The run has reached a call, which may depend on any reading so far. */
@@ -97,19 +98,14 @@ public final class TurnClock {
     while (!stretches.isEmpty() && stretches.getLast().end > settled) {
       Stretch last = stretches.removeLast();
       if ((stretches.isEmpty() ? 0 : stretches.getLast().end) < settled) {
-        stretches.add(new Stretch(last.time, settled));
+        stretches.add(new Stretch(last.nanos, settled));
       }
     }
     taken = 0;
     current = 0;
   }
 
-  ClockReadings readings() {
-    ClockReadings.Builder readings = ClockReadings.newBuilder();
-    for (Stretch it : stretches) {
-      readings.addNanos(it.time.getEpochSecond() * 1_000_000_000 + it.time.getNano());
-      readings.addEnds(it.end);
-    }
-    return readings.build();
+  List<Stretch> readings() {
+    return List.copyOf(stretches);
   }
 }
