@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -66,6 +67,7 @@ public final class OutboxDispatcher {
 
   private final OutboxOwner activation;
   private final EffectRunner effects;
+  private final ItemWindows itemWindows;
   private final Map<String, Channel> channels = new HashMap<>();
   private final Set<Channel> withConfirmed = new LinkedHashSet<>();
   private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
@@ -79,6 +81,7 @@ public final class OutboxDispatcher {
   private boolean isBookkeepingRequested;
   private boolean wasBookkeepingRefused;
   private boolean hasUnreadItems;
+  private boolean hasJustReadAgain;
   private volatile boolean hasPromisedToCancel;
 
   /** The items up to these numbers have been read, and are known to be durable. */
@@ -99,6 +102,7 @@ public final class OutboxDispatcher {
     this.messaging = activation.tenancy().messaging();
 
     this.effects = new EffectRunner(this);
+    this.itemWindows = new ItemWindows(messaging::hasRoomForItems);
     this.progressNanos = context.nanoTime();
     this.changedNanos = progressNanos;
     requestBookkeeping();
@@ -232,10 +236,12 @@ public final class OutboxDispatcher {
   /** The item has left the stored outbox. */
   void forget(OutboxItem item) {
     count(item, -1);
+    itemWindows.release(item);
 
     payloads.drop(item);
     progressNanos = context.nanoTime();
     changedNanos = progressNanos;
+    readOn();
   }
 
   private void count(OutboxItem item, int change) {
@@ -247,21 +253,14 @@ public final class OutboxDispatcher {
     messaging.pendingItemBytes += changeBytes;
   }
 
-  /** When the loop holds too many items, each object works through a small window of its own. */
-  private boolean mayReadItems() {
-    return heldItems < ITEMS_PER_TURN || messaging.hasRoomForItems();
-  }
-
   private void readOn() {
-    if (hasUnreadItems && mayReadItems()) {
+    if ((hasUnreadItems && itemWindows.mayReadNewItems())
+        || itemWindows.firstToReadAgain().isPresent()) {
       requestBookkeeping();
     }
   }
 
   private int itemsToRead(OutboxHead head) {
-    if (!mayReadItems()) {
-      return 0;
-    }
     long averageBytes = Math.max(0, head.getBytes()) / Math.max(1, head.getItems());
     return wasBookkeepingRefused
         ? 1
@@ -399,9 +398,15 @@ public final class OutboxDispatcher {
     public Reply.Builder prepare(Turn turn) {
       var rows = new OutboxRows(turn);
       OutboxHead head = rows.head();
-      long after = Math.max(readThrough, head.getEmptyAtNumber());
-      int limit = itemsToRead(head);
-      List<OutboxItem> items = rows.items(after, head.getLastNumber(), limit);
+      // New items take turns with those that were passed over.
+      OptionalLong again =
+          hasJustReadAgain && readThrough < head.getLastNumber()
+              ? OptionalLong.empty()
+              : itemWindows.firstToReadAgain();
+      long first = again.orElse(Math.max(readThrough, head.getEmptyAtNumber()) + 1);
+      long end = again.isPresent() ? readThrough : head.getLastNumber();
+      int limit = again.isPresent() || itemWindows.mayReadNewItems() ? itemsToRead(head) : 0;
+      List<OutboxItem> items = rows.items(first - 1, end, limit);
       Map<String, ChannelPosition> positions = new HashMap<>();
       for (OutboxItem item : items) {
         if (!item.getReceiver().isEmpty() && !channels.containsKey(item.getReceiver())) {
@@ -410,11 +415,15 @@ public final class OutboxDispatcher {
       }
       // Everything has been read, so the turn can no longer be cut short.
       isBookkeepingRequested = false;
-      take(items, positions);
-      if (items.size() < limit) {
-        readThrough = head.getLastNumber();
-      } else if (limit > 0) {
-        readThrough = items.getLast().getId().getNumber();
+      hasJustReadAgain = again.isPresent();
+      if (limit > 0) {
+        long last = items.size() < limit ? end : items.getLast().getId().getNumber();
+        take(
+            again.isPresent()
+                ? itemWindows.takeAgain(items, first, last, last == end)
+                : itemWindows.takeNew(items),
+            positions);
+        readThrough = again.isPresent() ? readThrough : last;
       }
       hasUnreadItems = readThrough < head.getLastNumber();
       write(turn, rows);
@@ -426,13 +435,15 @@ public final class OutboxDispatcher {
 
     private void take(List<OutboxItem> items, Map<String, ChannelPosition> positions) {
       read = items.stream().map(payloads::takeFrom).toList();
-      positions.forEach(
-          (receiver, position) ->
-              channels.put(receiver, new Channel(OutboxDispatcher.this, receiver, position)));
+
       for (OutboxItem item : read) {
         count(item, 1);
         if (!item.getReceiver().isEmpty()) {
-          channels.get(item.getReceiver()).add(item);
+          channels
+              .computeIfAbsent(
+                  item.getReceiver(),
+                  it -> new Channel(OutboxDispatcher.this, it, positions.get(it)))
+              .add(item);
         }
       }
     }

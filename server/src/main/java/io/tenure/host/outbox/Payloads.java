@@ -32,6 +32,9 @@ final class Payloads {
 
   private long effectBytes;
 
+  /** What its effects are waiting to reserve. */
+  private long wantedEffectBytes;
+
   Payloads(OutboxDispatcher outbox) {
     this.outbox = outbox;
   }
@@ -132,7 +135,18 @@ final class Payloads {
     }
 
     void start() {
-      budgetOf(items.getFirst()).reserve(bytes, this::reserved);
+      if (!items.getFirst().getReceiver().isEmpty()) {
+        outbox.messaging.messagePayloads.reserve(bytes, this::reserved);
+        return;
+      }
+      wantedEffectBytes += bytes;
+      outbox.messaging.effectPayloads.reserve(
+          bytes,
+          effectBytes + wantedEffectBytes,
+          () -> {
+            wantedEffectBytes -= bytes;
+            reserved();
+          });
     }
 
     private void reserved() {
