@@ -20,4 +20,4 @@ The calls before the migration are made again.
 
 ## Tests
 
-`TurnOutputTest.aCallerHasToMigrate_itGivesUpItsLocksFirst`.
+`SqlMigrationTest.aCallerHasToMigrate_itGivesUpItsLocksFirst`.

@@ -31,6 +31,13 @@ public final class Cashier extends DurableObject {
     }
   }
 
+  record LateErrand() implements Effect {
+    @Override
+    public String run(Context context) {
+      throw new CallFailed("timeout", "the service is late");
+    }
+  }
+
   private final Cell<Long> total = cell("total", 0L);
   private final DurableLog<String> notes = log("notes", String.class);
   private final Cell<List<Deed>> planned = cell("planned", new TypeOf<List<Deed>>() {}, List.of());
@@ -64,9 +71,16 @@ public final class Cashier extends DurableObject {
           startEffect(new Errand());
         }
         case "read id" -> seen.append(other.call(Cashier::idOf, "y"));
+        case "read" -> seen.append(other.call(Cashier::total));
+        case "read independently" -> seen.append(other.independently().call(Cashier::total));
         case "try" -> seen.append(attempt(other, deed.script()));
         case "note" -> seen.append(other.independently().call(Cashier::note, seen.toString()));
         case "ticket" -> seen.append(other.independently().call(Cashier::note, "ticket"));
+        case "exhaust" -> throw new OutOfMemoryError();
+        case "late effect" -> {
+          planned.set(deed.script());
+          startEffect(new LateErrand());
+        }
         case "reject" -> throw new Rejected(seen.toString());
         case "cache" -> cached = cached != null ? cached : other.call(Cashier::total);
         case "emit" -> seen.append(emit("news"));

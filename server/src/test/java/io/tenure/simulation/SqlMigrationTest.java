@@ -8,7 +8,9 @@ import io.tenure.api.Rejected;
 import io.tenure.edge.Code;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
+import io.tenure.wire.Call;
 import io.tenure.wire.Methods;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,11 @@ class SqlMigrationTest {
       return read("PRAGMA quick_check");
     }
 
+    public void fillOtherAndOwn(String name) {
+      object(Shop.class, name).call(Shop::fill, 1);
+      fill(1);
+    }
+
     public void fillAndThrow() {
       fill(1);
       throw new Rejected("no");
@@ -84,6 +91,24 @@ class SqlMigrationTest {
 
     assertThat(readAsOperator(TOTAL)).contains("[[80]]");
     assertThat(read(TOTAL)).isEqualTo("[80]");
+  }
+
+  @Test
+  void aCallerHasToMigrate_itGivesUpItsLocksFirst() {
+    fill(10);
+    deploy(FIRST, DOUBLE);
+    List<Boolean> verdicts = new ArrayList<>();
+    bench.cluster.network.tap =
+        message -> {
+          if (message instanceof Call call && call.getMethod().equals(Methods.VERDICT)) {
+            verdicts.add(call.getOrigin().getSignal().getIsCommitted());
+          }
+        };
+
+    bench.call(OBJECT, "fillOtherAndOwn", Map.of("name", "y"));
+
+    assertThat(read(TOTAL)).isEqualTo("[21]");
+    assertThat(verdicts).startsWith(false).endsWith(true);
   }
 
   @Test

@@ -219,6 +219,33 @@ class TurnOutputTest {
   }
 
   @Test
+  void aQuarantineComesBetweenTwoAttemptsAtAnAlarm_itsIndependentCallAppliesOnce() {
+    holdCallsTo("gate");
+    play("root", deed("alarm", TICKET, GATE));
+    bench.world.runFor(2000);
+    String refusal = "";
+    for (int i = 0; i < 10 && !refusal.contains("quarantine"); i++) {
+      refusal =
+          bench.await("cashier/root", "play", script(deed("exhaust")), "").value().toStringUtf8();
+    }
+    assertThat(refusal).contains("quarantine");
+
+    holdCallsTo("nobody");
+    bench.world.runFor(300_000);
+
+    assertThat(play("gate", TOTAL)).isEqualTo("1");
+    assertThat(notes()).hasSize(1);
+  }
+
+  @Test
+  void anEffectAlwaysThrowsATimeout_itsHookHearsOfThat() {
+    play("root", deed("late effect", add()));
+    bench.world.runFor(120_000);
+
+    assertThat(play("root", TOTAL)).isEqualTo("1");
+  }
+
+  @Test
   void aCalleeNeedsSevenSeconds_itsCallSucceeds() {
     bench.cluster.network.hasHiccups = false;
     bench.home = "c";

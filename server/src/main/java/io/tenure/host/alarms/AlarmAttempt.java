@@ -30,6 +30,7 @@ public final class AlarmAttempt {
   private AlarmTable table;
   private AlarmTable.Entry alarm;
   private boolean isAnotherThanBefore;
+  private boolean runsCode;
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
   public AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
@@ -104,6 +105,13 @@ public final class AlarmAttempt {
     table.withFirstReplacedBy(alarm).writeTo(turn);
   }
 
+  /**
+   * An attempt that is refused, as in a quarantine, has not thrown, and so keeps the alarm's key.
+   */
+  public void setRunsCode(boolean runs) {
+    runsCode = runs;
+  }
+
   /** Comes before the object's code, which may set the same alarm again. */
   public void removeIn(TurnState turn) {
     table.without(alarm.name()).writeTo(turn);
@@ -121,7 +129,7 @@ public final class AlarmAttempt {
   /** Takes the place of the writes of a turn that failed. */
   public void postponeIn(TurnState turn, double jitter, boolean renewsKey) {
     alarm = alarm.retried(nowMillis.getAsLong(), jitter);
-    if (renewsKey && !callKey().isEmpty()) {
+    if (renewsKey && runsCode && !callKey().isEmpty()) {
       alarm = alarm.withCallKey(callKey() + AFTER_THROW + alarm.failures());
     }
     table.with(alarm).writeTo(turn);

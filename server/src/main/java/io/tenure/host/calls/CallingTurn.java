@@ -127,7 +127,7 @@ public final class CallingTurn {
         origin.hasAge()
             ? origin.getAge()
             : TurnAge.newBuilder()
-                .setSinceMillis(context.loop().wallMillis())
+                .setSinceMillis(messaging.ageClock.nowMillis())
                 .setTieBreaker(context.random().nextLong())
                 .build();
   }
@@ -436,6 +436,7 @@ public final class CallingTurn {
     hasAppliedPlainCall |=
         (wantsPlainWrite() || reply.getIsRepeat()) && OutgoingCall.mayHaveApplied(reply);
     hasAppliedPlainCall |= reply.getMayHaveChangedOthers();
+    messaging.ageClock.catchUpWith(reply.getAgeClockMillis());
     if (reply.getHasRandomId()) {
       request.noteRandomId();
     }

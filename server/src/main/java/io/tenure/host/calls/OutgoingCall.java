@@ -37,10 +37,11 @@ final class OutgoingCall {
     this.caller = caller;
     this.wanted = wanted;
     this.fingerprint = Fingerprints.unorderedOf(wanted);
+    // A write needs no clock, so neither may any answer that it rests on.
     call.setObject(wanted.callee())
         .setMethod(wanted.method())
         .setArguments(wanted.arguments())
-        .setQuorum(request.call.getQuorum());
+        .setQuorum(request.call.getQuorum() || !request.isReadOnly());
     origin
         .setObject(caller.object())
         .setReadOnly(!mayWrite)

@@ -37,6 +37,10 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     }
     int commitBytes = save(request, turn, record);
     reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
+    if (request.call.getOrigin().hasAge()
+        && tenancy.shared.context().layout().hasFormat(Formats.FOURTH)) {
+      reply.setAgeClockMillis(tenancy.shared.messaging().ageClock.nowMillis());
+    }
     return new Response(
         request,
         reply,
@@ -53,9 +57,17 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     // A write has such a batch already, and its events must not fall behind those of the next.
     boolean confirms =
         response.request().call.getQuorum()
+            && !leavesStep(response)
             && response.events() == null
             && response.direct().isEmpty();
     tenancy.hold(confirms ? tenancy.nextBatch() : live.lastBatch(), response);
+  }
+
+  /** A vote or a check confirms a step before anything comes of its answer. */
+  private boolean leavesStep(Response response) {
+    return response.request().work instanceof Work.Step
+        && !response.request().isReadOnly()
+        && response.reply().getStatus() == Status.OK;
   }
 
   /** Sends the commit unless it is empty, and returns its size or 0. The record may be null. */

@@ -330,9 +330,12 @@ public sealed interface Work {
         request.beginAnotherTurn();
       }
       alarm.removeIn(turn);
-      return request.type().hasHook(ObjectType.ALARM_HOOK)
-          ? runUnlessQuarantined(activation)
-          : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
+      Start start =
+          request.type().hasHook(ObjectType.ALARM_HOOK)
+              ? runUnlessQuarantined(activation)
+              : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
+      alarm.setRunsCode(start instanceof Start.RunCode);
+      return start;
     }
 
     @Override

@@ -44,6 +44,7 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
 
   /** A call that has an age has joined the queue. */
   void arrived(Request request) {
+    activation.tenancy.shared.messaging().ageClock.catchUpWith(ageOf(request).getSinceMillis());
     Participant participant = activation.participant();
     boolean isOfHolder = isOfLockHolder(request);
     if ((isOfHolder && participant.isPrepared())

@@ -20,6 +20,7 @@ public final class Messaging {
   public final CallRouter router;
   public final EffectThreads effectThreads;
   public final ShardClocks shardClocks;
+  public final AgeClock ageClock;
 
   /** For the results of effects that wait for their hook. */
   public final Limiter effectResults;
@@ -76,6 +77,7 @@ public final class Messaging {
     this.effectThreads = effectThreads;
     this.context = context;
     this.shardClocks = new ShardClocks(context.loop());
+    this.ageClock = new AgeClock(context.loop());
     this.misfits = new Failures("a message", context::nanoTime);
     MeterRegistry meters = context.meters();
     delivered = meters.counter("tenure.host.messages.delivered");
@@ -93,7 +95,7 @@ public final class Messaging {
     Gauge.builder("tenure.host.outbox.items", () -> pendingItems).register(meters);
   }
 
-  /** With the payloads, outboxes take three quarters of the memory for objects at most. */
+  /** With the payloads, outboxes take seven eighths of the memory for objects at most. */
   public boolean hasRoomForItems() {
     return pendingItemBytes < objectBytes.getAsLong() / 4;
   }

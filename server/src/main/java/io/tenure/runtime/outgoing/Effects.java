@@ -62,6 +62,10 @@ public final class Effects {
         return new Outcome.Failed("the effect was interrupted");
       }
       Outcome failure = failures.outcomeOf(e, run.object());
+      if (effect != null && failure instanceof Outcome.Unavailable late && late.hasCalledOut()) {
+        // Only a turn is tried again for nothing after a timeout.
+        return new Outcome.Failed(late.detail());
+      }
       // An effect that could not be read back has not run, and another jar may be able to read it.
       return effect != null
           ? failure
