@@ -1,5 +1,7 @@
 package io.tenure.simulation;
 
+import java.util.TreeSet;
+import java.util.Set;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.mill.Bank;
@@ -21,7 +23,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class BankStorm {
   enum Kind {
-    /** No faults. A deadlock would end in a time-out, which the {@link TimeoutWatch} finds. */
+    /** No faults. No call may be {@linkplain DeadlockWatch stuck}, and every transfer must get a final answer. */
     CALM,
     FAULTS,
     /** Faults, while accounts move between the shards and hosts hand their objects over. */
@@ -44,7 +46,8 @@ public final class BankStorm {
   private final World world;
   private final SimCluster cluster;
   private final Transfers transfers;
-  private final TimeoutWatch timeouts;
+  private final DeadlockWatch deadlocks;
+private final Set<String> unfinished = new TreeSet<>();
   private final List<SimSocket> sockets = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();
   private boolean isOver;
@@ -57,7 +60,10 @@ public final class BankStorm {
     bench = new Workbench(seed, Duration.ofHours(1), kind != Kind.WILD_CLOCKS, Bank.class);
     world = bench.world;
     cluster = bench.cluster;
-    timeouts = new TimeoutWatch(world, cluster.network);
+    deadlocks = new DeadlockWatch(world);
+if (kind == Kind.CALM) {
+cluster.network.tap = deadlocks::see;
+}
     transfers = new Transfers("bank", world.pick(List.of(5, 6, 10)), world.random.split());
     if (kind == Kind.WILD_CLOCKS) {
       transfers.drawNoPeeks();
@@ -125,7 +131,8 @@ public final class BankStorm {
   }
 
   private void begin(Transfer transfer) {
-    send(transfer, RETRIES);
+    unfinished.add(transfer.id());
+send(transfer, RETRIES);
     if (world.chance(0.15)) {
       world.after(world.nanosBetween(0, world.chance(0.5) ? 200 : 5000), () -> send(transfer, 0));
     }
@@ -145,9 +152,9 @@ public final class BankStorm {
         result -> {
           transfer.answered(answer(transfer, result));
           counts.merge("answered " + result.code().word, 1, Integer::sum);
-          if (result.code().word.equals("timeout")) {
-            timeouts.timedOut(transfer.id());
-          }
+          if (!result.code().isRetryable()) {
+unfinished.remove(transfer.id());
+}
           if (result.code().isRetryable() && retries > 0) {
             world.after(world.nanosBetween(0, 1000), () -> send(transfer, retries - 1));
           }
@@ -195,10 +202,12 @@ public final class BankStorm {
     }
     counts.putAll(audit.counts());
     counts.put("restores", backup.exists() ? 1 : 0);
-    audit.slowSteps().forEach(timeouts::timedOut);
-    if (kind == Kind.CALM && !timeouts.unexplained().isEmpty()) {
-      throw new AssertionError("deadlock: timed out without any fault: " + timeouts.unexplained());
-    }
+    if (!deadlocks.stuckCalls().isEmpty()) {
+throw new AssertionError("deadlock: calls were stuck at " + deadlocks.stuckCalls());
+}
+if (kind == Kind.CALM && !unfinished.isEmpty()) {
+throw new AssertionError("progress: no final answer without any fault: " + unfinished);
+}
     return counts;
   }
 

@@ -61,7 +61,7 @@ public final class BankAudit {
   private final Precedence order = new Precedence();
   private final List<String> complaints = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();
-  private final List<String> slowSteps = new ArrayList<>();
+  
   private final long cutAt;
 
   private BankAudit(long cutAt) {
@@ -101,10 +101,7 @@ public final class BankAudit {
     return counts;
   }
 
-  /** The ids of the steps whose caller caught a time-out, though no short one was asked for. */
-  public List<String> slowSteps() {
-    return slowSteps;
-  }
+  
 
   private void read(String account, BiFunction<String, Integer, JsonNode> pages) {
     int from = 0;
@@ -305,9 +302,7 @@ public final class BankAudit {
                 .skip(1)
                 .allMatch(step -> step.timeoutMillis() == Transfers.USUAL_TIMEOUT_MILLIS);
     count(isSlow ? "caught long timeout" : "caught " + code);
-    if (isSlow) {
-      slowSteps.add(call.id());
-    }
+    
     boolean isExplained =
         switch (code) {
           case "timeout" -> true;
