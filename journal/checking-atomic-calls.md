@@ -42,3 +42,7 @@ The storm without faults first took every time-out for a deadlock, and seed 15 f
 clients than it could serve, at one to four seconds for each turn, and finished turn after turn. A message that had queued for eight of its nine seconds then called a free object, and ran out of
 time. `TimeoutWatch` now excuses a transfer whose first call came over five seconds after it was first sent, and none of whose calls had the usual time. The workload and the seeds are the same.
 A first version lacked that second condition, and missed a planted deadlock in one of the 81 seeds in which the old rule found it. Seed 1355, which CI does not run, is still flagged wrongly: a call waits its five seconds behind an older turn that is making progress.
+
+Checks of locks and quorum reads then made turns longer, and that rule flagged 6 of 400 calm seeds, among them 5 and 15. The traces showed queues that kept moving. A time-out is the wrong sign, so `DeadlockWatch` replaced
+`TimeoutWatch`. It follows what each call waits for, and fails if none of those objects has moved for three seconds, even if nothing times out. Every transfer must also get a final answer. Two seconds were too few: one message took 2.1 s with no lock in its way.
+The workload is the same, and the storm has its 200 seeds again.

@@ -1,7 +1,5 @@
 package io.tenure.simulation;
 
-import java.util.TreeSet;
-import java.util.Set;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.mill.Bank;
@@ -13,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
@@ -23,7 +23,10 @@ import tools.jackson.databind.JsonNode;
  */
 public final class BankStorm {
   enum Kind {
-    /** No faults. No call may be {@linkplain DeadlockWatch stuck}, and every transfer must get a final answer. */
+    /**
+     * No faults. No call may be {@linkplain DeadlockWatch stuck}, and every transfer must get a
+     * final answer.
+     */
     CALM,
     FAULTS,
     /** Faults, while accounts move between the shards and hosts hand their objects over. */
@@ -47,7 +50,7 @@ public final class BankStorm {
   private final SimCluster cluster;
   private final Transfers transfers;
   private final DeadlockWatch deadlocks;
-private final Set<String> unfinished = new TreeSet<>();
+  private final Set<String> unfinished = new TreeSet<>();
   private final List<SimSocket> sockets = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();
   private boolean isOver;
@@ -61,9 +64,9 @@ private final Set<String> unfinished = new TreeSet<>();
     world = bench.world;
     cluster = bench.cluster;
     deadlocks = new DeadlockWatch(world);
-if (kind == Kind.CALM) {
-cluster.network.tap = deadlocks::see;
-}
+    if (kind == Kind.CALM) {
+      cluster.network.tap = deadlocks::see;
+    }
     transfers = new Transfers("bank", world.pick(List.of(5, 6, 10)), world.random.split());
     if (kind == Kind.WILD_CLOCKS) {
       transfers.drawNoPeeks();
@@ -132,7 +135,7 @@ cluster.network.tap = deadlocks::see;
 
   private void begin(Transfer transfer) {
     unfinished.add(transfer.id());
-send(transfer, RETRIES);
+    send(transfer, RETRIES);
     if (world.chance(0.15)) {
       world.after(world.nanosBetween(0, world.chance(0.5) ? 200 : 5000), () -> send(transfer, 0));
     }
@@ -153,8 +156,8 @@ send(transfer, RETRIES);
           transfer.answered(answer(transfer, result));
           counts.merge("answered " + result.code().word, 1, Integer::sum);
           if (!result.code().isRetryable()) {
-unfinished.remove(transfer.id());
-}
+            unfinished.remove(transfer.id());
+          }
           if (result.code().isRetryable() && retries > 0) {
             world.after(world.nanosBetween(0, 1000), () -> send(transfer, retries - 1));
           }
@@ -203,11 +206,11 @@ unfinished.remove(transfer.id());
     counts.putAll(audit.counts());
     counts.put("restores", backup.exists() ? 1 : 0);
     if (!deadlocks.stuckCalls().isEmpty()) {
-throw new AssertionError("deadlock: calls were stuck at " + deadlocks.stuckCalls());
-}
-if (kind == Kind.CALM && !unfinished.isEmpty()) {
-throw new AssertionError("progress: no final answer without any fault: " + unfinished);
-}
+      throw new AssertionError("deadlock: calls were stuck at " + deadlocks.stuckCalls());
+    }
+    if (kind == Kind.CALM && !unfinished.isEmpty()) {
+      throw new AssertionError("progress: no final answer without any fault: " + unfinished);
+    }
     return counts;
   }
 

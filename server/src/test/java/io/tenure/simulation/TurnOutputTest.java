@@ -5,6 +5,7 @@ import static io.tenure.simulation.Actor.call;
 import static io.tenure.simulation.Actor.deed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.simulation.Actor.Deed;
@@ -243,6 +244,33 @@ class TurnOutputTest {
     bench.world.runFor(120_000);
 
     assertThat(play("root", TOTAL)).isEqualTo("1");
+  }
+
+  @Test
+  void independentCallsOnlyRead_aRejectionSaysThatNothingWasApplied() {
+    Deed read = deed("read independently", "x");
+
+    Result result =
+        bench.await(
+            "cashier/root", "play", script(read, call("middle", read), deed("reject")), "key");
+
+    assertThat(result.code()).isEqualTo(Code.REJECTED);
+    assertThat(result.mayHaveApplied()).isFalse();
+  }
+
+  @Test
+  void aMethodThatReadsHereWritesOnItsHost_itIsCalledAgainAsAWrite() {
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            message instanceof Call call && call.hasOrigin() && call.getMethod().equals("total")
+                ? call.toBuilder()
+                    .setMethod("note")
+                    .setArguments(ByteString.copyFromUtf8("{\"text\":\"once\"}"))
+                    .build()
+                : message;
+
+    assertThat(play("root", deed("read independently", "book"))).isEqualTo("1");
+    assertThat(notes()).containsExactly("once");
   }
 
   @Test

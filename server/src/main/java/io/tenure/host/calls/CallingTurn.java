@@ -105,6 +105,7 @@ public final class CallingTurn {
 
   private boolean hasTimedOutCall;
   private boolean hasSavedNotice;
+  private boolean hasMistakenAWrite;
   private boolean callsIndependently;
   private boolean hasAppliedPlainCall;
 
@@ -209,11 +210,9 @@ public final class CallingTurn {
       return TOO_MANY_CALLS;
     }
     ObjectCall wanted = journal.wanted();
-    callsIndependently |= wanted.isIndependent() && wanted.mayWrite();
+    callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
     boolean isOfFirstFormat =
-        !wanted.isIndependent()
-            && wantsPlainWrite()
-            && !messaging.typeOf(wanted.callee()).readOnlyMethods().contains(wanted.method());
+        !wanted.isIndependent() && wantsPlainWrite() && !isReadOnlyHere(wanted);
     return isOfFirstFormat ? earlier.refusalOfPlainCall(EarlierAttempts.idOfWanted(journal)) : null;
   }
 
@@ -244,7 +243,24 @@ public final class CallingTurn {
    * that.
    */
   private boolean mayWrite(ObjectCall wanted) {
-    return wanted.mayWrite() && (isAtomic || wanted.isIndependent() || !wanted.followsWrite());
+    return wanted.mayWrite()
+        && (wanted.isIndependent() ? !isTakenForARead(wanted) : isAtomic || !wanted.followsWrite());
+  }
+
+  /**
+   * Whether this host's code says that the method only reads. That does not count if an earlier
+   * attempt may have applied the call under other code, or if a callee has turned out to run other
+   * code.
+   */
+  private boolean isTakenForARead(ObjectCall wanted) {
+    return !request.isSavedWork()
+        && !transaction.getFollowsPlainCalls()
+        && !hasMistakenAWrite
+        && isReadOnlyHere(wanted);
+  }
+
+  private boolean isReadOnlyHere(ObjectCall wanted) {
+    return messaging.typeOf(wanted.callee()).readOnlyMethods().contains(wanted.method());
   }
 
   private boolean wantsPlainWrite() {
@@ -279,7 +295,7 @@ public final class CallingTurn {
    */
   public void callOut(Runnable resume) {
     if (hasSavedNotice) {
-      transaction.setRootKeys(orSpare(request.independentKeys()));
+      transaction.setRootKeys(independentKeys());
     }
     if (!isRoot() && !earlier.setsTheClock()) {
       CalleeClocks.report(request.call, journal, transaction.getProgressBuilder());
@@ -296,14 +312,14 @@ public final class CallingTurn {
     if (ownAnswer != null) {
       journal.answer(ownAnswer);
       resume.run();
-    } else if (wanted.isIndependent() && wanted.mayWrite() && !transaction.hasRootKeys()) {
+    } else if (wanted.isIndependent() && mayWrite(wanted) && !transaction.hasRootKeys()) {
       transaction.getProgressBuilder().setWantsRootKeys(true);
       isAborted = true;
       resume.run();
     } else {
       address(outgoing, wanted, isPart);
       Runnable send = () -> send(outgoing, id, isPart, resume);
-      if (wanted.isIndependent() && wanted.mayWrite()) {
+      if (wanted.isIndependent() && mayWrite(wanted)) {
         checkBeforeIndependentCall(() -> (isAborted ? resume : send).run());
       } else {
         send.run();
@@ -411,21 +427,24 @@ public final class CallingTurn {
       outgoing.makeIndependentOf(transaction);
       if (hasChainedKeys) {
         outgoing.chainIndependentKeys(
-            orSpare(request.independentKeys()),
-            independentCalls.stream().filter(outgoing::isLike).count());
+            independentKeys(), independentCalls.stream().filter(outgoing::isLike).count());
       } else {
         outgoing.deriveKeysFromRoot(transaction);
       }
     } else if (isPart) {
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
       if (hasChainedKeys) {
-        outgoing.chainCalleeKeys(orSpare(request.independentKeys()), journal);
+        outgoing.chainCalleeKeys(independentKeys(), journal);
       } else if (own.getKey().isEmpty()) {
         outgoing.passOnSpareKey(orSpare(own), journal);
       }
     } else {
       outgoing.makePlain(orSpare(own), journal);
     }
+  }
+
+  private TurnKeys independentKeys() {
+    return orSpare(request.independentKeys());
   }
 
   private TurnKeys orSpare(TurnKeys keys) {
@@ -446,6 +465,12 @@ public final class CallingTurn {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
+    } else if (reply.getStatus() == Status.NOT_READ_ONLY
+        && journal.wanted().isIndependent()
+        && journal.wanted().mayWrite()
+        && !hasMistakenAWrite) {
+      // The next run reaches the call again, and makes it as one that writes.
+      hasMistakenAWrite = true;
     } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
       if (journal.wanted().isIndependent()) {

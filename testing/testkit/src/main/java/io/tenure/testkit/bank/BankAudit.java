@@ -61,7 +61,7 @@ public final class BankAudit {
   private final Precedence order = new Precedence();
   private final List<String> complaints = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();
-  
+
   private final long cutAt;
 
   private BankAudit(long cutAt) {
@@ -100,8 +100,6 @@ public final class BankAudit {
   public Map<String, Integer> counts() {
     return counts;
   }
-
-  
 
   private void read(String account, BiFunction<String, Integer, JsonNode> pages) {
     int from = 0;
@@ -302,7 +300,7 @@ public final class BankAudit {
                 .skip(1)
                 .allMatch(step -> step.timeoutMillis() == Transfers.USUAL_TIMEOUT_MILLIS);
     count(isSlow ? "caught long timeout" : "caught " + code);
-    
+
     boolean isExplained =
         switch (code) {
           case "timeout" -> true;
