@@ -13,8 +13,10 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -154,10 +156,16 @@ class TrueAnswersTest {
           }
         };
     billing.bench.cluster.setFormat(Formats.SECOND, billing.network.nodes.values());
-    // These writes keep both calls behind the output gate until both objects are waiting.
-    billing.bench.cluster.edges.getLast().freeze();
-    billing.bench.send(PAYER, "setMood", Map.of("mood", ""), "", _ -> {});
-    billing.bench.send(ACCOUNT, "setMood", Map.of("mood", ""), "", _ -> {});
+    // A host turns away a call for an unknown shard, so neither arrives until both have been made.
+    Set<String> callers = new HashSet<>();
+    billing.network.forger =
+        (_, _, message) -> {
+          if (message instanceof Call call && call.getOrigin().hasAge()) {
+            callers.add(call.getOrigin().getObject());
+            return callers.size() < 2 ? call.toBuilder().setShard(999).build() : call;
+          }
+          return message;
+        };
     billing.bench.send(PAYER, "bill", Map.of("style", "or give up"), "key", _ -> {});
     billing.bench.send(ACCOUNT, "consult", Map.of("other", "payer"), "", _ -> {});
     billing.world.runFor(3000);
