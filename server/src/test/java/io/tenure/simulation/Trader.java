@@ -29,10 +29,13 @@ public final class Trader extends DurableObject {
 
   public record Note(String owner, String kind, String token, String detail) {}
 
-  record Errand(String object, String token) implements Effect {
+  /** A resend gives it the same key, so only its time tells that a lost turn has started it. */
+  record Errand(String object, String token, Instant started) implements Effect {
     @Override
     public String run(Context context) throws IOException, InterruptedException {
-      OUTSIDE.get().add(new Visit(object, token, context.key(), context.epoch()));
+      OUTSIDE
+          .get()
+          .add(new Visit(object, token, context.key() + " at " + started, context.epoch()));
       context.emit(token);
       if (token.startsWith("refuse")) {
         throw new Rejected("declined", "no");
@@ -58,7 +61,7 @@ public final class Trader extends DurableObject {
 
   public void postAndReject(String to, List<String> tokens) {
     post(to, tokens);
-    startEffect(new Errand(name(), tokens.getFirst()));
+    startEffect(new Errand(name(), tokens.getFirst(), now()));
     throw new Rejected("rolled back");
   }
 
@@ -133,7 +136,8 @@ public final class Trader extends DurableObject {
   }
 
   public void start(String token) {
-    note("started", token, startEffect(new Errand(name(), token)));
+    Instant started = now();
+    note("started", token, startEffect(new Errand(name(), token, started)) + " at " + started);
   }
 
   @Override
