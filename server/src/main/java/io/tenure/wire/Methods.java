@@ -40,6 +40,9 @@ public final class Methods {
   /** From a turn of a transaction: asks whether the transaction still holds the object. */
   public static final String CHECK = "check()";
 
+  /** An HTTP request to an object's handler that may write. */
+  public static final String WEB_WRITE = "onRequest(WebRequest)";
+
   private Methods() {}
 
   /** Whether it is one of those by which objects settle a transaction. They run no code. */

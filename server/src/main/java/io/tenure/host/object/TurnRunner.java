@@ -21,6 +21,7 @@ import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.Load;
@@ -47,6 +48,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** More would hold up the commits of the host's other objects. */
   private static final int RESTORED_PIECES_IN_FLIGHT = 4;
+
+  private static final long RESTORE_REPORT_NANOS = 1_000_000_000;
 
   private static final Outcome WRITES_TOO_MUCH =
       new Outcome.Failed(
@@ -192,6 +195,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     try {
       live.isBeingRestored = new RestoreRows(look).isDecided();
       TransactionRows.recover(activation, look);
+    } catch (RestoreRows.Damaged _) {
+      activation.refuseWaiting(RestoreRows.REFUSAL);
+      return;
     } catch (TurnState.NotLoaded _) {
       load(look);
       return;
@@ -212,6 +218,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     var rows = new RestoreRows(turn);
     try {
       rows.copyOn();
+    } catch (RestoreRows.Damaged _) {
+      activation.refuseWaiting(RestoreRows.REFUSAL);
+      return;
     } catch (TurnState.NotLoaded _) {
       load(turn);
       return;
@@ -224,8 +233,22 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (head.getCopied() % RESTORED_PIECES_IN_FLIGHT == 0) {
       phase = Phase.WORKING;
       activation.onceDurable(
-          OutputGate.Output.running(() -> tenancy.shared.context().loop().execute(this::resume)));
+          OutputGate.Output.running(
+              () -> tenancy.shared.context().loop().execute(() -> reportAndResume(head))));
     }
+  }
+
+  /** The command would take a long copy for an outage if it heard nothing of its progress. */
+  private void reportAndResume(RestoreHead durable) {
+    long askedBeforeNanos = tenancy.nanoTime() - RESTORE_REPORT_NANOS;
+    waiting
+        .takeOut(
+            it ->
+                it.work instanceof Work.Restore
+                    && it.call.getArguments().isEmpty()
+                    && it.queuedNanos() - askedBeforeNanos < 0)
+        .forEach(it -> it.reply(RestoreRows.reportOf(durable, tenancy.shared.context().layout())));
+    resume();
   }
 
   private void answerSignal(Request request) {
@@ -535,6 +558,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (calls != null && calls.needsLockCheck(outcome)) {
       phase = Phase.CALLING;
       calls.checkBeforeThrow(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
+    } else if (wouldShowIdsOfAFreeKey(waiting.first(), turn, outcome)) {
+      live.discardInstance();
+      waiting.first().abandonAttempt();
+      waiting.first().deriveKeysFrom(RandomIds.newKey());
     } else if (calls != null && outcome instanceof Outcome.Returned && calls.needsVotes()) {
       phase = Phase.CALLING;
       calls.gatherVotes(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
@@ -547,6 +574,19 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else {
       commit(turn, outcome);
     }
+  }
+
+  /** A stranger who changes nothing must not learn the ids that the key's real sender will get. */
+  private static boolean wouldShowIdsOfAFreeKey(Request request, Turn turn, Outcome outcome) {
+    if (!request.call.getIsKeyGuessable()
+        || !request.hasRandomId()
+        || request.standInKey() != null
+        || request.mayHaveChangedOthers()) {
+      return false;
+    }
+    return outcome instanceof Outcome.Returned
+        ? !Committer.hasEffects(turn) && (request.calls() == null || !request.calls().needsVotes())
+        : !(outcome instanceof Outcome.Harmed);
   }
 
   /** To all others it looks as if the turn's code were still running. */

@@ -347,6 +347,11 @@ public final class Turn implements TurnState {
   }
 
   @Override
+  public boolean mayExtendStagedPages() {
+    return context != null && context.layout().hasFormat(Formats.FOURTH);
+  }
+
+  @Override
   public Error demandUpkeep(Consumer<TurnState> work) {
     if (upkeep != null && upkeep.failure() != null) {
       throw upkeep.failure();
