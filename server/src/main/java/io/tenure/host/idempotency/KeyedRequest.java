@@ -57,6 +57,9 @@ public abstract class KeyedRequest {
   /** Whether this attempt or an earlier one has made a call that cannot be rolled back. */
   public abstract boolean mayHaveChangedOthers();
 
+  /** Whether the calls of this attempt, or else those of an earlier one, have had chained keys. */
+  public abstract boolean hasUsedChainedKeys();
+
   /** Null unless the key has had to be looked up. */
   public StoredKeys storedKeys() {
     return storedKeys;
@@ -86,7 +89,11 @@ public abstract class KeyedRequest {
       earlierAttempt = earlierAttempt.toBuilder().setCallLog(earlier.getCallLog()).build();
     }
     if (earlier.getMayHaveChangedOthers()) {
-      earlierAttempt = earlierAttempt.toBuilder().setMayHaveChangedOthers(true).build();
+      earlierAttempt =
+          earlierAttempt.toBuilder()
+              .setMayHaveChangedOthers(true)
+              .setHasChainedKeys(earlier.getHasChainedKeys())
+              .build();
     }
   }
 }
