@@ -59,6 +59,9 @@ public final class StateKeys {
   /** Its value is a {@link RestoreHead}. The key of each {@link RestorePiece} starts with it. */
   public static final ByteString RESTORE_HEAD = ByteString.copyFrom(new byte[] {(byte) 0xfc});
 
+  /** Its value counts the closes of sockets. Every key after it is that of a recent close. */
+  public static final ByteString CLOSED_SOCKETS = ByteString.copyFrom(new byte[] {(byte) 0xfe});
+
   /** Every key is below this. */
   public static final ByteString END = ByteString.copyFrom(new byte[] {(byte) 0xff});
 

@@ -30,9 +30,14 @@ final class StagedUpdates {
    * Its chunks are stored here under these keys, until they are {@link #remove removed}.
    *
    * @param hasDeletionsInChunks whether it has deletions that its outline leaves out
+   * @param needs what its structs rest on
    */
   record Complete(
-      List<String> chunkKeys, int chunkBytes, ByteString outline, boolean hasDeletionsInChunks) {}
+      List<String> chunkKeys,
+      int chunkBytes,
+      ByteString outline,
+      boolean hasDeletionsInChunks,
+      StateVector needs) {}
 
   private static final Pattern ID = Pattern.compile("[\\w-]{1,64}");
 
@@ -47,6 +52,7 @@ final class StagedUpdates {
   private final DurableMap<byte[]> chunks;
   private final DurableMap<String> idsBySerial;
   private final DurableMap<Boolean> withDeletionsInChunks;
+  private final DurableMap<byte[]> needs;
   private final Cell<Long> lastSerial;
 
   StagedUpdates(
@@ -54,7 +60,9 @@ final class StagedUpdates {
       DurableMap<byte[]> chunks,
       DurableMap<String> idsBySerial,
       DurableMap<Boolean> withDeletionsInChunks,
+      DurableMap<byte[]> needs,
       Cell<Long> lastSerial) {
+    this.needs = needs;
     this.withDeletionsInChunks = withDeletionsInChunks;
     this.progress = progress;
     this.chunks = chunks;
@@ -93,6 +101,22 @@ final class StagedUpdates {
     }
   }
 
+  /** Notes what a part rests on. A later part may bring that. */
+  void addNeeds(String id, ByteString part) {
+    ByteString all = needsOf(id).addNeedsOf(part).encode();
+    if (all.size() > Yjs.MAX_PART_BYTES) {
+      throw new Rejected("an update has too many authors");
+    }
+    needs.put(id, all.toByteArray());
+  }
+
+  private StateVector needsOf(String id) {
+    byte[] stored = needs.get(id);
+    return stored == null
+        ? new StateVector()
+        : StateVector.decode(ByteString.copyFrom(stored), _ -> true);
+  }
+
   /** Ends an update that has so many parts, and returns it. */
   Complete take(String id, int parts) {
     Progress found = requireParts(id, parts);
@@ -103,8 +127,10 @@ final class StagedUpdates {
     if (hasDeletionsInChunks) {
       withDeletionsInChunks.remove(id);
     }
+    StateVector needed = needsOf(id);
+    needs.remove(id);
     return new Complete(
-        keys, found.chunkBytes, ByteString.copyFrom(found.outline), hasDeletionsInChunks);
+        keys, found.chunkBytes, ByteString.copyFrom(found.outline), hasDeletionsInChunks, needed);
   }
 
   byte[] chunk(String key) {

@@ -38,6 +38,42 @@ final class StateVector {
     return clocks.getOrDefault(client, 0L);
   }
 
+  /** Rises to what Yjs must have before it applies the update's structs. */
+  StateVector addNeedsOf(ByteString update) {
+    var _ =
+        UpdateReader.readStructs(
+            update,
+            struct -> {
+              clocks.merge(struct.id().client(), struct.start(), Math::max);
+              include(struct.left());
+              include(struct.right());
+              include(struct.parentId());
+            });
+    return this;
+  }
+
+  private void include(Struct.Id id) {
+    if (id != null) {
+      clocks.merge(id.client(), id.clock() + 1, Math::max);
+    }
+  }
+
+  /** Rises over those of the update's structs that follow on without a gap. */
+  void advanceOver(ByteString update) {
+    var _ =
+        UpdateReader.readStructs(
+            update,
+            struct -> {
+              if (struct.start() <= clockOf(struct.id().client())) {
+                clocks.merge(struct.id().client(), struct.end(), Math::max);
+              }
+            });
+  }
+
+  boolean covers(StateVector other) {
+    return other.clocks.entrySet().stream().allMatch(it -> clockOf(it.getKey()) >= it.getValue());
+  }
+
   void advance(long client, long clock) {
     clocks.put(client, clock);
   }

@@ -84,6 +84,15 @@ record Struct(Id id, Id left, Id right, ByteString parent, boolean isInMap, Cont
     content.write(out.raw(parent));
   }
 
+  /** The struct that holds its type. Null if that is a top-level one, or a neighbour implies it. */
+  Id parentId() {
+    if (parent.isEmpty()) {
+      return null;
+    }
+    var in = new Decoder(parent);
+    return in.number() == 1 ? null : new Id(in.number(), in.number());
+  }
+
   long start() {
     return id.clock;
   }

@@ -6,12 +6,14 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -47,6 +49,9 @@ public final class Yjs extends DurableObject {
   public record Page(byte[] update, Long next, byte[] state, Long life) {}
 
   private record Tally(int updates, int updateBytes, long nextChunk) {}
+
+  /** The document's state vector as of this event, or a lower one. */
+  private record Clocks(long lastEvent, StateVector state) {}
 
   public static final String TYPE = "yjs";
 
@@ -105,6 +110,7 @@ public final class Yjs extends DurableObject {
           map("staged-chunks", byte[].class),
           map("staged-order", String.class),
           map("staged-deletions", Boolean.class),
+          map("staged-needs", byte[].class),
           cell("staged-parts", 0L));
 
   /** Null until a room that was once deleted needs them. They change only with its life. */
@@ -112,11 +118,42 @@ public final class Yjs extends DurableObject {
 
   private long lifeOfDeletedAuthors;
 
-  /** Takes an edit. It usually reads nothing of the document. */
+  /** What the last edit left, which may have been rolled back. No budget counts its memory. */
+  private SoftReference<Clocks> clocks = new SoftReference<>(null);
+
+  /**
+   * Takes an edit, unless it rests on something that the document lacks, as on what its client has
+   * from another tab. Yjs would apply only the deletions of such an edit. It usually reads nothing
+   * of the document.
+   */
   public void edit(byte[] update) {
     requireNothingDeletedIn(update);
-    if (check(update)) {
-      store(update);
+    if (!check(update)) {
+      return;
+    }
+    ByteString bytes = ByteString.copyFrom(update);
+    StateVector needs = new StateVector().addNeedsOf(bytes);
+    StateVector state = takeClocks();
+    state.advanceOver(bytes);
+    if (!state.covers(needs)) {
+      MergedUpdates known = outlineWith(updates.all().values());
+      known.add(bytes);
+      state = known.state();
+      requireAllOf(needs, state);
+    }
+    store(update);
+    clocks = new SoftReference<>(new Clocks(lastEvent(), state));
+  }
+
+  private StateVector takeClocks() {
+    Clocks last = clocks.get();
+    clocks.clear();
+    return last != null && last.lastEvent == lastEvent() ? last.state : new StateVector();
+  }
+
+  private static void requireAllOf(StateVector needs, StateVector state) {
+    if (!state.covers(needs)) {
+      throw new Rejected(START_AGAIN, "an update rests on another that the room lacks");
     }
   }
 
@@ -132,15 +169,15 @@ public final class Yjs extends DurableObject {
   }
 
   /** As {@link #restore}, unless the document that the client was shown has been deleted. */
-  public void restoreIn(long life, byte[] update) {
+  public void restoreIn(long life, byte[] update, Optional<Boolean> isEdit) {
     requireLife(life);
-    restore(update);
+    restore(update, isEdit);
   }
 
   /** As {@link #commit}, unless the document that the update rests on has been deleted. */
-  public void commitIn(long life, String id, int parts) {
+  public void commitIn(long life, String id, int parts, Optional<Boolean> isEdit) {
     requireLife(life);
-    commit(id, parts);
+    commit(id, parts, isEdit);
   }
 
   /** As {@link #stage}, unless the document that the update rests on has been deleted. */
@@ -164,18 +201,26 @@ public final class Yjs extends DurableObject {
     merged.add(ByteString.copyFrom(part));
     dropKnownDeletions(merged);
     staged.add(id, index, merged, mostDeletionsInOutline());
+    staged.addNeeds(id, ByteString.copyFrom(part));
     // This may start a compaction, after which the document no longer counts as empty.
     keepLife();
     countWritten(0, part.length);
   }
 
-  /** Adds a staged update to the document. Its event says only where to read it. */
-  public void commit(String id, int parts) {
+  /**
+   * Adds a staged update to the document. Its event says only where to read it.
+   *
+   * @param isEdit as for {@link #restore}
+   */
+  public void commit(String id, int parts, Optional<Boolean> isEdit) {
     StagedUpdates.Complete update = staged.take(id, parts);
     MergedUpdates known = outlineWith(updates.all().values());
     if (!known.add(update.outline()) && !update.hasDeletionsInChunks()) {
       update.chunkKeys().forEach(staged::remove);
       return;
+    }
+    if (isEdit.orElse(false)) {
+      requireAllOf(update.needs(), known.state());
     }
     keepLife();
     Tally before = tally.get();
@@ -195,14 +240,24 @@ public final class Yjs extends DurableObject {
     emit(Messages.notice(before.nextChunk));
   }
 
-  /** Takes what a client sends when it connects. That repeats all deletions, and is seldom news. */
-  public void restore(byte[] update) {
+  /**
+   * Takes what a client sends when it connects. That repeats all deletions, and is seldom news.
+   *
+   * @param isEdit whether it is refused, as an {@link #edit} is, if it rests on something missing.
+   *     A handshake's answer is not: it holds all that its client has, even what that has put
+   *     aside.
+   */
+  public void restore(byte[] update, Optional<Boolean> isEdit) {
     requireNothingDeletedIn(update);
     var _ = check(update);
     MergedUpdates sent = MergedUpdates.withoutContent();
     sent.add(ByteString.copyFrom(update));
     dropKnownDeletions(sent);
-    if (outlineWith(updates.all().values()).add(sent.outline())) {
+    MergedUpdates known = outlineWith(updates.all().values());
+    if (known.add(sent.outline())) {
+      if (isEdit.orElse(false)) {
+        requireAllOf(new StateVector().addNeedsOf(ByteString.copyFrom(update)), known.state());
+      }
       store(update);
     }
   }
@@ -315,6 +370,7 @@ public final class Yjs extends DurableObject {
 
   /** Comes before anything is added to the document. */
   private void keepLife() {
+    clocks.clear();
     if (isEmpty()) {
       beganAfter.set(lastEvent());
     }

@@ -32,6 +32,22 @@ public final class Club extends DurableObject {
     }
   }
 
+  public void announce(int times) {
+    for (int i = 0; i < times; i++) {
+      emit("x".repeat(20_000));
+    }
+  }
+
+  public void dissolve() {
+    deleteObject();
+  }
+
+  public void kickStrangers(int count) {
+    for (int i = 0; i < count; i++) {
+      kick("0".repeat(16));
+    }
+  }
+
   public void kick(String socket) {
     closeSocket(socket, "kicked", "you were asked to leave");
   }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Objects that admit sockets, know which is calling, send to some, and close them. */
@@ -130,6 +132,84 @@ class DirectMessagesTest {
 
     assertThat(goes.refusal.explanation().objectsCode()).isEqualTo("kicked");
     assertThat(stays.refusal).isNull();
+  }
+
+  @Test
+  void closeIsLostWithItsHost_theSocketIsClosedBeforeAnyLaterEvent() {
+    Guest stays = join(1, "secret");
+    Guest goes = join(1, "secret");
+    SimNode edge = bench.cluster.edges.get(1);
+
+    edge.freeze();
+    bench.restartHosts();
+    bench.insist(CLUB, "kick", Map.of("socket", goes.seat.id()));
+    bench.restartHosts();
+    bench.insist(CLUB, "announce", Map.of("times", 1));
+    edge.thaw();
+    bench.world.runFor(20_000);
+
+    assertThat(stays.events).isEqualTo(3);
+    assertThat(goes.events).isEqualTo(2);
+    assertThat(goes.refusal.explanation().objectsCode()).isEqualTo("kicked");
+  }
+
+  @Test
+  void moreClosesAreMissedThanAreKept_everySocketHasToConnectAgain() {
+    Guest goes = join(1, "secret");
+    SimNode edge = bench.cluster.edges.get(1);
+
+    edge.freeze();
+    bench.restartHosts();
+    bench.insist(CLUB, "kick", Map.of("socket", goes.seat.id()));
+    bench.insist(CLUB, "kickStrangers", Map.of("count", 1024));
+    bench.restartHosts();
+    bench.insist(CLUB, "announce", Map.of("times", 1));
+    edge.thaw();
+    bench.world.runFor(20_000);
+
+    assertThat(goes.isStranded).isTrue();
+    assertThat(goes.events).isOne();
+  }
+
+  @Test
+  void moreClosesWereSeenThanAreKept_aFailoverClosesNoOtherSocket() {
+    Guest stays = join(1, "secret");
+    bench.call(CLUB, "kickStrangers", Map.of("count", 3000));
+    bench.world.runFor(1000);
+
+    bench.restartHosts();
+    bench.insist(CLUB, "announce", Map.of("times", 1));
+    bench.world.runFor(20_000);
+
+    assertThat(stays.isStranded).isFalse();
+    assertThat(stays.events).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Methods.DELETE, "dissolve"})
+  void deletionEmitsNothing_aSocketThatHasEveryEventIsReset(String method) {
+    Guest guest = join(0, "secret");
+
+    bench.call(CLUB, method, Map.of());
+    bench.world.runFor(3000);
+
+    assertThat(guest.events).isOne();
+    assertThat(guest.resets).containsExactly(2L);
+  }
+
+  @Test
+  void othersKeepJoiningFromTheStart_aSocketStillCatchesUp() {
+    for (int i = 0; i < 20; i++) {
+      bench.call(CLUB, "announce", Map.of("times", 10));
+    }
+    SimNode edge = bench.cluster.edges.get(1);
+    var first = new Guest(bench.cluster, edge, CLUB, "secret");
+    for (int i = 0; i < 2000 && first.events < 200; i++) {
+      var _ = new Guest(bench.cluster, edge, CLUB, "secret");
+      bench.world.runFor(2);
+    }
+
+    assertThat(first.events).isGreaterThanOrEqualTo(200);
   }
 
   @Test

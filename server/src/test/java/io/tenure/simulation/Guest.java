@@ -21,7 +21,10 @@ final class Guest implements Subscriber {
   final String password;
   final List<String> messages = new ArrayList<>();
   final RoomMember seat;
+  final List<Long> resets = new ArrayList<>();
+  int events;
   boolean isAdmitted;
+  boolean isStranded;
   Result refusal;
 
   private final SimNode edge;
@@ -87,14 +90,19 @@ final class Guest implements Subscriber {
 
   @Override
   public void event(Event event) {
+    events++;
     assertThat(isAdmitted).isTrue();
   }
 
   @Override
-  public void reset(long number) {}
+  public void reset(long number) {
+    resets.add(number);
+  }
 
   @Override
-  public void stranded() {}
+  public void stranded() {
+    isStranded = true;
+  }
 
   @Override
   public boolean isReady() {

@@ -133,7 +133,7 @@ class LifeCycleTest {
     assertThat(bench.call(X, "ids", Map.of())).isEmpty();
     assertThat(list(bench, "", "", 10).names()).isEmpty();
     Result again = bench.await(X, "put", Map.of("id", "b"), "");
-    assertThat(receiptIn(again)).isEqualTo(new Receipt(2, 1, 1));
+    assertThat(receiptIn(again)).as("the deletion took number 2").isEqualTo(new Receipt(3, 1, 1));
     assertThat(again.epoch()).isGreaterThan(first.epoch());
   }
 

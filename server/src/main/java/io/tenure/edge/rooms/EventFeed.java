@@ -32,6 +32,7 @@ final class EventFeed {
     List<Event> events;
     int visited;
     long oldestWanted = Long.MAX_VALUE;
+    long nextWantedInSweep = Long.MAX_VALUE;
 
     Pass(RoomMember[] seats, List<Event> events, Page page, long beganNanos) {
       this.seats = seats;
@@ -70,6 +71,14 @@ final class EventFeed {
 
   /** Null between passes. */
   private Pass pass;
+
+  /**
+   * Pages are fetched in sweeps, from the oldest event that is wanted up to the latest one at the
+   * sweep's start. So seats that keep coming cannot hold up those that are ahead, or behind.
+   */
+  private long sweptTo;
+
+  private long sweepEnd;
 
   private Page nextPage;
   private boolean needsCatchUp;
@@ -194,6 +203,7 @@ final class EventFeed {
   void publish(Events events) {
     if (events.getFollowsDeletion()) {
       deletedUpTo(events.getFirst() - 1);
+      advanceTo(events.getFirst() - 1);
     }
     if (needsNoPass(events)) {
       deliverAtOnce(events);
@@ -296,6 +306,9 @@ final class EventFeed {
       needsCatchUp |= behind.add(seat);
       if (wasBehind && seat.subscriber.isReady()) {
         pass.oldestWanted = Math.min(pass.oldestWanted, seat.next);
+        if (seat.next > sweptTo) {
+          pass.nextWantedInSweep = Math.min(pass.nextWantedInSweep, seat.next);
+        }
       }
     } else if (wasBehind) {
       behind.remove(seat);
@@ -328,8 +341,14 @@ final class EventFeed {
     if (ended.page != null) {
       fetcher.release();
     }
-    if (ended.oldestWanted != Long.MAX_VALUE) {
-      fetcher.fetchUnlessBusy(ended.oldestWanted);
+    if (ended.oldestWanted != Long.MAX_VALUE && !fetcher.isBusy()) {
+      if (ended.nextWantedInSweep <= sweepEnd) {
+        sweptTo = ended.nextWantedInSweep;
+      } else {
+        sweptTo = ended.oldestWanted;
+        sweepEnd = latest;
+      }
+      fetcher.fetchFrom(sweptTo);
     }
   }
 

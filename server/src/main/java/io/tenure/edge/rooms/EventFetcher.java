@@ -53,10 +53,13 @@ final class EventFetcher {
   }
 
   /** Most gaps are small, so it asks for a whole page only if a small one was not enough. */
-  void fetchUnlessBusy(long first) {
-    if (!isBusy) {
-      submit(first, Limiter.SMALL_BYTES);
-    }
+  void fetchFrom(long first) {
+    submit(first, Limiter.SMALL_BYTES);
+  }
+
+  /** While it is, no further page may be fetched. */
+  boolean isBusy() {
+    return isBusy;
   }
 
   /** The page has been handed out. */

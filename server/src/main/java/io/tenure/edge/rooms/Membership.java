@@ -61,6 +61,20 @@ final class Membership {
     applicants.remove(member);
   }
 
+  /** The object may have closed any of them, so all have to connect again. */
+  void dismissAll() {
+    List<RoomMember> all = List.copyOf(members.values());
+    members.clear();
+    for (RoomMember member : all) {
+      member.isSeated = false;
+      if (applicants.remove(member) == null) {
+        member.subscriber.stranded();
+      } else {
+        member.subscriber.refused(Result.refusal(Code.UNAVAILABLE, "the object was out of reach"));
+      }
+    }
+  }
+
   void deliver(DirectMessage message) {
     for (String id : message.getSocketsList()) {
       RoomMember member = members.get(id);
@@ -99,6 +113,7 @@ final class Membership {
     if (!message.getCloses()) {
       member.subscriber.message(message.getPayload());
     } else if (members.remove(member.id()) != null) {
+      member.isSeated = false;
       member.subscriber.expelled(new Result(Code.REJECTED, message.getPayload(), "", 0, false));
     }
   }

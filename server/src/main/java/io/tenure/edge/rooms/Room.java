@@ -11,6 +11,7 @@ import io.tenure.edge.routing.Router;
 import io.tenure.wire.Events;
 import io.tenure.wire.PresenceView;
 import io.tenure.wire.Reply;
+import io.tenure.wire.SavedCloses;
 import io.tenure.wire.SocketIds;
 import io.tenure.wire.Status;
 import io.tenure.wire.Subscribe;
@@ -50,6 +51,9 @@ public final class Room implements Hosts.Listener {
   private final Entrance entrance;
   private Hosts.Sent subscription;
   private long lastSubscriptionId;
+
+  /** How many of the object's closes of sockets this room has seen, without a gap. */
+  private long knownCloses;
 
   /** A join is on its way to the owner, or the room is pausing after one that failed. */
   private boolean asking;
@@ -162,10 +166,7 @@ public final class Room implements Hosts.Listener {
     joiners.forEach(joiner -> joiner.subscriber.countReferences(1));
     String home = homeFor(joiners);
     boolean mayCreate = needsOwner || joiners.stream().anyMatch(RoomMember::mayWrite);
-    Subscribe subscribe =
-        subscription != null
-            ? null
-            : Subscribe.newBuilder().setReplaces(lastSubscriptionId).build();
+    Subscribe subscribe = subscription != null ? null : nextSubscription();
     new RoutedCall(
             router,
             mayCreate ? Invocation.join(object, home) : Invocation.joinAsReader(object, home),
@@ -196,6 +197,15 @@ public final class Room implements Hosts.Listener {
         .start(this::holderIsCutOff);
   }
 
+  private Subscribe nextSubscription() {
+    Subscribe.Builder subscribe = Subscribe.newBuilder().setReplaces(lastSubscriptionId);
+    return (mayHaveMembers() ? subscribe.setKnownCloses(knownCloses) : subscribe).build();
+  }
+
+  private boolean mayHaveMembers() {
+    return lastSubscriptionId != 0 || wasFoundUnused;
+  }
+
   private void holderIsCutOff(Hint holder) {
     if (stranding.isProvenBy(holder, router.context.nanoTime())) {
       strand();
@@ -219,7 +229,19 @@ public final class Room implements Hosts.Listener {
     needsOwner = true;
     unusedNames.remove(this);
     stranding.ownerReached();
+    if (!reply.getSubscribed()
+        && (subscription == null || subscription.route().epoch() != route.epoch())) {
+      // Only a new subscription tells which sockets must not get this owner's events.
+      joining.addAll(joiners);
+      asking = false;
+      lost(false);
+      return;
+    }
     if (reply.getSubscribed()) {
+      if (!takeCloses(reply.getCloses())) {
+        membership.dismissAll();
+      }
+      knownCloses = reply.getCloses().getLast();
       subscription = router.hosts.subscribed(reply.getId(), route, this);
       lastSubscriptionId = reply.getId();
       edgePresence.subscribed(subscription, reply.getWantsIds(), feed.seats());
@@ -234,6 +256,12 @@ public final class Room implements Hosts.Listener {
     } else {
       proceed();
     }
+  }
+
+  /** Returns false if some before these were missed. */
+  private boolean takeCloses(SavedCloses closes) {
+    closes.getOfLaneList().forEach(membership::deliver);
+    return closes.getAfter() <= knownCloses;
   }
 
   private void seat(RoomMember member) {
@@ -269,6 +297,14 @@ public final class Room implements Hosts.Listener {
 
   @Override
   public void events(Events events) {
+    if (events.hasCloses()) {
+      if (takeCloses(events.getCloses())) {
+        knownCloses = events.getCloses().getLast();
+      } else {
+        lost(false);
+      }
+      return;
+    }
     if (events.getDirectCount() > 0) {
       events.getDirectList().forEach(membership::deliver);
       return;

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  */
 record YjsTarget(String room, String query) {
   /** As the client writes its parameters, which have no question mark. */
-  private static final Pattern PARAMETERS = Pattern.compile("[\\w.~-]+=[^?]*");
+  private static final Pattern PARAMETERS = Pattern.compile("[\\w.~%!*'()-]+=[^?]*");
 
   /** One character of UTF-8 in escapes, or else a lone percent sign. */
   private static final Pattern ESCAPE =

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.metering.Holdings;
+import io.tenure.wire.Formats;
 import io.tenure.yjs.MalformedException;
 import io.tenure.yjs.UpdateSplitter;
 import io.tenure.yjs.Yjs;
@@ -29,9 +30,15 @@ import java.util.UUID;
  * each of them unless it has all the parts before it.
  */
 final class YjsUpload {
-  private record Update(ByteString bytes, boolean isHandshake, boolean needsParts) {
+  private enum Kind {
+    EDIT,
+    DURING_HANDSHAKE,
+    HANDSHAKE_ANSWER
+  }
+
+  private record Update(ByteString bytes, Kind kind, boolean needsParts) {
     boolean sharesACall() {
-      return !isHandshake && !needsParts;
+      return kind == Kind.EDIT && !needsParts;
     }
 
     /** The parts of a large update that are made but not yet sent can be as large again. */
@@ -81,10 +88,14 @@ final class YjsUpload {
 
   /** Throws {@link MalformedException}. */
   void add(ByteString bytes, boolean isHandshake) {
+    add(bytes, isHandshake ? Kind.HANDSHAKE_ANSWER : Kind.EDIT);
+  }
+
+  private void add(ByteString bytes, Kind kind) {
     if (hasFailed) {
       return;
     }
-    var update = new Update(bytes, isHandshake, UpdateSplitter.isNeededFor(bytes));
+    var update = new Update(bytes, kind, UpdateSplitter.isNeededFor(bytes));
     unsaved.add(update);
     heldBytes += update.heldBytes();
     socket.countUnanswered(update.weight());
@@ -100,7 +111,7 @@ final class YjsUpload {
    */
   void addDuringHandshake(ByteString bytes) {
     needsLife = true;
-    add(bytes, /* isHandshake= */ true);
+    add(bytes, Kind.DURING_HANDSHAKE);
   }
 
   /**
@@ -131,8 +142,8 @@ final class YjsUpload {
     } else if (first.needsParts) {
       parts = new UpdateSplitter(first.bytes);
       countParts();
-    } else if (first.isHandshake) {
-      callInLife("restore", Map.of("update", first.bytes.toByteArray()), () -> saved(1));
+    } else if (first.kind != Kind.EDIT) {
+      callInLife("restore", withKind(Map.of("update", first.bytes.toByteArray())), () -> saved(1));
     } else {
       saveSmallOnes();
     }
@@ -197,7 +208,7 @@ final class YjsUpload {
     }
     if (!parts.hasNext()) {
       parts = null;
-      callInLife("commit", Map.of("id", id, "parts", index), () -> saved(1));
+      callInLife("commit", withKind(Map.of("id", id, "parts", index)), () -> saved(1));
       return;
     }
     ByteString part;
@@ -238,10 +249,20 @@ final class YjsUpload {
         result -> {
           if (result.code() != Code.OK) {
             fail(result);
+
           } else if (!hasFailed) {
             then.run();
           }
         });
+  }
+
+  /** Adds whether the first update is an edit, if every host understands that. */
+  private Map<String, ?> withKind(Map<String, ?> arguments) {
+    var all = new HashMap<String, Object>(arguments);
+    if (unsaved.element().kind != Kind.HANDSHAKE_ANSWER && socket.hasFormat(Formats.FOURTH)) {
+      all.put("isEdit", true);
+    }
+    return all;
   }
 
   private void saved(int count) {

@@ -4,6 +4,7 @@ import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
+import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
 import io.tenure.wire.Call;
@@ -26,12 +27,15 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
    * Commits the turn, with the key's record unless that is null, and returns what it will send out.
    */
   Response commit(Request request, Turn turn, KeyRecord record, Reply.Builder reply) {
+    if (turn.deletesObject() && tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
+      turn.numberSilentDeletion();
+    }
     Events events = null;
     if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
       events =
           Events.newBuilder()
               .setFollowsDeletion(turn.deletesObject())
-              .setFirst(live.lastEvent() + 1)
+              .setFirst(turn.lastEvent() - turn.events().size() + 1)
               .addAllData(turn.events())
               .build();
     }
@@ -43,6 +47,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
         activation,
         events,
         turn.socketOutputs(),
+        ClosedSockets.madeBy(turn),
         activation.subscribers(),
         commitBytes);
   }

@@ -6,6 +6,7 @@ import io.tenure.host.reply.SocketPayloads;
 import io.tenure.host.rooms.DirectMessages;
 import io.tenure.host.rooms.RecentCloses;
 import io.tenure.host.rooms.Subscriptions;
+import io.tenure.host.turn.ClosedSockets;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.wire.Events;
 import io.tenure.wire.Outbox;
@@ -18,6 +19,7 @@ import java.util.List;
  *
  * @param events null if there are none
  * @param direct what it has for particular sockets
+ * @param closed null unless it has saved closes of sockets
  * @param commitBytes the size of its commit, or 0 if it changed nothing
  */
 public record Response(
@@ -26,6 +28,7 @@ public record Response(
     Activation activation,
     Events events,
     List<SocketOutput> direct,
+    ClosedSockets closed,
     List<Subscriptions.Id> subscribers,
     int commitBytes)
     implements OutputGate.Output {
@@ -50,6 +53,16 @@ public record Response(
     if (!direct.isEmpty()) {
       closes.remember(activation.object, direct);
       DirectMessages.send(direct, subscribers, outbox);
+    }
+    if (closed != null) {
+      for (Subscriptions.Id lane : subscribers) {
+        outbox.send(
+            lane.edge(),
+            Events.newBuilder()
+                .setSubscription(lane.number())
+                .setCloses(closed.forLane(lane.edge()))
+                .build());
+      }
     }
     if (request.call.hasOrigin() && activation.tenancy.holdsMessages()) {
       // The other object asks again, as after a failover, and then gets the recorded answer.

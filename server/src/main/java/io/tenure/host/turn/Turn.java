@@ -15,6 +15,7 @@ import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
@@ -427,6 +428,16 @@ public final class Turn implements TurnState {
     skipsEventsThrough = number;
   }
 
+  /**
+   * Has a deletion that no event tells of take a number, so that subscribers can tell before from
+   * after. An object that has never emitted has nobody who follows its state by events.
+   */
+  public void numberSilentDeletion() {
+    if (deletesObject && lastEventBefore > 0 && lastEvent() == lastEventBefore) {
+      skipsEventsThrough = lastEventBefore + 1;
+    }
+  }
+
   private void write(Entry write) {
     writes.put(write.getKey().toByteArray(), write);
     if (staged != null) {
@@ -456,6 +467,11 @@ public final class Turn implements TurnState {
 
   @Override
   public void send(SocketOutput output) {
+    if (output instanceof SocketOutput.Close close
+        && context != null
+        && context.layout().hasFormat(Formats.FOURTH)) {
+      ClosedSockets.save(close, this);
+    }
     socketOutputs = socketOutputs.isEmpty() ? new ArrayList<>() : socketOutputs;
     socketOutputs.add(output);
   }
@@ -599,7 +615,7 @@ public final class Turn implements TurnState {
 
   @Override
   public long lastEvent() {
-    return lastEventBefore + events.size();
+    return Math.max(lastEventBefore, skipsEventsThrough) + events.size();
   }
 
   /** The lease had run out when the turn was about to start, so the call is still to be run. */
@@ -619,6 +635,10 @@ public final class Turn implements TurnState {
 
   public Collection<Entry> writes() {
     return writes.values();
+  }
+
+  Collection<Entry> writesFrom(ByteString key) {
+    return writes.isEmpty() ? List.of() : writes.tailMap(key.toByteArray()).values();
   }
 
   public List<ByteString> events() {

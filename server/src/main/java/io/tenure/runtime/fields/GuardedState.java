@@ -242,7 +242,12 @@ public final class GuardedState implements TurnState {
 
   @Override
   public void send(SocketOutput output) {
-    admitWrite(output instanceof SocketOutput.Message message ? message.json().size() : 0);
+    admitWrite(
+        switch (output) {
+          case SocketOutput.Message message -> message.json().size();
+          case SocketOutput.Close close ->
+              close.why().detail().length() + close.why().code().length();
+        });
     output.sockets().forEach(socket -> admitWrite(socket.length()));
     try {
       state.send(output);

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.tenure.cluster.Layout;
 import io.tenure.edge.Event;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.flow.ByteBudget;
@@ -22,6 +23,7 @@ import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Call;
 import io.tenure.wire.Events;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Unsubscribe;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -572,7 +574,7 @@ class YjsSocketTest {
       throws Exception {
     TokenIssuer issuer = demandTokens(folder);
     useToken(issuer, "write");
-    synced().send(UPDATE, typing(1, 10, 1, 0));
+    synced().send(MISSING_UPDATES, typing(1, 10, 1, 0));
     useToken(issuer, "read");
     YjsClient follower = synced();
 
@@ -755,6 +757,34 @@ class YjsSocketTest {
     assertThat(String.join(" ", reader.heard())).contains("2:0-5");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000_000})
+  void editRestsOnALetterThatTheRoomLacks_nobodyGetsItsDeletions_andTheSocketIsClosed(int letters) {
+    raiseFormat();
+    YjsClient author = synced();
+    author.send(UPDATE, typing(1, 0, 10, 0));
+    pass(100);
+
+    author.send(UPDATE, typing(1, 11, letters, 5));
+    pass(500);
+
+    assertThat(author.heard()).endsWith("close 1013");
+    assertThat(synced().heard()).containsExactly("synced 1:0-10");
+  }
+
+  @Test
+  void editDuringTheHandshakeRestsOnALetterThatTheRoomLacks_theSocketIsClosed() {
+    raiseFormat();
+    YjsClient author = connect();
+
+    author.send(STATE, NO_STATE);
+    author.send(UPDATE, typing(1, 1, 1, 0));
+    pass(100);
+
+    assertThat(author.heard()).endsWith("close 1013");
+    assertThat(synced().heard()).containsExactly("synced ");
+  }
+
   /** Two clients' edits take turns, so compaction leaves their chunks in no useful order. */
   private YjsClient writeLargeDocument() {
     YjsClient author = synced();
@@ -764,6 +794,10 @@ class YjsSocketTest {
       pass(10);
     }
     return author;
+  }
+
+  private void raiseFormat() {
+    node.layout = new Layout(node.layout.map().toBuilder().setFormat(Formats.FOURTH).build());
   }
 
   private void loseEvents() {
