@@ -24,6 +24,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.JacksonException;
 
 /**
  * The usual shapes of Kotlin and Lombok, made by the real compilers. Each is compiled as a build
@@ -107,15 +108,7 @@ class KotlinAndLombokTest {
 
   @Test
   void kotlinObject_goesByDefaultsAndNullability() throws Exception {
-    Path library =
-        Path.of(
-            Class.forName("kotlin.Unit")
-                .getProtectionDomain()
-                .getCodeSource()
-                .getLocation()
-                .toURI());
-    Path jar = Jars.pack(folder.resolve("classes-false"), folder);
-    var shop = new TestObject(Application.load(List.of(jar, library)).type("shop").orElseThrow());
+    TestObject shop = objectOf("shop");
 
     assertThat(shop.call("save", "{'task':{'title':'a','isUrgent':true}}"))
         .isEqualTo("{'title':'a','isUrgent':true,'owner':null,'note':null,'priority':3,'tags':[]}");
@@ -237,6 +230,119 @@ class KotlinAndLombokTest {
     for (String sample : List.of("linkedHistory", "linkedSamples")) {
       assertThatThrownBy(() -> carry(sample, Route.STATE)).hasMessageContaining("a view of it");
     }
+  }
+
+  @Test
+  void methodInheritsADefault_anAbsentArgumentTakesIt() throws Exception {
+    TestObject ledger = objectOf("ledger");
+
+    assertThat(ledger.call("note", "{'on':1}")).isEqualTo("'none'");
+    assertThat(ledger.call("note", "{'on':1,'text':null}")).isEqualTo("null");
+    assertThat(ledger.call("count", "{'from':1}")).isEqualTo("3");
+  }
+
+  @Test
+  void methodReturnsADurationDirectly_itsBitsAreNotSent() throws Exception {
+    assertThat(objectOf("ledger").run("pause")).asString().contains("put it in a data class");
+  }
+
+  @Test
+  void constructorHasParametersThatAreNoProperties_anAddedPropertyGetsItsDefault()
+      throws Exception {
+    ByteString stored = stored("Bare", "{'id':'a'}");
+
+    for (String name : List.of("Renamed", "Generic", "Tidied", "Seeded")) {
+      assertThat(codecOf(name).decode(stored)).extracting("id", "size").containsExactly("a", 7);
+    }
+    assertThat(codecOf("Renamed").decode(stored)).extracting("source").isEqualTo("web");
+    assertThat(codecOf("PrefixedWithNull").decode(stored))
+        .extracting("id", "note")
+        .containsExactly("a", null);
+    assertThatThrownBy(() -> codecOf("Prefixed").decode(stored))
+        .hasMessageContainingAll("Prefixed.size", "write a migration");
+  }
+
+  @Test
+  void storedNumberWouldChangeItsMeaning_itIsRefused() throws Exception {
+    ByteString millis = stored("InMillis", "{'wait':5000}");
+    ByteString negative = stored("InMillis", "{'wait':-1}");
+    ByteString duration = stored("InDuration", "{'wait':'PT5S'}");
+
+    assertThatThrownBy(() -> codecOf("InDuration").decode(millis))
+        .hasMessageContaining("does not fit a Duration");
+    assertThatThrownBy(() -> codecOf("InMillis").decode(duration))
+        .hasMessageContaining("a Duration is stored");
+    assertThatThrownBy(() -> codecOf("Unsigned").decode(negative))
+        .hasMessageContaining("does not fit a ULong");
+    assertThat(codecOf("Unsigned").decode(millis)).hasToString("Unsigned(wait=5000)");
+    assertThat(codecOf("InMillis").fingerprint()).isNotEqualTo(codecOf("InDuration").fingerprint());
+  }
+
+  @Test
+  void durationWasStoredWithoutItsMeaning_asByEarlierReleases_itIsRead() throws Exception {
+    var earlier = new ValueCodec(new DeclaredTypes(builds.getFirst()), Bits.class);
+
+    assertThat(codecOf("InDuration").decode(earlier.encode(new Bits(), 1)))
+        .hasToString("InDuration(wait=5s)");
+  }
+
+  static final class Bits {
+    long wait = 10_000_000_000L;
+  }
+
+  @Test
+  void durationIsInheritedOrItsGetterRenamed_jsonShowsWhatItMeans() throws Exception {
+    for (String name : List.of("TimedChild", "Renaming")) {
+      for (String given : List.of("{'wait':5}", "{'wait':'PT5S'}")) {
+        assertThat(Json.of(fromAClient(json(given), classOf(name))))
+            .isEqualTo(json("{'wait':'PT5S'}"));
+      }
+    }
+  }
+
+  @Test
+  void lazyPropertyHasCapturedAParameter_itDoesNotFallBackToTheDefault() throws Exception {
+    for (Route route : List.of(Route.STATE, Route.TO_AN_OBJECT)) {
+      assertThat(carry("cheap", route)).extracting("price").isEqualTo(6);
+      assertThatThrownBy(() -> carry("dear", route)).hasMessageContaining("Priced.price");
+    }
+  }
+
+  @Test
+  void valueClassIsAVariant_jsonNamesIt_andNeedsTheNameOnlyForTheSealedType() throws Exception {
+    String bill = "{'payments':[%s],'cards':[%s],'card':'3'}";
+    String iban = "{'@type':'Iban','number':'1'}";
+
+    assertThat(Json.of(fromAClient(json(bill.formatted(iban, "'2'")), classOf("Bill"))))
+        .isEqualTo(json(bill.formatted(iban, "{'@type':'Card','number':'2'}")));
+    for (String bad :
+        List.of(
+            "'1'",
+            "{'@type':'Card'}",
+            "{'@type':'Card','number':1}",
+            "{'@type':'Card','number':null}",
+            "{'@type':'Card','number':'1','pin':2}")) {
+      assertThatThrownBy(() -> fromAClient(json(bill.formatted(bad, "")), classOf("Bill")))
+          .isInstanceOf(JacksonException.class);
+    }
+    assertThatThrownBy(() -> fromAClient(json(bill.formatted("", iban)), classOf("Bill")))
+        .isInstanceOf(JacksonException.class);
+  }
+
+  private static ByteString stored(String name, String text) throws ClassNotFoundException {
+    return codecOf(name).encode(json(text).as(classOf(name)), 1);
+  }
+
+  private static TestObject objectOf(String type) throws Exception {
+    Path library =
+        Path.of(
+            Class.forName("kotlin.Unit")
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toURI());
+    Path jar = Jars.pack(folder.resolve("classes-false"), Files.createTempDirectory(folder, type));
+    return new TestObject(Application.load(List.of(jar, library)).type(type).orElseThrow());
   }
 
   private static Object fromAClient(Json json, Class<?> type) {

@@ -56,6 +56,7 @@ data class House(val doors: List<Door>, val statuses: List<Status>)
 fun samples(): List<Any> = listOf(
     Task("water", true, null), Task("feed", false, "ann", "soon", 1, listOf("a")), Defaults(), Defaults(0),
     Line(Sku("a"), Cents(7), Cents(1), listOf(Sku("b")), 4u), Names(1, "u", true, true, "i", 2), Square(3), Id("x"),
+    Bill(listOf(Card("1"), Iban("1"), Later(5.seconds)), listOf(Card("2")), Card("3")),
     Secondary(1, 2), Overloaded(1, 5), Meter(4000000000u, 90.seconds, -1), Keyed(Key(1)),
     Collections(
         buildList { add(1) }, buildMap { put(Colour.RED, buildSet { add(2) }) }, Colour.entries, intArrayOf(1).asList(),
@@ -102,6 +103,41 @@ fun fullBasket() = Basket("ann").apply { items.add(Id("tea")) }
 fun ticket() = Ticket("ann").apply { code.toString() }
 fun diary() = Diary(mutableListOf()).apply { title.uppercase() }
 fun safe() = Safe().lock()
+
+open class Entity(val id: String) { var source: String? = "web" }
+open class Tagged<T>(val id: T, val size: Int = 7)
+data class Bare(val id: String)
+class Renamed(key: String, val size: Int = 7) : Entity(key)
+class Generic(id: String) : Tagged<String>(id)
+class Tidied(raw: String, val size: Int = 7) { val id = raw.trim() }
+class Seeded(val id: String, seed: Int = 6) { val size = seed + 1 }
+class Prefixed(raw: String, val size: Int = 7) { val id = "#$raw" }
+class PrefixedWithNull(raw: String, val note: String? = null) { val id = "#$raw" }
+
+data class InMillis(val wait: Long)
+data class InDuration(val wait: kotlin.time.Duration)
+data class Unsigned(val wait: ULong)
+open class Timed(val wait: kotlin.time.Duration)
+class TimedChild(wait: kotlin.time.Duration) : Timed(wait)
+class Renaming(@get:JvmName("getWait") val wait: kotlin.time.Duration)
+
+class Priced(cents: Int = 3) { val price by lazy { cents * 2 } }
+fun dear() = Priced(500)
+fun cheap() = Priced()
+
+sealed interface Payment
+@JvmInline value class Card(val number: String) : Payment
+@JvmInline value class Iban(val number: String) : Payment
+@JvmInline value class Later(val delay: kotlin.time.Duration) : Payment
+data class Bill(val payments: List<Payment>, val cards: List<Card>, val card: Card)
+
+interface Noting<T> { fun note(on: T, text: String? = "none"): String? }
+abstract class Counting : DurableObject() { abstract fun count(from: Long, step: Int = 2): Long }
+class Ledger : Counting(), Noting<Long> {
+    override fun note(on: Long, text: String?) = text
+    override fun count(from: Long, step: Int) = from + step
+    @JvmName("pause") fun pause() = 5.seconds
+}
 
 class Shop : DurableObject() {
     private val tasks = map("tasks", Task::class.java)

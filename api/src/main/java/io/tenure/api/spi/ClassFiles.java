@@ -78,6 +78,17 @@ public final class ClassFiles {
                         && code.get(at - 3) instanceof NewObjectInstruction);
   }
 
+  /** Whether a constructor of the field's own class assigns to it. */
+  public static boolean isSetByAConstructor(Field field) {
+    return Arrays.stream(field.getDeclaringClass().getDeclaredConstructors())
+        .flatMap(constructor -> instructionsOf(constructor).stream())
+        .anyMatch(
+            each ->
+                each instanceof FieldInstruction put
+                    && put.opcode() == Opcode.PUTFIELD
+                    && put.name().equalsString(field.getName()));
+  }
+
   /** Whether a static field is initialised with the value of another one. */
   static boolean isAlias(Field field) {
     List<Instruction> code =

@@ -203,9 +203,10 @@ final class ComputedMembersReader extends DelegatingDeserializer {
         return new HashSet<>(Arrays.asList(given.as(Json[].class)))
             .equals(new HashSet<>(set.stream().map(Json::of).toList()));
       }
-      // An annotation may shape the member's JSON, which takes writing the whole value.
+      // An annotation or a value class may shape its JSON, which takes writing the whole value.
       return Objects.equals(given, Json.of(result))
-          || (LossGuard.isAnnotated(members.get(name).getter())
+          || ((LossGuard.isAnnotated(members.get(name).getter())
+                  || KotlinClasses.includes(value.getClass()))
               && Objects.equals(given, Json.of(JsonMapping.VALUES.valueToTree(value).get(name))));
     } catch (JacksonException | IllegalArgumentException _) {
       return false;

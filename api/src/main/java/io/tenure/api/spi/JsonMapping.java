@@ -168,7 +168,13 @@ public final class JsonMapping {
       Object chosen = super.findSerializationConverter(config, place);
       return chosen != null
           ? chosen
-          : KotlinValueClass.of(place).map(it -> it.writing(place.getType())).orElse(null);
+          : KotlinValueClass.of(place)
+              .map(
+                  it ->
+                      isNamedVariant(config, place)
+                          ? it.writingWithName(place.getType())
+                          : it.writing(place.getType()))
+              .orElse(null);
     }
 
     @Override
@@ -176,7 +182,26 @@ public final class JsonMapping {
       Object chosen = super.findDeserializationConverter(config, place);
       return chosen != null
           ? chosen
-          : KotlinValueClass.of(place).map(it -> it.reading(place.getType())).orElse(null);
+          : KotlinValueClass.of(place)
+              .filter(_ -> !isNamedVariant(config, place))
+              .map(it -> it.reading(place.getType()))
+              .orElse(null);
+    }
+
+    @Override
+    public Object findDeserializer(MapperConfig<?> config, Annotated place) {
+      Object chosen = super.findDeserializer(config, place);
+      return chosen != null
+              || !isNamedVariant(config, place)
+              || super.findDeserializationConverter(config, place) != null
+          ? chosen
+          : KotlinValueClass.of(place)
+              .map(it -> new KotlinVariantReader(it, place.getType()))
+              .orElse(null);
+    }
+
+    private static boolean isNamedVariant(MapperConfig<?> config, Annotated place) {
+      return place instanceof AnnotatedClass type && SealedTypes.needsName(config, type);
     }
 
     /** Makes private fields members too, unless some of the class's fields are the JDK's. */

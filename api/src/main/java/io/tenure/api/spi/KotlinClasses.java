@@ -4,6 +4,7 @@ import java.lang.annotation.Annotation;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,6 +27,18 @@ public final class KotlinClasses {
   private static final int PROPERTY_NAME = 2;
   private static final int PROPERTY_TYPE = 3;
   private static final int TYPE_CLASS = 6;
+  private static final int CLASS_CONSTRUCTOR = 8;
+  private static final int CLASS_FUNCTION = 9;
+  private static final int CONSTRUCTOR_FLAGS = 1;
+  private static final int CONSTRUCTOR_PARAMETER = 2;
+  private static final int FUNCTION_NAME = 2;
+  private static final int FUNCTION_RESULT = 3;
+  private static final int FUNCTION_PARAMETER = 6;
+  private static final int FUNCTION_JVM_SIGNATURE = 100;
+  private static final int SIGNATURE_NAME = 1;
+  private static final int PARAMETER_TYPE = 3;
+
+  private static final int IS_SECONDARY = 0x10;
 
   /** The classes behind emptyList(), buildMap, asList() and the like, which are only elements. */
   private static final Pattern COLLECTIONS =
@@ -118,6 +131,75 @@ public final class KotlinClasses {
                   .findFirst()
                   .flatMap(at -> classOf(strings[at], owner.getClassLoader()));
             });
+  }
+
+  /** The same, for a parameter of the primary constructor. */
+  static Optional<Class<?>> classOfParameter(Class<?> owner, int index) {
+    return metadataOf(owner)
+        .flatMap(
+            metadata ->
+                classesOf(
+                        messageOf(metadata)
+                            .messages(CLASS_CONSTRUCTOR)
+                            .filter(KotlinClasses::isPrimary)
+                            .flatMap(
+                                primary ->
+                                    primary.messages(CONSTRUCTOR_PARAMETER).skip(index).limit(1))
+                            .flatMap(parameter -> parameter.messages(PARAMETER_TYPE)),
+                        metadata,
+                        owner)
+                    .findFirst());
+  }
+
+  /** Whether the source declares this constructor in the head of its class. */
+  static boolean isPrimary(Constructor<?> constructor) {
+    Class<?> owner = constructor.getDeclaringClass();
+    return primaryConstructorOf(owner).filter(it -> it.function().equals(constructor)).isPresent()
+        && metadataOf(owner).stream()
+            .flatMap(metadata -> messageOf(metadata).messages(CLASS_CONSTRUCTOR))
+            .anyMatch(KotlinClasses::isPrimary);
+  }
+
+  private static boolean isPrimary(KotlinMessage constructor) {
+    return constructor.numbers(CONSTRUCTOR_FLAGS).noneMatch(flags -> (flags & IS_SECONDARY) != 0);
+  }
+
+  /** The classes that a method takes and returns in the source, other than Kotlin's basic types. */
+  static Stream<Class<?>> classesInSignatureOf(Method method) {
+    Class<?> owner = method.getDeclaringClass();
+    return metadataOf(owner).stream()
+        .flatMap(
+            metadata ->
+                classesOf(
+                    messageOf(metadata)
+                        .messages(CLASS_FUNCTION)
+                        .filter(function -> jvmNameOf(function, metadata).equals(method.getName()))
+                        .flatMap(KotlinClasses::typesInSignatureOf),
+                    metadata,
+                    owner));
+  }
+
+  private static Stream<KotlinMessage> typesInSignatureOf(KotlinMessage function) {
+    return Stream.concat(
+        function.messages(FUNCTION_RESULT),
+        function.messages(FUNCTION_PARAMETER).flatMap(each -> each.messages(PARAMETER_TYPE)));
+  }
+
+  private static String jvmNameOf(KotlinMessage function, Annotation metadata) {
+    return Stream.concat(
+            function.messages(FUNCTION_JVM_SIGNATURE).flatMap(it -> it.numbers(SIGNATURE_NAME)),
+            function.numbers(FUNCTION_NAME))
+        .findFirst()
+        .map(at -> stringsOf(metadata, "d2")[at])
+        .orElse("");
+  }
+
+  private static Stream<Class<?>> classesOf(
+      Stream<KotlinMessage> types, Annotation metadata, Class<?> owner) {
+    String[] strings = stringsOf(metadata, "d2");
+    return types
+        .flatMap(type -> type.numbers(TYPE_CLASS))
+        .flatMap(at -> classOf(strings[at], owner.getClassLoader()).stream());
   }
 
   private static boolean saysSealed(Annotation metadata) {

@@ -15,6 +15,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.type.TypeBindings;
+import tools.jackson.databind.type.TypeFactory;
 import tools.jackson.databind.util.ClassUtil;
 
 /**
@@ -129,20 +132,69 @@ public final class KotlinParameters {
 
   private static Executable versionWithDefaults(Executable function) {
     Class<?> owner = function.getDeclaringClass();
-    boolean isMethod = function instanceof Method;
-    List<Class<?>> expected = new ArrayList<>(isMethod ? List.of(owner) : List.of());
-    expected.addAll(List.of(function.getParameterTypes()));
-    expected.addAll(
-        Collections.nCopies(Math.ceilDiv(function.getParameterCount(), Integer.SIZE), int.class));
-    Executable[] candidates =
-        isMethod ? owner.getDeclaredMethods() : owner.getDeclaredConstructors();
-    return Arrays.stream(candidates)
+    List<Class<?>> types = List.of(function.getParameterTypes());
+    if (!(function instanceof Method method)) {
+      return withMasksAfter(types, types.size(), Arrays.stream(owner.getDeclaredConstructors()))
+          .orElse(null);
+    }
+    // An override may not name defaults. It has those of the function that it overrides.
+    return ancestryOf(owner)
+        .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
+        .filter(each -> isOrOverrides(method, each))
+        .flatMap(each -> ownVersionWithDefaults(each).stream())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Optional<Executable> ownVersionWithDefaults(Method method) {
+    Class<?> owner = method.getDeclaringClass();
+    List<Class<?>> types = new ArrayList<>(List.of(method.getParameterTypes()));
+    types.addFirst(owner);
+    // Kotlin may put an interface's code into a class within it.
+    Stream<Class<?>> helpers =
+        Arrays.stream(owner.getDeclaredClasses())
+            .filter(each -> each.getSimpleName().equals("DefaultImpls"));
+    return withMasksAfter(
+        types,
+        method.getParameterCount(),
+        Stream.concat(Stream.of(owner), helpers)
+            .flatMap(each -> Arrays.stream(each.getDeclaredMethods()))
+            .filter(each -> each.getName().equals(method.getName() + "$default")));
+  }
+
+  private static Optional<Executable> withMasksAfter(
+      List<Class<?>> types, int parameters, Stream<? extends Executable> candidates) {
+    List<Class<?>> expected = new ArrayList<>(types);
+    expected.addAll(Collections.nCopies(Math.ceilDiv(parameters, Integer.SIZE), int.class));
+    return candidates
         .filter(each -> each.isSynthetic() && each.getParameterCount() == expected.size() + 1)
-        .filter(each -> !isMethod || each.getName().equals(function.getName() + "$default"))
         .filter(
             each -> List.of(each.getParameterTypes()).subList(0, expected.size()).equals(expected))
         .findAny()
-        .orElse(null);
+        .map(Executable.class::cast);
+  }
+
+  private static Stream<Class<?>> ancestryOf(Class<?> type) {
+    Stream<Class<?>> parents =
+        Stream.concat(Stream.ofNullable(type.getSuperclass()), Arrays.stream(type.getInterfaces()));
+    return Stream.concat(Stream.of(type), parents.flatMap(KotlinParameters::ancestryOf));
+  }
+
+  private static boolean isOrOverrides(Method method, Method other) {
+    Class<?> owner = method.getDeclaringClass();
+    return other.getName().equals(method.getName())
+        && typesWithin(owner, other).equals(typesWithin(owner, method));
+  }
+
+  /** With the type arguments that this subclass gives. An Int may be boxed in only one of two. */
+  private static List<Class<?>> typesWithin(Class<?> subclass, Method method) {
+    TypeFactory types = JsonMapping.VALUES.getTypeFactory();
+    TypeBindings bindings =
+        types.constructType(subclass).findSuperType(method.getDeclaringClass()).getBindings();
+    return Arrays.stream(method.getGenericParameterTypes())
+        .map(type -> types.resolveMemberType(type, bindings).getRawClass())
+        .<Class<?>>map(type -> type.isPrimitive() ? ClassUtil.wrapperType(type) : type)
+        .toList();
   }
 
   /** A private constructor's parameters have no annotations, but their fields do. */
@@ -174,7 +226,10 @@ public final class KotlinParameters {
 
   /** The second function assigns to just those parameters that have a default. */
   private void findDefaults() {
-    List<Integer> slots = ClassFiles.parameterSlots(function);
+    int first = function instanceof Method ? 1 : 0;
+    List<Integer> slots =
+        ClassFiles.parameterSlots(withDefaults)
+            .subList(first, first + function.getParameterCount());
     List<Instruction> code = ClassFiles.instructionsOf(withDefaults);
     for (int at = 2; at < code.size(); at++) {
       int index = code.get(at) instanceof StoreInstruction store ? slots.indexOf(store.slot()) : -1;

@@ -3,6 +3,7 @@ package io.tenure.api.spi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.api.Json;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Type;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -35,7 +37,7 @@ import tools.jackson.databind.util.Converter;
  * it. Both look the same in JSON, and reading either runs the class's checks. An unsigned number or
  * a {@code kotlin.time.Duration} is shown as what it means, and not as its bits.
  */
-final class KotlinValueClass {
+public final class KotlinValueClass {
   private static final Map<String, Integer> UNSIGNED_BITS =
       Map.of(
           "kotlin.UByte",
@@ -85,17 +87,73 @@ final class KotlinValueClass {
         return Optional.empty();
       }
       String property = propertyOf(member);
-      return unboxedIn(owner, property, member.getRawType())
-          .map(
-              each ->
-                  new KotlinValueClass(
-                      each, /* isBoxed= */ false, !hasGetter(owner, property, each)));
+      Optional<Class<?>> held =
+          member instanceof AnnotatedParameter parameter
+                  && parameter.getMember() instanceof Constructor<?> constructor
+                  && KotlinClasses.isPrimary(constructor)
+              ? KotlinClasses.classOfParameter(owner, parameter.getIndex())
+                  .filter(each -> isHeldAs(each, member.getRawType()))
+              : unboxedIn(owner, property, member.getRawType());
+      return held.map(
+          each ->
+              new KotlinValueClass(each, /* isBoxed= */ false, !hasGetter(owner, property, each)));
     }
     return Optional.<Class<?>>of(place.getRawType())
         .filter(KotlinValueClass::isValueClass)
         .map(
             each ->
                 new KotlinValueClass(each, /* isBoxed= */ true, /* isPrivateProperty= */ false));
+  }
+
+  /**
+   * What the number in this field stands for, such as "Duration" or "UInt". It is empty for a
+   * number that means itself.
+   */
+  public static String meaningOf(Field field) {
+    Class<?> owner = field.getDeclaringClass();
+    return isMoreThanItsBits(owner)
+        ? owner.getSimpleName()
+        : unboxedIn(owner, field.getName(), field.getType())
+            .map(KotlinValueClass::innermostOf)
+            .filter(KotlinValueClass::isMoreThanItsBits)
+            .map(Class::getSimpleName)
+            .orElse("");
+  }
+
+  /** The name of a class that this method takes or returns as bits which mean something else. */
+  public static Optional<String> passedAsBitsBy(Method method) {
+    return KotlinClasses.classesInSignatureOf(method)
+        .filter(each -> isValueClass(each) && isMoreThanItsBits(innermostOf(each)))
+        .filter(
+            each ->
+                method.getReturnType() != each
+                    && !Arrays.asList(method.getParameterTypes()).contains(each))
+        .map(Class::getSimpleName)
+        .findFirst();
+  }
+
+  private static boolean isMoreThanItsBits(Class<?> type) {
+    return UNSIGNED_BITS.containsKey(type.getName())
+        || type.getName().equals("kotlin.time.Duration");
+  }
+
+  /** The name of the property that holds the value inside. */
+  String property() {
+    return LossGuard.userFields(type).getFirst().getName();
+  }
+
+  /** For a variant of a sealed type, which needs a place for its name. */
+  Converter<Object, Object> writingWithName(JavaType declared) {
+    Converter<Object, Object> inside = writing(declared);
+    return new Conversion(
+        declared,
+        JsonMapping.VALUES.constructType(Map.class),
+        (context, held) -> {
+          Map<String, Object> members = new LinkedHashMap<>();
+          members.put(SealedTypes.MEMBER, type.getSimpleName());
+          members.put(property(), inside.convert((SerializationContext) context, held));
+          return members;
+        });
   }
 
   Converter<Object, Object> writing(JavaType declared) {
@@ -132,6 +190,9 @@ final class KotlinValueClass {
           declared,
           innermost.getSimpleName()
               + " is a generic value class, so the type inside is unknown; use a data class");
+    } else if (innermost.getPackageName().equals("kotlin") && unbox.getReturnType().isArray()) {
+      context.reportBadDefinition(
+          declared, innermost.getSimpleName() + " would show its numbers as signed; use a list");
     }
   }
 
@@ -153,7 +214,7 @@ final class KotlinValueClass {
   }
 
   private boolean showsMeaning() {
-    return UNSIGNED_BITS.containsKey(innermost.getName()) || isDuration();
+    return isMoreThanItsBits(innermost);
   }
 
   private JavaType shownType(JavaType declared) {
@@ -222,11 +283,24 @@ final class KotlinValueClass {
         .findFirst()
         .or(
             () ->
-                KotlinClasses.classOfProperty(owner, property)
-                    .filter(
-                        each ->
-                            isValueClass(each)
-                                && method(each, "unbox-impl").getReturnType() == held));
+                namesOf(property)
+                    .flatMap(name -> KotlinClasses.classOfProperty(owner, name).stream())
+                    .findFirst()
+                    .filter(each -> isHeldAs(each, held)));
+  }
+
+  /** An accessor's name has its property's with a capital, and a setter's lacks a leading "is". */
+  private static Stream<String> namesOf(String property) {
+    return property.isEmpty() || !Character.isUpperCase(property.charAt(0))
+        ? Stream.of(property)
+        : Stream.of(
+            property,
+            Character.toLowerCase(property.charAt(0)) + property.substring(1),
+            "is" + property);
+  }
+
+  private static boolean isHeldAs(Class<?> type, Class<?> held) {
+    return isValueClass(type) && method(type, "unbox-impl").getReturnType() == held;
   }
 
   private static boolean isValueClass(Class<?> type) {

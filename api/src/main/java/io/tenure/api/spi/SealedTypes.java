@@ -59,7 +59,7 @@ final class SealedTypes {
         .setDeserializerModifier(new Reading());
   }
 
-  private static boolean needsName(MapperConfig<?> config, AnnotatedClass type) {
+  static boolean needsName(MapperConfig<?> config, AnnotatedClass type) {
     return isVariant(type.getRawType())
         && config.getAnnotationIntrospector().findPolymorphicTypeInfo(config, type) == null;
   }

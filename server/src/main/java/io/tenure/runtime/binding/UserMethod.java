@@ -5,6 +5,7 @@ import io.tenure.api.ReadOnly;
 import io.tenure.api.WebResponse;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.KotlinParameters;
+import io.tenure.api.spi.KotlinValueClass;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Arguments;
@@ -36,6 +37,9 @@ public final class UserMethod {
   /** Null unless the method is written in Kotlin. */
   private final KotlinParameters kotlin;
 
+  /** Null unless Kotlin passes it a value as bits, which JSON would take for a plain number. */
+  private final String passedAsBits;
+
   private final JavaType resultType;
   private final boolean readOnly;
   private final boolean isWebHandler;
@@ -61,6 +65,7 @@ public final class UserMethod {
             .toList();
     this.kotlin = KotlinParameters.of(method).orElse(null);
     this.binder = new Binder(UserParameter.allOf(names, declared, kotlin));
+    this.passedAsBits = KotlinValueClass.passedAsBitsBy(method).orElse(null);
     this.handle = handleOf(method);
     this.resultType = types.resolveMemberType(method.getGenericReturnType(), generics);
     this.readOnly = method.isAnnotationPresent(ReadOnly.class) || calledAs.equals(WebCalls.READ);
@@ -96,6 +101,11 @@ public final class UserMethod {
   }
 
   private Object invokeWithDefaults(Object target, Object[] values) throws Throwable {
+    if (passedAsBits != null) {
+      throw new Violation(
+          "a method cannot take or return a %s directly; put it in a data class"
+              .formatted(passedAsBits));
+    }
     var absent = new BitSet();
     for (int i = 0; i < values.length; i++) {
       absent.set(i, UserParameter.DEFAULT.equals(values[i]));

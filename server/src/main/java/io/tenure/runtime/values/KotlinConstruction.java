@@ -15,12 +15,12 @@ import java.util.List;
 final class KotlinConstruction {
   private final KotlinParameters parameters;
 
-  /** For each parameter, the position of the member of the same name. */
+  /** For each parameter, the position of its member, or -1 if it takes its default. */
   private final List<Integer> positions;
 
   private final boolean hasLazyProperty;
 
-  private KotlinConstruction(KotlinParameters parameters, List<Integer> positions, Class<?> type) {
+  KotlinConstruction(KotlinParameters parameters, List<Integer> positions, Class<?> type) {
     this.parameters = parameters;
     this.positions = positions;
     this.hasLazyProperty =
@@ -58,6 +58,10 @@ final class KotlinConstruction {
     var arguments = new Object[positions.size()];
     var absent = new BitSet();
     for (int i = 0; i < arguments.length; i++) {
+      if (positions.get(i) < 0) {
+        absent.set(i);
+        continue;
+      }
       Struct.Member member = struct.members[positions.get(i)];
       arguments[i] = values[positions.get(i)];
       if (Struct.ABSENT.equals(arguments[i])) {

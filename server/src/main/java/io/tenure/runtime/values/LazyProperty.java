@@ -2,14 +2,17 @@ package io.tenure.runtime.values;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import tools.jackson.databind.util.ClassUtil;
 
 /**
  * A Kotlin property that is declared {@code by lazy}. It is neither stored nor sent, because a copy
  * works it out again. That would lose a random id, or what has been added to a lazily made list. So
- * once the property has a value, a writer checks that a copy would get the same.
+ * once the property has a value, a writer checks that a copy would get the same. Until then it
+ * checks what the property's code has captured, such as a parameter of the constructor.
  */
 final class LazyProperty {
   private final Field field;
@@ -24,7 +27,7 @@ final class LazyProperty {
   /** Throws {@link UnfitValue} if the owner has a value here that its copy would not have. */
   void requireSameInACopyOf(Object owner) {
     try {
-      if ((Boolean) ask(owner, "isInitialized") && differsInACopyOf(owner)) {
+      if ((hasValueIn(owner) || !capturedIn(owner).isEmpty()) && differsInACopyOf(owner)) {
         throw refusal(null);
       }
     } catch (InvocationTargetException e) {
@@ -33,6 +36,30 @@ final class LazyProperty {
     } catch (ReflectiveOperationException impossible) {
       throw new IllegalStateException(impossible);
     }
+  }
+
+  private boolean hasValueIn(Object owner) throws ReflectiveOperationException {
+    return (Boolean) ask(owner, "isInitialized");
+  }
+
+  /** What the code of a property without a value holds, other than the owner. */
+  @SuppressWarnings("ReferenceEquality")
+  private List<Object> capturedIn(Object owner) throws ReflectiveOperationException {
+    Object lazy = field.get(owner);
+    List<Object> captured = new ArrayList<>();
+    for (Field part : ClassLayout.fieldsOf(lazy.getClass())) {
+      Object code = part.getName().equals("initializer") ? valueOf(part, lazy) : null;
+      for (Field each : code == null ? List.<Field>of() : ClassLayout.fieldsOf(code.getClass())) {
+        captured.add(valueOf(each, code));
+      }
+    }
+    captured.removeIf(each -> each == owner);
+    return captured;
+  }
+
+  private static Object valueOf(Field field, Object holder) throws IllegalAccessException {
+    field.setAccessible(true);
+    return field.get(holder);
   }
 
   private Object ask(Object owner, String method) throws ReflectiveOperationException {
@@ -45,8 +72,9 @@ final class LazyProperty {
       var bytes = new ByteSink(ValueCodec.MAX_CONTENTS_BYTES);
       new ValueWriter(bytes).write(owner, anyType);
       Object copy = new ValueReader(new ByteSource(bytes.toByteArray())).read(anyType);
-      Object value = ask(owner, "getValue");
-      Object again = ask(copy, "getValue");
+      boolean hasValue = hasValueIn(owner);
+      Object value = hasValue ? ask(owner, "getValue") : capturedIn(owner);
+      Object again = hasValue ? ask(copy, "getValue") : capturedIn(copy);
       return !Objects.equals(value, again)
           && !Arrays.equals(
               ValueWriter.contentsOf(value, anyType), ValueWriter.contentsOf(again, anyType));

@@ -14,6 +14,10 @@ import java.util.TreeMap;
  * its class's {@link Singletons}. The remaining bytes list the members that are <em>unset</em>,
  * each as its distance from the one before. A member is unset if the writer's class would give it
  * the same value if it were absent, so that an older jar erases nothing by dropping it.
+ *
+ * <p>Among the singletons, a number in a Kotlin class has the name of what it stands for, such as a
+ * Duration. An empty name at offset 0, where no part starts, says that all such numbers are named.
+ * Releases up to 0.3.0 named none, and pass over both kinds of entry.
  */
 final class Notes {
   private Map<Integer, String> singletons = Map.of();
@@ -55,6 +59,18 @@ final class Notes {
   void addSingleton(int offset, String name) {
     singletons = singletons.isEmpty() ? new TreeMap<>() : singletons;
     singletons.put(offset, name);
+  }
+
+  void addMeaning(int offset, String meaning) {
+    addSingleton(0, "");
+    if (!meaning.isEmpty()) {
+      addSingleton(offset, meaning);
+    }
+  }
+
+  /** It is empty for a number that means itself, and null if the writer did not say. */
+  String meaningAt(int offset) {
+    return singletons.getOrDefault(offset, singletons.get(0));
   }
 
   void addUnset(int offset) {

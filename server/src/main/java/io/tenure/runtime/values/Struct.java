@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.api.spi.ClassFiles;
 import io.tenure.api.spi.KotlinClasses;
+import io.tenure.api.spi.KotlinValueClass;
 import io.tenure.api.spi.Singletons;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
@@ -45,7 +46,14 @@ final class Struct implements ClassLayout {
     /** Whether it holds an object that its owner made for itself, so that a copy does as well. */
     final boolean isLock;
 
+    /** See {@link KotlinValueClass#meaningOf}. It is null unless a Kotlin class declares it. */
+    final String meaning;
+
     private Member(String name, Field field) {
+      this.meaning =
+          KotlinClasses.includes(field.getDeclaringClass())
+              ? KotlinValueClass.meaningOf(field)
+              : null;
       this.name = name;
       this.nameBytes = name.getBytes(UTF_8);
       this.field = field;
@@ -90,6 +98,9 @@ final class Struct implements ClassLayout {
   /** Null unless this is a Kotlin class that its primary constructor can restore. */
   private final KotlinConstruction kotlin;
 
+  /** Null unless this is any other Kotlin class. */
+  private final KotlinDefaults kotlinDefaults;
+
   private final List<LazyProperty> lazyProperties;
 
   private volatile ObjectInstantiator<?> allocator;
@@ -118,6 +129,10 @@ final class Struct implements ClassLayout {
         stored.stream()
             .map(field -> new Member(nameAmong(stored, field), field))
             .toArray(Member[]::new);
+    this.kotlinDefaults =
+        !isRecord && kotlin == null && KotlinClasses.includes(type)
+            ? new KotlinDefaults(type, stored)
+            : null;
     this.runsUserCode = !isRecord || !RecordConstructors.onlyAssignsFields(constructor, fields);
   }
 
@@ -133,7 +148,9 @@ final class Struct implements ClassLayout {
 
   /** Whether a plain class's instance is made from these members by code that could change them. */
   boolean passesMembersToConstructor(Object[] values) {
-    return kotlin != null && kotlin.isNeededFor(values);
+    return kotlin != null
+        ? kotlin.isNeededFor(values)
+        : kotlinDefaults != null && Arrays.asList(values).contains(ABSENT);
   }
 
   /** Throws {@link UnfitValue} if a {@link LazyProperty} holds something that a copy would lack. */
@@ -145,14 +162,23 @@ final class Struct implements ClassLayout {
 
   /** Makes a plain class's instance. A member that is absent keeps what the constructor gave it. */
   Object newPlainObject(Object[] values) {
-    Object object =
-        passesMembersToConstructor(values) ? kotlin.newInstance(this, values) : newInstance();
+    Object object = passesMembersToConstructor(values) ? newKotlinObject(values) : newInstance();
     for (int i = 0; i < values.length; i++) {
       if (!ABSENT.equals(values[i])) {
         members[i].set(object, values[i]);
       }
     }
     return object;
+  }
+
+  private Object newKotlinObject(Object[] values) {
+    if (kotlin != null) {
+      return kotlin.newInstance(this, values);
+    }
+    Optional<Object> made = kotlinDefaults.newInstance(this, values);
+    return constructor != null || !kotlinDefaults.areNeededFor(values)
+        ? made.orElseGet(this::newInstance)
+        : made.orElseThrow(() -> kotlinDefaults.refusalOf(values));
   }
 
   /**
@@ -165,6 +191,8 @@ final class Struct implements ClassLayout {
       return Objects.equals(member.ifAbsent, value);
     } else if (!isEmpty(value)) {
       return false;
+    } else if (kotlinDefaults != null && (constructor == null || kotlinDefaults.haveParameters())) {
+      return Objects.equals(member.zero, value) && kotlinDefaults.leaveZero(index);
     } else if (kotlin != null || constructor == null) {
       return Objects.equals(member.zero, value) && (kotlin == null || kotlin.leavesZero(index));
     }

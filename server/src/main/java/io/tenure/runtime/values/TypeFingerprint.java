@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.UUID;
@@ -56,6 +57,7 @@ final class TypeFingerprint {
         DeclaredType[] members = type.members(struct);
         for (int i = 0; i < members.length; i++) {
           mention(struct.members[i].name, members[i]);
+          text.append(Objects.requireNonNullElse(struct.members[i].meaning, ""));
         }
       }
       case ClassLayout.Constants(Class<?> enumClass) ->

@@ -4,6 +4,7 @@ import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import io.tenure.runtime.values.ClassLayout.Contained;
 import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,8 +44,8 @@ final class ValueReader {
   /** The last member, if any, that the value lacked. */
   private String absentMember;
 
-  /** The names of all members that the classes have, and that were not stored. */
-  private Set<String> absentNames = Set.of();
+  /** All members that the classes have, and that were not stored. */
+  private Set<Field> absentFields = Set.of();
 
   /** The last member, if any, that its class lacked. */
   private String unknownMember;
@@ -257,17 +258,17 @@ final class ValueReader {
   }
 
   private void noteAbsentMembers(Struct struct, Object[] values) {
-    absentNames = absentNames.isEmpty() ? new HashSet<>() : absentNames;
+    absentFields = absentFields.isEmpty() ? new HashSet<>() : absentFields;
     for (int i = 0; i < values.length; i++) {
       if (Struct.ABSENT.equals(values[i])) {
-        absentNames.add(struct.members[i].name);
+        absentFields.add(struct.members[i].field);
       }
     }
   }
 
   @SuppressWarnings("ReferenceEquality")
   private Object constantFor(Struct struct, Object copy, String name) {
-    Object restored = struct.singletons.restore(copy, name, absentNames);
+    Object restored = struct.singletons.restore(copy, name, absentFields);
     if (restored == copy && name != null && struct.singletons.hasOnlyConstants()) {
       throw new UnfitValue(nameOf(struct.type) + " has no constant " + name);
     }
@@ -276,9 +277,26 @@ final class ValueReader {
 
   private Object readMember(Struct struct, int index, DeclaredType type) {
     try {
-      return read(type);
+      int offset = in.position();
+      Object value = read(type);
+      if (struct.members[index].meaning != null && value instanceof Number number) {
+        requireSameMeaning(number, notes().meaningAt(offset), struct.members[index].meaning);
+      }
+      return value;
     } catch (UnfitValue e) {
       throw e.within(struct.type, struct.members[index].name);
+    }
+  }
+
+  /** A number that is not negative is the same whether its type is signed or not. */
+  private static void requireSameMeaning(Number number, String stored, String declared) {
+    if (stored != null
+        && !stored.equals(declared)
+        && (number.doubleValue() < 0 || stored.equals("Duration") || declared.equals("Duration"))) {
+      throw new UnfitValue(
+          "a %s is stored, which does not fit a %s"
+              .formatted(
+                  stored.isEmpty() ? "number" : stored, declared.isEmpty() ? "number" : declared));
     }
   }
 

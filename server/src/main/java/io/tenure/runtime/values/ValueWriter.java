@@ -259,6 +259,9 @@ final class ValueWriter {
         if (isStoring && struct.isUnset(i, part)) {
           notes().addUnset(out.size());
         }
+        if (isStoring && member.meaning != null && part instanceof Number) {
+          notes().addMeaning(out.size(), member.meaning);
+        }
         if (member.isLock) {
           lastLock = part;
         }

@@ -1,0 +1,8 @@
+# A stored Long was read as a Duration
+
+- **Found by** the tester of the clients and connectors. That script was not kept, so the case was made again from its description.
+- **How it showed:** A property of 5000 became 2.5 microseconds once its type was `kotlin.time.Duration`. The other direction and unsigned types were misread too.
+- **Cause:** Kotlin keeps both in a `long` field, and the stored value said nothing more.
+- **Fix:** The value's notes name what each such number stands for, and a reader refuses another meaning. Earlier releases pass over those notes, so this needs no new format. A new tag would have needed one.
+- **Cost:** Two or three bytes for a Kotlin value with a number, about ten for each Duration, and a second pass to find the notes. A number that 0.3.0 or a Java class stored has no note. It cannot be told from a Duration that 0.3.0 stored, so it is still taken as declared.
+- **Test:** `KotlinAndLombokTest.storedNumberWouldChangeItsMeaning_itIsRefused`
