@@ -122,14 +122,20 @@ public final class Yjs extends DurableObject {
   private SoftReference<Clocks> clocks = new SoftReference<>(null);
 
   /**
-   * Takes an edit, unless it rests on something that the document lacks, as on what its client has
-   * from another tab. Yjs would apply only the deletions of such an edit. It usually reads nothing
-   * of the document.
+   * Takes an edit, and returns whether the document has all that it rests on. Until then Yjs
+   * applies only its deletions. So a socket's edit is refused instead, and its next handshake
+   * brings the rest, such as a letter from another tab. Other callers have no handshake, and no
+   * order.
    */
-  public void edit(byte[] update) {
+  public boolean edit(byte[] update) {
+    return take(update, /* refusesGaps= */ callingSocket().isPresent());
+  }
+
+  /** It usually reads nothing of the document. */
+  private boolean take(byte[] update, boolean refusesGaps) {
     requireNothingDeletedIn(update);
     if (!check(update)) {
-      return;
+      return true;
     }
     ByteString bytes = ByteString.copyFrom(update);
     StateVector needs = new StateVector().addNeedsOf(bytes);
@@ -139,10 +145,13 @@ public final class Yjs extends DurableObject {
       MergedUpdates known = outlineWith(updates.all().values());
       known.add(bytes);
       state = known.state();
+    }
+    if (refusesGaps) {
       requireAllOf(needs, state);
     }
     store(update);
     clocks = new SoftReference<>(new Clocks(lastEvent(), state));
+    return state.covers(needs);
   }
 
   private StateVector takeClocks() {
@@ -157,15 +166,21 @@ public final class Yjs extends DurableObject {
     }
   }
 
-  /** Takes several edits, in order. */
-  public void editAll(List<byte[]> batch) {
-    batch.forEach(this::edit);
+  /** Takes several edits, in order, and returns whether {@link #edit} was true for each. */
+  public boolean editAll(List<byte[]> batch) {
+    boolean areWhole = true;
+    for (byte[] update : batch) {
+      areWhole &= edit(update);
+    }
+    return areWhole;
   }
 
-  /** As {@link #editAll}, unless the document that the edits rest on has been deleted. */
+  /**
+   * As {@link #editAll} from a socket, unless the document that the edits rest on has been deleted.
+   */
   public void editIn(long life, List<byte[]> batch) {
     requireLife(life);
-    editAll(batch);
+    batch.forEach(update -> take(update, /* refusesGaps= */ true));
   }
 
   /** As {@link #restore}, unless the document that the client was shown has been deleted. */

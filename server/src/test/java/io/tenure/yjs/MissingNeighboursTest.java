@@ -64,6 +64,15 @@ class MissingNeighboursTest {
     assertRefused(edit(update));
   }
 
+  @ParameterizedTest
+  @MethodSource("updates")
+  void callerHasNoSocket_itIsToldThatItsEditWaitsForAnother(String update) {
+    edit(letter(0));
+
+    assertThat(room.call("edit", "{'update':'%s'}".formatted(update))).isEqualTo("false");
+    assertThat(room.call("edit", "{'update':'%s'}".formatted(letter(1)))).isEqualTo("true");
+  }
+
   private void assertRefused(Outcome outcome) {
     assertThat(outcome)
         .isInstanceOfSatisfying(
@@ -72,7 +81,7 @@ class MissingNeighboursTest {
   }
 
   private Outcome edit(String update) {
-    return room.run("edit", "{'update':'%s'}".formatted(update));
+    return room.run("editIn", "{'life':0,'batch':['%s']}".formatted(update));
   }
 
   private static String letter(int clock) {

@@ -24,10 +24,10 @@ class LifeCycleTest extends OnSharedCluster {
     Reply after = edge.insist(board.post("put", "{\"id\": \"new\", \"shape\": 2}").withKey("next"));
     assertThat(after.epoch()).isGreaterThanOrEqualTo(before.epoch());
     assertThat(edge.insist(board.get("snapshot")).body())
-        .isEqualTo("{\"seq\":2,\"shapes\":{\"new\":2}}");
+        .isEqualTo("{\"seq\":3,\"shapes\":{\"new\":2}}");
     try (Socket late = edge.openAfter(board, 0)) {
       assertThat(late.nextInFeed()).hasToString("{\"t\":\"hello\",\"seq\":0}");
-      assertThat(late.nextInFeed()).hasToString("{\"t\":\"reset\",\"seq\":1}");
+      assertThat(late.nextInFeed()).hasToString("{\"t\":\"reset\",\"seq\":2}");
       assertThat(late.nextInFeed().at("/data/id").asString()).isEqualTo("new");
     }
   }
