@@ -4,6 +4,7 @@ const RELOAD_INTERVAL_MS = 1_000;
 interface Resets {
   /** By the `onReset` that was told, the generation of the cluster that told it. */
   generations: WeakMap<object, number>;
+  lastSeq: number;
   lastMs: number;
 }
 
@@ -17,11 +18,11 @@ export class Reloads {
   readonly #byPath = new Map<string, Resets>();
 
   /** A subscription has been closed after this handler was given a reset. */
-  expectSuccessor(path: string, handler: object, generation: number): void {
+  expectSuccessor(path: string, handler: object, generation: number, lastSeq: number): void {
     const generations = this.#byPath.get(path)?.generations ?? new WeakMap<object, number>();
     generations.set(handler, generation);
     this.#byPath.delete(path);
-    this.#byPath.set(path, { generations, lastMs: performance.now() });
+    this.#byPath.set(path, { generations, lastSeq, lastMs: performance.now() });
     if (this.#byPath.size > MOST_OBJECTS) {
       this.#byPath.delete(this.#byPath.keys().next().value!);
     }
@@ -36,11 +37,14 @@ export class Reloads {
   }
 
   /**
-   * How long a subscription with a number of unknown generation waits before it connects. A program
-   * that comes back with a new handler each time is reset each time, and must not spin.
+   * How long a subscription waits before it connects. A program is reset each time if it comes back
+   * with a number from before the reset, or of unknown generation, and it must not spin.
    */
-  pauseMs(path: string): number {
-    const lastMs = this.#byPath.get(path)?.lastMs ?? -Infinity;
+  pauseMs(path: string, after: number, generation: number | undefined): number {
+    const { lastSeq = 0, lastMs = -Infinity } = this.#byPath.get(path) ?? {};
+    if (after >= lastSeq && (after === 0 || generation !== undefined)) {
+      return 0;
+    }
     return Math.max(0, lastMs + RELOAD_INTERVAL_MS - performance.now());
   }
 }

@@ -146,7 +146,8 @@ export class ResumingSubscription<Event> implements Subscription {
   close(): void {
     const { onReset } = this.#options;
     if (onReset && this.#wasReset && !this.#stop.signal.aborted) {
-      this.#caller.reloads.expectSuccessor(this.#path, onReset, this.#lastGeneration!);
+      const { reloads } = this.#caller;
+      reloads.expectSuccessor(this.#path, onReset, this.#lastGeneration!, this.#lastSeq!);
     }
     this.#stop.abort();
   }
@@ -155,8 +156,8 @@ export class ResumingSubscription<Event> implements Subscription {
     const { edges, reloads, settings } = this.#caller;
     const { signal } = this.#stop;
     const Socket = await webSocketClass();
-    if (this.#lastSeq && this.#lastGeneration === undefined) {
-      await sleep(reloads.pauseMs(this.#path), signal);
+    if (this.#lastSeq !== undefined) {
+      await sleep(reloads.pauseMs(this.#path, this.#lastSeq, this.#lastGeneration), signal);
     }
     let backoff = new Backoff();
     while (!signal.aborted) {

@@ -332,6 +332,19 @@ test("a subscriber that reloads an older snapshot is not told to reload again", 
   assert.deepEqual(queriesAt(edge), ["after=15", "after=12&generation=7"]);
 });
 
+test("a subscriber that comes back from before its reset pauses first", async (t) => {
+  const edge = await socketEdge(t, resetTo20, resetTo20);
+  const chat = chatAt(edge.url);
+  const startMs = performance.now();
+
+  for (const generation of [undefined, 7]) {
+    const feed = chat.subscribe({ after: 0, generation, onReset: () => feed.close() });
+    await feed.closed;
+  }
+
+  assert.ok(performance.now() - startMs > 900);
+});
+
 test("a number whose reset ended in an error is not believed on the next try", async (t) => {
   const edge = await socketEdge(t, resetTo20, resetTo20);
   const chat = chatAt(edge.url);

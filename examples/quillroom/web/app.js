@@ -44,9 +44,18 @@ startClusterPanel(room, () => connectedEdge);
 
 // A counter emits no events, so the page asks for its value.
 const counter = tenure.object("counter", room);
-const showClaps = (total) => (byId("claps").textContent = total);
-byId("applause").onclick = () => counter.call("add", { by: 1 }).then(showClaps, showError);
-keepPolling(1_000, () => counter.read("get").then(showClaps));
+let claps = { total: 0 };
+async function showClaps(answer) {
+  const before = claps;
+  const total = await answer;
+  // Of two requests that overlap, the one that is answered last may have the older total.
+  if (claps === before || total > claps.total) {
+    claps = { total };
+    byId("claps").textContent = total;
+  }
+}
+byId("applause").onclick = () => showClaps(counter.call("add", { by: 1 })).catch(showError);
+keepPolling(1_000, () => showClaps(counter.read("get")));
 
 keepPolling(200, async () => {
   const waitingSeconds = board.waitingMs() / 1_000;

@@ -18,15 +18,20 @@ export async function startChat(chat, name) {
     list.scrollTop = list.scrollHeight;
   };
   let generation;
+  // A deletion or a restore uses up numbers that no message in the history has.
+  let lastReset = 0;
   for (;;) {
     const history = await chat.read("history", { limit: 50 });
     byId("messages").replaceChildren();
     history.forEach(show);
     const subscription = chat.subscribe({
-      after: history.at(-1)?.seq ?? 0,
+      after: Math.max(history.at(-1)?.seq ?? 0, lastReset),
       generation,
       onEvent: show,
-      onReset: () => subscription.close(),
+      onReset(seq) {
+        lastReset = seq;
+        subscription.close();
+      },
     });
     await subscription.closed;
     generation = subscription.generation;

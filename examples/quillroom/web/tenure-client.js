@@ -390,11 +390,11 @@ var RELOAD_INTERVAL_MS = 1e3;
 var Reloads = class {
   #byPath = /* @__PURE__ */ new Map();
   /** A subscription has been closed after this handler was given a reset. */
-  expectSuccessor(path, handler, generation) {
+  expectSuccessor(path, handler, generation, lastSeq) {
     const generations = this.#byPath.get(path)?.generations ?? /* @__PURE__ */ new WeakMap();
     generations.set(handler, generation);
     this.#byPath.delete(path);
-    this.#byPath.set(path, { generations, lastMs: performance.now() });
+    this.#byPath.set(path, { generations, lastSeq, lastMs: performance.now() });
     if (this.#byPath.size > MOST_OBJECTS) {
       this.#byPath.delete(this.#byPath.keys().next().value);
     }
@@ -407,11 +407,14 @@ var Reloads = class {
     return generation;
   }
   /**
-   * How long a subscription with a number of unknown generation waits before it connects. A program
-   * that comes back with a new handler each time is reset each time, and must not spin.
+   * How long a subscription waits before it connects. A program is reset each time if it comes back
+   * with a number from before the reset, or of unknown generation, and it must not spin.
    */
-  pauseMs(path) {
-    const lastMs = this.#byPath.get(path)?.lastMs ?? -Infinity;
+  pauseMs(path, after, generation) {
+    const { lastSeq = 0, lastMs = -Infinity } = this.#byPath.get(path) ?? {};
+    if (after >= lastSeq && (after === 0 || generation !== void 0)) {
+      return 0;
+    }
     return Math.max(0, lastMs + RELOAD_INTERVAL_MS - performance.now());
   }
 };
@@ -914,7 +917,8 @@ var ResumingSubscription = class {
   close() {
     const { onReset } = this.#options;
     if (onReset && this.#wasReset && !this.#stop.signal.aborted) {
-      this.#caller.reloads.expectSuccessor(this.#path, onReset, this.#lastGeneration);
+      const { reloads } = this.#caller;
+      reloads.expectSuccessor(this.#path, onReset, this.#lastGeneration, this.#lastSeq);
     }
     this.#stop.abort();
   }
@@ -922,8 +926,8 @@ var ResumingSubscription = class {
     const { edges, reloads, settings } = this.#caller;
     const { signal } = this.#stop;
     const Socket = await webSocketClass();
-    if (this.#lastSeq && this.#lastGeneration === void 0) {
-      await sleep(reloads.pauseMs(this.#path), signal);
+    if (this.#lastSeq !== void 0) {
+      await sleep(reloads.pauseMs(this.#path, this.#lastSeq, this.#lastGeneration), signal);
     }
     let backoff = new Backoff();
     while (!signal.aborted) {

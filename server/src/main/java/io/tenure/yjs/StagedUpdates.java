@@ -44,7 +44,9 @@ final class StagedUpdates {
   /** Twice what the largest message can come to. */
   private static final int MOST_BYTES = 2 * Yjs.MAX_MESSAGE_BYTES;
 
-  private static final int MOST_PARTS = 1_000;
+  /** The largest message has about 2,700 if it holds only the smallest values, such as booleans. */
+  static final int MOST_PARTS = 4_000;
+
   private static final int MOST_PARTS_OF_OTHERS = 500;
   private static final Progress NONE = new Progress(0, 0, 0, 0, new byte[] {0, 0});
 

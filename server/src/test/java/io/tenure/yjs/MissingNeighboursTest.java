@@ -69,8 +69,13 @@ class MissingNeighboursTest {
   void callerHasNoSocket_itIsToldThatItsEditWaitsForAnother(String update) {
     edit(letter(0));
 
-    assertThat(room.call("edit", "{'update':'%s'}".formatted(update))).isEqualTo("false");
-    assertThat(room.call("edit", "{'update':'%s'}".formatted(letter(1)))).isEqualTo("true");
+    assertThat(answerOverHttp(update)).isEqualTo("false");
+    assertThat(answerOverHttp(letter(1))).isEqualTo("true");
+  }
+
+  private String answerOverHttp(String update) {
+    Outcome outcome = room.run("edit", "{'update':'%s'}".formatted(update));
+    return ((Outcome.Returned) outcome).json().toStringUtf8();
   }
 
   private void assertRefused(Outcome outcome) {

@@ -204,9 +204,9 @@ public final class Singletons {
    * has since been given other contents is another value, and so is not that instance.
    *
    * @param name what {@link #nameOf} said when the value was stored, or null
-   * @param addedMembers the members that the stored copy lacked
+   * @param addedMembers the names of the members that the stored copy lacked
    */
-  public Object restore(Object copy, String name, Set<Field> addedMembers) {
+  public Object restore(Object copy, String name, Set<String> addedMembers) {
     Object sole = soleInstance();
     if (sole != null && name != null && name.equals(nameOf(sole))) {
       return sole;
@@ -288,7 +288,7 @@ public final class Singletons {
     return instance != null && isAlike(instance, copy, Set.of(), 0) && canBeShared(instance);
   }
 
-  private static boolean isAlike(Object one, Object other, Set<Field> ignored, int depth) {
+  private static boolean isAlike(Object one, Object other, Set<String> ignored, int depth) {
     if (one instanceof List<?> list && other instanceof List<?> copy && depth < MAX_DEPTH) {
       return list.size() == copy.size()
           && IntStream.range(0, list.size())
@@ -299,7 +299,7 @@ public final class Singletons {
     return depth < MAX_DEPTH
         && one.getClass() == other.getClass()
         && MEMBERS.get(one.getClass()).stream()
-            .filter(field -> !ignored.contains(field))
+            .filter(field -> !ignored.contains(field.getName()))
             .allMatch(
                 field -> isAlike(valueOf(field, one), valueOf(field, other), ignored, depth + 1));
   }

@@ -15,7 +15,7 @@ import java.util.WeakHashMap;
  */
 final class Reloads {
   /** One object's subscribers that were reset, each with the generation that it was reset to. */
-  private record Resets(Map<Subscriber<?>, Long> generations, long lastNanos) {}
+  private record Resets(Map<Subscriber<?>, Long> generations, long lastSeq, long lastNanos) {}
 
   private static final int MOST_OBJECTS = 1024;
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
@@ -23,12 +23,13 @@ final class Reloads {
   private final SequencedMap<String, Resets> byPath = new LinkedHashMap<>();
 
   /** A subscription has been closed after this subscriber was given a reset. */
-  synchronized void expectSuccessor(String path, Subscriber<?> subscriber, long generation) {
+  synchronized void expectSuccessor(
+      String path, Subscriber<?> subscriber, long generation, long lastSeq) {
     Resets earlier = byPath.get(path);
     Map<Subscriber<?>, Long> generations =
         earlier == null ? new WeakHashMap<>() : earlier.generations;
     generations.put(subscriber, generation);
-    byPath.putLast(path, new Resets(generations, System.nanoTime()));
+    byPath.putLast(path, new Resets(generations, lastSeq, System.nanoTime()));
     if (byPath.size() > MOST_OBJECTS) {
       byPath.pollFirstEntry();
     }
@@ -42,12 +43,12 @@ final class Reloads {
   }
 
   /**
-   * How long a subscription with a number of unknown generation waits before it connects. A program
-   * that comes back with a new subscriber each time is reset each time, and must not spin.
+   * How long a subscription waits before it connects. A program is reset each time if it comes back
+   * with a number from before the reset, or of unknown generation, and it must not spin.
    */
-  synchronized Duration pause(String path) {
+  synchronized Duration pause(String path, long after, OptionalLong generation) {
     Resets resets = byPath.get(path);
-    return resets == null
+    return resets == null || (after >= resets.lastSeq && (after == 0 || generation.isPresent()))
         ? Duration.ZERO
         : RELOAD_INTERVAL.minusNanos(System.nanoTime() - resets.lastNanos);
   }

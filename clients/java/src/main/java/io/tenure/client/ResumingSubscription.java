@@ -50,7 +50,7 @@ final class ResumingSubscription<E> implements Subscription {
   private final OwnPresence ownPresence = new OwnPresence();
   private final Map<String, Json> peers = new LinkedHashMap<>();
   private String viewerId;
-  private OptionalLong lastSeq;
+  private volatile OptionalLong lastSeq;
 
   /** The history that {@link #lastSeq} is from, if that is known. */
   private volatile OptionalLong lastGeneration;
@@ -106,7 +106,8 @@ final class ResumingSubscription<E> implements Subscription {
   @Override
   public void close() {
     if (wasReset.getAndSet(false)) {
-      caller.reloads.expectSuccessor(path, subscriber, lastGeneration.orElseThrow());
+      caller.reloads.expectSuccessor(
+          path, subscriber, lastGeneration.orElseThrow(), lastSeq.orElseThrow());
     }
     isClosing = true;
     // A subscriber that closes its own subscription may go on to make calls.
@@ -122,8 +123,8 @@ final class ResumingSubscription<E> implements Subscription {
 
   private void run() {
     try {
-      if (lastSeq.orElse(0) > 0 && lastGeneration.isEmpty()) {
-        caller.transport.pause(caller.reloads.pause(path));
+      if (lastSeq.isPresent()) {
+        caller.transport.pause(caller.reloads.pause(path, lastSeq.getAsLong(), lastGeneration));
       }
       var backoff = new Backoff();
       while (isWanted()) {
@@ -140,7 +141,8 @@ final class ResumingSubscription<E> implements Subscription {
       }
     } catch (InterruptedException _) {
       // It was closed.
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
+      // A subscriber that is written in Kotlin may throw a checked exception.
       if (!wasInterrupted && !caller.transport.isAborted()) {
         // Nothing shows that the subscriber has reloaded, and it may try its old number again.
         wasReset.set(false);

@@ -216,6 +216,34 @@ class SubscriptionsTest implements Subscriber<Json> {
   }
 
   /** Its subscriber is another one, which has no handler for resets. */
+  @Test
+  void subscriberComesBackFromBeforeItsReset_itPausesFirst() throws Exception {
+    play(nCopies(2, List.of(RESTORED_HELLO, RESET)));
+    long startNanos = System.nanoTime();
+
+    subscribeAndAwait(0, "reset 20").close();
+    subscribeAndAwait(0, "reset 20");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(990));
+  }
+
+  @Test
+  void subscriberThrowsACheckedException_asKotlinMay_theSubscriptionFails() throws Exception {
+    play(List.of(List.of(HELLO, event(6))));
+    var failure = new IOException("the disk is full");
+
+    Subscription subscription =
+        client.object("chat", "x").subscribeAfter(5, Json.class, (_, _) -> raise(failure));
+
+    assertThatThrownBy(subscription.closed()::get).hasCause(failure);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void raise(Throwable failure) throws T {
+    throw (T) failure;
+  }
+
   private void failOnReset(long after) {
     try (Subscription subscription =
         client.object("chat", "x").subscribeAfter(after, Json.class, (_, _) -> {})) {

@@ -117,7 +117,7 @@ public final class Room implements Hosts.Listener {
 
   /** Takes the next step toward a room that is subscribed with everybody seated, or else gone. */
   void proceed() {
-    if (asking || closed) {
+    if (asking || closed || calls.awaitsAnswers()) {
       return;
     }
     if (joining.isEmpty() && feed.isEmpty() && entrance.isEmpty() && calls.isEmpty()) {
@@ -267,7 +267,7 @@ public final class Room implements Hosts.Listener {
   private void seat(RoomMember member) {
     feed.add(member);
     edgePresence.add(member);
-    if (!asking && !entrance.isInSlice()) {
+    if (!entrance.isInSlice()) {
       // Those who enter together are caught up together, once all are seated.
       feed.catchUp();
     }
@@ -346,7 +346,7 @@ public final class Room implements Hosts.Listener {
       router.hints.evict(object, subscription.route());
     }
     unsubscribe();
-    calls.giveUpAttempts();
+    calls.settleAttempts();
     proceed();
   }
 

@@ -32,6 +32,9 @@ public final class RoomMember {
   /** Its latest call that may write, and has been sent, by the room's count of calls. */
   long lastWriteSent;
 
+  /** The same, among the attempts that have ended without its host saying that they did not run. */
+  long lastWriteThatMayHaveRun;
+
   /** Its calls that have been admitted, and are not yet answered. */
   int openCalls;
 

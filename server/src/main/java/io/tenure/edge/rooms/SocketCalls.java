@@ -17,7 +17,10 @@ import io.tenure.wire.Order;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -28,6 +31,9 @@ import java.util.stream.Stream;
 final class SocketCalls {
   /** All rooms of a type share one list, which therefore stays in the processor's cache. */
   private static final Interner<List<String>> METHOD_LISTS = Interner.newWeakInterner();
+
+  /** The room gets no events while it waits, and an owner that has let go answers much sooner. */
+  private static final long LAST_ANSWERS_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final Room room;
   private final Router router;
@@ -43,6 +49,9 @@ final class SocketCalls {
   private long lastOrder;
   private long callCount;
   private int waitingMembers;
+
+  /** The calls of an ended subscription whose answers the next one waits for. */
+  private Set<SocketCall> awaited = Set.of();
 
   /** The host ended the latest subscription because it was overloaded. */
   private boolean wasShed;
@@ -72,6 +81,10 @@ final class SocketCalls {
     lastOrder = 0;
     wasShed = false;
     vacantReads.cancelAll();
+    giveUpAttempts();
+    unanswered
+        .toList()
+        .forEach(call -> call.seat.lastWriteSent = call.seat.lastWriteThatMayHaveRun);
     unanswered.toList().forEach(SocketCall::resend);
   }
 
@@ -80,7 +93,39 @@ final class SocketCalls {
     reads.clear();
   }
 
-  void giveUpAttempts() {
+  /**
+   * The subscription has ended, but its host may still answer. A read with a write behind it can be
+   * resent only if that write has not run, so then the answers are worth waiting for.
+   */
+  void settleAttempts() {
+    if (awaitsAnswers()) {
+      return;
+    }
+    List<SocketCall> all = unanswered.toList();
+    if (all.stream().noneMatch(call -> call.wasTakenForARead && call.mayBeOvertaken())) {
+      giveUpAttempts();
+      return;
+    }
+    Set<SocketCall> out = new HashSet<>(all.stream().filter(call -> call.sent != null).toList());
+    awaited = out;
+    router
+        .context
+        .loop()
+        .after(
+            LAST_ANSWERS_NANOS,
+            () -> {
+              if (!out.isEmpty()) {
+                giveUpAttempts();
+                room.proceed();
+              }
+            });
+  }
+
+  boolean awaitsAnswers() {
+    return !awaited.isEmpty();
+  }
+
+  private void giveUpAttempts() {
     unanswered.toList().forEach(PendingCall::giveUpAttempt);
   }
 
@@ -144,6 +189,8 @@ final class SocketCalls {
     /** Some owner took it for a read. Another owner's jar may differ about the method. */
     private boolean wasTakenForARead;
 
+    private boolean isAttemptAWrite;
+
     SocketCall(RoomMember seat, Invocation invocation, Consumer<Result> then) {
       super(invocation, router.calls);
       this.seat = seat;
@@ -193,6 +240,7 @@ final class SocketCalls {
 
     private void send(Priority priority) {
       boolean isRead = isPlainRead();
+      isAttemptAWrite = !isRead;
       if (!isRead) {
         seat.lastWriteSent = Math.max(seat.lastWriteSent, serial);
       }
@@ -206,6 +254,23 @@ final class SocketCalls {
       sent =
           router.hosts.send(
               route, toCall(route.shard(), priority).setOrder(order).setSocket(seat.id), this);
+    }
+
+    @Override
+    public void giveUpAttempt() {
+      super.giveUpAttempt();
+      endAttempt(/* mayHaveRun= */ true);
+    }
+
+    private void endAttempt(boolean mayHaveRun) {
+      if (isAttemptAWrite && mayHaveRun) {
+        seat.lastWriteThatMayHaveRun = Math.max(seat.lastWriteThatMayHaveRun, serial);
+      }
+      isAttemptAWrite = false;
+      sent = null;
+      if (awaitsAnswers()) {
+        awaited.remove(this);
+      }
     }
 
     @Override
@@ -246,11 +311,15 @@ final class SocketCalls {
         code = Code.OVERLOADED;
         reply =
             reply.toBuilder().setStatus(Status.OVERLOADED).setValue(Result.SHED.value()).build();
+      } else if (reply.getStatus() == Status.NOT_HERE) {
+        endAttempt(/* mayHaveRun= */ false);
+        room.lost(false);
+        return;
       } else if (code == null) {
         lost(false);
         return;
       }
-      sent = null;
+      endAttempt(/* mayHaveRun= */ true);
       for (SocketCall call : sharers) {
         if (call.isFinished()) {
           continue;
@@ -269,6 +338,7 @@ final class SocketCalls {
 
     @Override
     public void lost(boolean blameRoute) {
+      giveUpAttempts();
       room.lost(blameRoute);
     }
 

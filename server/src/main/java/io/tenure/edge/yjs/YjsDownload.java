@@ -77,6 +77,9 @@ final class YjsDownload {
   private ByteString message = ByteString.EMPTY;
   private int sentBytes;
 
+  /** The question for what the client has, if that has to follow the message. Otherwise null. */
+  private ByteString lateQuestion;
+
   YjsDownload(YjsSocket socket, EventExecutor loop, YjsLoadQueue queue) {
     this.socket = socket;
     this.loop = loop;
@@ -131,6 +134,7 @@ final class YjsDownload {
     queue.remove(join);
     clientState = null;
     pages = null;
+    lateQuestion = null;
     message = ByteString.EMPTY;
     dropHeldEvents();
   }
@@ -223,9 +227,12 @@ final class YjsDownload {
     message =
         Messages.of(isHandshake ? Messages.Kind.MISSING_UPDATES : Messages.Kind.UPDATE, update);
     sentBytes = 0;
+    ByteString question = isHandshake ? Messages.of(Messages.Kind.STATE, documentState) : null;
+    // A follower is refused for any insertion after its answer. Until it has the document, such an
+    // insertion may be its cached copy of the room.
+    lateQuestion = socket.caller().getReadOnly() ? question : null;
     // Either one also gives the client its full patience for the long message that follows.
-    socket.send(
-        isHandshake ? Messages.of(Messages.Kind.STATE, documentState) : Messages.KEEP_ALIVE);
+    socket.send(isHandshake && lateQuestion == null ? question : Messages.KEEP_ALIVE);
     if (phase != Phase.ENDED) {
       phase = Phase.SENDING;
       queue.hasRead(memory, socket.object());
@@ -238,6 +245,10 @@ final class YjsDownload {
     phase = Phase.LIVE;
     queue.forget(memory);
     message = ByteString.EMPTY;
+    if (lateQuestion != null) {
+      socket.send(lateQuestion);
+      lateQuestion = null;
+    }
     while (phase == Phase.LIVE && !heldEvents.isEmpty()) {
       deliver(heldEvents.remove());
     }
@@ -264,6 +275,7 @@ final class YjsDownload {
 
   private void count() {
     long stateBytes = clientState == null ? 0 : clientState.length;
+    stateBytes += lateQuestion == null ? 0 : lateQuestion.size();
     long pageBytes = pages == null ? 0 : pages.heldBytes();
     memory.set(heldEventBytes + stateBytes + pageBytes + message.size());
   }

@@ -62,7 +62,8 @@ public final class CallCheck {
           Status.FORBIDDEN, "this object holds the cluster's code, and only a deploy changes it");
     }
     if (Methods.isOperators(method)
-        || (method.equals(Methods.CONNECT) && type.hasHook(ObjectType.CONNECT_HOOK))) {
+        || (method.equals(Methods.CONNECT)
+            && (call.hasOrder() || type.hasHook(ObjectType.CONNECT_HOOK)))) {
       // The edge has decided who may do these. A token that only reads may still open a socket.
       return null;
     }

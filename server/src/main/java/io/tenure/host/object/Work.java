@@ -137,6 +137,11 @@ public sealed interface Work {
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
         return Start.answer(WebAccess.noSuchObject());
+      } else if (mistake == null
+          && request.call.getMethod().equals(Methods.CONNECT)
+          && !request.type().hasHook(ObjectType.CONNECT_HOOK)) {
+        // A deploy has removed the hook since the socket joined.
+        return new Start.End(noResult());
       } else if (mistake == null) {
         return request.call.getMethod().equals(Methods.CONNECT)
             ? runOrPostpone(activation)

@@ -4,7 +4,6 @@ import static io.tenure.runtime.values.UnfitValue.nameOf;
 
 import io.tenure.runtime.values.ClassLayout.Contained;
 import java.lang.reflect.Array;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,8 +43,8 @@ final class ValueReader {
   /** The last member, if any, that the value lacked. */
   private String absentMember;
 
-  /** All members that the classes have, and that were not stored. */
-  private Set<Field> absentFields = Set.of();
+  /** The names of all members that the classes have, and that were not stored. */
+  private Set<String> absentNames = Set.of();
 
   /** The last member, if any, that its class lacked. */
   private String unknownMember;
@@ -258,17 +257,17 @@ final class ValueReader {
   }
 
   private void noteAbsentMembers(Struct struct, Object[] values) {
-    absentFields = absentFields.isEmpty() ? new HashSet<>() : absentFields;
+    absentNames = absentNames.isEmpty() ? new HashSet<>() : absentNames;
     for (int i = 0; i < values.length; i++) {
       if (Struct.ABSENT.equals(values[i])) {
-        absentFields.add(struct.members[i].field);
+        absentNames.add(struct.members[i].name);
       }
     }
   }
 
   @SuppressWarnings("ReferenceEquality")
   private Object constantFor(Struct struct, Object copy, String name) {
-    Object restored = struct.singletons.restore(copy, name, absentFields);
+    Object restored = struct.singletons.restore(copy, name, absentNames);
     if (restored == copy && name != null && struct.singletons.hasOnlyConstants()) {
       throw new UnfitValue(nameOf(struct.type) + " has no constant " + name);
     }

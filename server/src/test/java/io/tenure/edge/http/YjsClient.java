@@ -63,6 +63,11 @@ final class YjsClient {
 
   /** Each update that has come whole, {@link Updates#describe in words}, and a close's code. */
   List<String> heard() {
+    return heardWithQuestions().stream().filter(each -> !each.equals("asked")).toList();
+  }
+
+  /** The same, with "asked" wherever the edge asked what the client has. */
+  List<String> heardWithQuestions() {
     byte[] bytes = wire.received();
     int start = new String(bytes, ISO_8859_1).indexOf("\r\n\r\n") + 4;
     ByteBuffer in = ByteBuffer.wrap(bytes).position(start);
@@ -87,6 +92,7 @@ final class YjsClient {
         switch (whole.kind()) {
           case MISSING_UPDATES -> heard.add("synced " + Updates.describe(whole.body()));
           case UPDATE -> heard.add(Updates.describe(whole.body()));
+          case STATE -> heard.add("asked");
           default -> {}
         }
         message = ByteString.EMPTY;

@@ -785,6 +785,18 @@ class YjsSocketTest {
     assertThat(synced().heard()).containsExactly("synced ");
   }
 
+  @Test
+  void follower_isAskedWhatItHasOnlyOnceItHasTheDocument(@TempDir Path folder) throws Exception {
+    TokenIssuer issuer = demandTokens(folder);
+    useToken(issuer, "write");
+    YjsClient author = synced();
+    author.send(UPDATE, typing(1, 0, 100_000, 0));
+    useToken(issuer, "read");
+
+    assertThat(synced().heardWithQuestions()).containsExactly("synced 1:0-100000", "asked");
+    assertThat(author.heardWithQuestions()).startsWith("asked", "synced ");
+  }
+
   /** Two clients' edits take turns, so compaction leaves their chunks in no useful order. */
   private YjsClient writeLargeDocument() {
     YjsClient author = synced();
