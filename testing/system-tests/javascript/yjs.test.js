@@ -234,6 +234,17 @@ describe("yjs", { concurrency: true }, () => {
       // Yjs ignores the empty state that a client starts with.
       clients.forEach((client) => client.awareness.setLocalState({ x: 0 }));
       await until("everybody", () => clients.every((it) => it.awareness.getStates().size === 12));
+      // A client is made to renew its state after its handshake, and that may still be on its way.
+      // It comes before that client's next change, and a view of a later change has them all.
+      for (const [x, changers] of [
+        [-1, clients],
+        [-2, [mover]],
+      ]) {
+        changers.forEach((client) => client.awareness.setLocalState({ x }));
+        const seesAll = ({ awareness }) =>
+          changers.every(({ doc }) => awareness.getStates().get(doc.clientID)?.x === x);
+        await until("a quiet room", () => clients.every(seesAll));
+      }
       const received = () => others.reduce((sum, it) => sum + it.seen.awarenessMessages, 0);
       // Each client also renews its own state every 15 s, and those are changes too.
       let changes = 0;

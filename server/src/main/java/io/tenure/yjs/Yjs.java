@@ -67,6 +67,8 @@ public final class Yjs extends DurableObject {
   /** The largest update that an edge takes from a client, if it has the memory. */
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
 
+  private static final String RESTS_ON_MISSING = "an update rests on another that the room lacks";
+
   /** Well within what one turn may write. The chunks of a larger update are not copied. */
   private static final int MOST_COPIED_BYTES = 8 << 20;
 
@@ -122,20 +124,20 @@ public final class Yjs extends DurableObject {
   private SoftReference<Clocks> clocks = new SoftReference<>(null);
 
   /**
-   * Takes an edit, and returns whether the document has all that it rests on. Until then Yjs
-   * applies only its deletions. So a socket's edit is refused instead, and its next handshake
-   * brings the rest, such as a letter from another tab. Other callers have no handshake, and no
-   * order.
+   * Takes an edit, and returns a warning if the document lacks something that it rests on. Until
+   * then Yjs applies only its deletions. So a socket's edit is refused instead, and its next
+   * handshake brings the rest, such as a letter from another tab. Other callers have no handshake,
+   * and no order.
    */
-  public boolean edit(byte[] update) {
+  public Optional<String> edit(byte[] update) {
     return take(update, /* refusesGaps= */ callingSocket().isPresent());
   }
 
   /** It usually reads nothing of the document. */
-  private boolean take(byte[] update, boolean refusesGaps) {
+  private Optional<String> take(byte[] update, boolean refusesGaps) {
     requireNothingDeletedIn(update);
     if (!check(update)) {
-      return true;
+      return Optional.empty();
     }
     ByteString bytes = ByteString.copyFrom(update);
     StateVector needs = new StateVector().addNeedsOf(bytes);
@@ -151,7 +153,7 @@ public final class Yjs extends DurableObject {
     }
     store(update);
     clocks = new SoftReference<>(new Clocks(lastEvent(), state));
-    return state.covers(needs);
+    return state.covers(needs) ? Optional.empty() : Optional.of(RESTS_ON_MISSING);
   }
 
   private StateVector takeClocks() {
@@ -162,17 +164,14 @@ public final class Yjs extends DurableObject {
 
   private static void requireAllOf(StateVector needs, StateVector state) {
     if (!state.covers(needs)) {
-      throw new Rejected(START_AGAIN, "an update rests on another that the room lacks");
+      throw new Rejected(START_AGAIN, RESTS_ON_MISSING);
     }
   }
 
-  /** Takes several edits, in order, and returns whether {@link #edit} was true for each. */
-  public boolean editAll(List<byte[]> batch) {
-    boolean areWhole = true;
-    for (byte[] update : batch) {
-      areWhole &= edit(update);
-    }
-    return areWhole;
+  /** Takes several edits, in order, and returns the first warning. */
+  public Optional<String> editAll(List<byte[]> batch) {
+    List<String> warnings = batch.stream().flatMap(update -> edit(update).stream()).toList();
+    return warnings.stream().findFirst();
   }
 
   /**

@@ -69,8 +69,8 @@ class MissingNeighboursTest {
   void callerHasNoSocket_itIsToldThatItsEditWaitsForAnother(String update) {
     edit(letter(0));
 
-    assertThat(answerOverHttp(update)).isEqualTo("false");
-    assertThat(answerOverHttp(letter(1))).isEqualTo("true");
+    assertThat(answerOverHttp(update)).contains("the room lacks");
+    assertThat(answerOverHttp(letter(1))).isEqualTo("null");
   }
 
   private String answerOverHttp(String update) {

@@ -136,8 +136,13 @@ final class Contents {
           Rows.event(upTo + 1),
           false,
           (key, event) -> {
-            // Later commits may have dropped the first few meanwhile.
-            page.setFirst(Rows.eventNumber(key) - page.getDataCount());
+            if (page.getDataCount() == 0) {
+              // Later commits may have dropped the first few meanwhile.
+              page.setFirst(Rows.eventNumber(key));
+            } else if (Rows.eventNumber(key) != page.getFirst() + page.getDataCount()) {
+              // A page's events are numbered by their positions, so it must end at a hole.
+              return false;
+            }
             page.addData(UnsafeByteOperations.unsafeWrap(event));
             bytes[0] += event.length;
             return bytes[0] <= mostBytes;

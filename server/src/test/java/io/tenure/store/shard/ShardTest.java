@@ -350,6 +350,21 @@ class ShardTest {
     assertThat(page.getDataCount()).isEqualTo(2);
   }
 
+  @Test
+  void whenAnEventsRowIsMissing_thePageEndsThere_andNoEventGetsAnothersNumber() {
+    long owner = open();
+    send(owner, 1, claim());
+    Commit.Builder commit = write(1, 1, "").addAllEvents(Collections.nCopies(5, ByteString.EMPTY));
+    send(owner, 2, commit(commit));
+    table.putIn(Rows.events(OBJECT), Rows.event(3), null);
+
+    var read = ReadEvents.newBuilder().setUpTo(5);
+    Events page = ask(Question.newBuilder().setReadEvents(read)).getEvents();
+
+    assertThat(page.getFirst()).isOne();
+    assertThat(page.getDataCount()).isEqualTo(2);
+  }
+
   private void record(String... keys) {
     long owner = open();
     var lease = send(owner, 1, claim()).getClaims(0).getLease();
