@@ -5,4 +5,4 @@
 - **Cause:** `EventFeed` always fetched the oldest page that anybody wanted.
 - **Fix:** It sweeps upwards through the wanted pages, and then starts again.
 - **Cost:** A newcomer waits for the sweep that is under way.
-- **Test:** `DirectMessagesTest.othersKeepJoiningFromTheStart_aSocketStillCatchesUp`
+- **Test:** `DirectMessagesTest.othersKeepJoiningFromTheStart_aSocketStillCatchesUp`. A first version let visitors join every 2 ms, and passed without the fix.

@@ -8,10 +8,13 @@ import io.tenure.edge.Result;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Events;
 import io.tenure.wire.Methods;
+import io.tenure.wire.Question;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,12 +206,28 @@ class DirectMessagesTest {
       bench.call(CLUB, "announce", Map.of("times", 10));
     }
     SimNode edge = bench.cluster.edges.get(1);
-    var first = new Guest(bench.cluster, edge, CLUB, "secret");
-    for (int i = 0; i < 2000 && first.events < 200; i++) {
-      var _ = new Guest(bench.cluster, edge, CLUB, "secret");
-      bench.world.runFor(2);
+    Queue<Guest> newcomers = new ArrayDeque<>();
+    for (int i = 0; i < 50; i++) {
+      var newcomer = new Guest(bench.cluster, edge, CLUB, "secret");
+      newcomer.isReady = false;
+      newcomers.add(newcomer);
     }
+    bench.world.runFor(3000);
 
+    // While each page is fetched, one more begins to want the first.
+    var first = new Guest(bench.cluster, edge, CLUB, "secret");
+    bench.cluster.network.tap =
+        message -> {
+          if (message instanceof Question asked
+              && asked.hasReadEvents()
+              && first.events < 200
+              && !newcomers.isEmpty()) {
+            newcomers.remove().isReady = true;
+          }
+        };
+    bench.world.runFor(20_000);
+
+    assertThat(newcomers).hasSizeBetween(1, 49);
     assertThat(first.events).isGreaterThanOrEqualTo(200);
   }
 

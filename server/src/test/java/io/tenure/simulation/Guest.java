@@ -23,6 +23,7 @@ final class Guest implements Subscriber {
   final RoomMember seat;
   final List<Long> resets = new ArrayList<>();
   int events;
+  boolean isReady = true;
   boolean isAdmitted;
   boolean isStranded;
   Result refusal;
@@ -106,6 +107,6 @@ final class Guest implements Subscriber {
 
   @Override
   public boolean isReady() {
-    return true;
+    return isReady;
   }
 }

@@ -357,6 +357,7 @@ class ShardTest {
     Commit.Builder commit = write(1, 1, "").addAllEvents(Collections.nCopies(5, ByteString.EMPTY));
     send(owner, 2, commit(commit));
     table.putIn(Rows.events(OBJECT), Rows.event(3), null);
+    send(owner, 3, commit(write(1, 2, "")));
 
     var read = ReadEvents.newBuilder().setUpTo(5);
     Events page = ask(Question.newBuilder().setReadEvents(read)).getEvents();
