@@ -264,6 +264,9 @@ function keepWhole(name, value) {
     return marked(typeof value === "bigint" ? value : "-0");
   }
   if (typeof value === "number") {
+    if (Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < 1e21) {
+      return marked(BigInt(value));
+    }
     return Number.isFinite(value) ? value : String(value);
   }
   const bytes = asBytes(this[name]) ?? asBytes(value);
@@ -805,7 +808,8 @@ var Diagnosis = class {
   }
   async #blocksSockets(edge) {
     const Socket = await webSocketClass();
-    if (await this.#problemAt(edge + SOCKET_CHECK, {}) || this.#signal.aborted) {
+    const problem = await this.#problemAt(edge + SOCKET_CHECK, {});
+    if (problem !== void 0 && problem.status !== 200 || this.#signal.aborted) {
       return false;
     }
     const socket = new Socket(edge.replace(/^http/, "ws") + SOCKET_CHECK);

@@ -18,6 +18,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Turns;
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.Load;
@@ -44,6 +45,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** More would hold up the commits of the host's other objects. */
   private static final int RESTORED_PIECES_IN_FLIGHT = 4;
+
+  private static final long RESTORE_REPORT_NANOS = 1_000_000_000;
 
   private static final Outcome WRITES_TOO_MUCH =
       new Outcome.Failed(
@@ -179,6 +182,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     try {
       live.isBeingRestored = new RestoreRows(look).isDecided();
       TransactionRows.recover(activation, look);
+    } catch (RestoreRows.Damaged _) {
+      activation.refuseWaiting(RestoreRows.REFUSAL);
+      return;
     } catch (TurnState.NotLoaded _) {
       load(look);
       return;
@@ -196,6 +202,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     var rows = new RestoreRows(turn);
     try {
       rows.copyOn();
+    } catch (RestoreRows.Damaged _) {
+      activation.refuseWaiting(RestoreRows.REFUSAL);
+      return;
     } catch (TurnState.NotLoaded _) {
       load(turn);
       return;
@@ -208,8 +217,22 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (head.getCopied() % RESTORED_PIECES_IN_FLIGHT == 0) {
       phase = Phase.WORKING;
       activation.onceDurable(
-          OutputGate.Output.running(() -> tenancy.shared.context().loop().execute(this::resume)));
+          OutputGate.Output.running(
+              () -> tenancy.shared.context().loop().execute(() -> reportAndResume(head))));
     }
+  }
+
+  /** The command would take a long copy for an outage if it heard nothing of its progress. */
+  private void reportAndResume(RestoreHead durable) {
+    long askedBeforeNanos = tenancy.nanoTime() - RESTORE_REPORT_NANOS;
+    waiting
+        .takeOut(
+            it ->
+                it.work instanceof Work.Restore
+                    && it.call.getArguments().isEmpty()
+                    && it.queuedNanos() - askedBeforeNanos < 0)
+        .forEach(it -> it.reply(RestoreRows.reportOf(durable, tenancy.shared.context().layout())));
+    resume();
   }
 
   private void answerSignal(Request request) {
@@ -491,6 +514,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Outcome outcome = calls == null ? ran : calls.judge(ran);
     if (outcome == null) {
       live.discardInstance();
+    } else if (wouldShowIdsOfAFreeKey(waiting.first(), turn, outcome)) {
+      live.discardInstance();
+      waiting.first().abandonAttempt();
+      waiting.first().deriveKeysFrom(RandomIds.newKey());
     } else if (calls != null && outcome instanceof Outcome.Returned && calls.needsVotes()) {
       phase = Phase.CALLING;
       calls.gatherVotes(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
@@ -503,6 +530,19 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else {
       commit(turn, outcome);
     }
+  }
+
+  /** A stranger who changes nothing must not learn the ids that the key's real sender will get. */
+  private static boolean wouldShowIdsOfAFreeKey(Request request, Turn turn, Outcome outcome) {
+    if (!request.call.getIsKeyGuessable()
+        || !request.hasRandomId()
+        || request.standInKey() != null
+        || request.mayHaveChangedOthers()) {
+      return false;
+    }
+    return outcome instanceof Outcome.Returned
+        ? !Committer.hasEffects(turn) && (request.calls() == null || !request.calls().needsVotes())
+        : !(outcome instanceof Outcome.Harmed);
   }
 
   /** To all others it looks as if the turn's code were still running. */
