@@ -8,6 +8,7 @@ import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.PresenceHook;
+import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
@@ -151,6 +152,11 @@ public sealed interface Work {
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
         return Start.answer(WebAccess.noSuchObject());
+      } else if (mistake == null
+          && request.call.getMethod().equals(Methods.CONNECT)
+          && !request.type().hasHook(ObjectType.CONNECT_HOOK)) {
+        // A deploy has removed the hook since the socket joined.
+        return new Start.End(noResult());
       } else if (mistake == null) {
         return request.call.getMethod().equals(Methods.CONNECT)
             ? runOrPostpone(activation)
@@ -247,6 +253,8 @@ public sealed interface Work {
       reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
       reply.setAdmitsSockets(request.type().hasHook(ObjectType.CONNECT_HOOK));
       if (request.call.hasSubscribe()) {
+        reply.setCloses(
+            ClosedSockets.missedBy(request.call.getSubscribe(), turn).forLane(request.edge));
         if (!activation
             .tenancy
             .shared

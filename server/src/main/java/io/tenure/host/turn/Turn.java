@@ -453,6 +453,16 @@ public final class Turn implements TurnState {
     skipsEventsThrough = number;
   }
 
+  /**
+   * Has a deletion that no event tells of take a number, so that subscribers can tell before from
+   * after. An object that has never emitted has nobody who follows its state by events.
+   */
+  public void numberSilentDeletion() {
+    if (deletesObject && lastEventBefore > 0 && lastEvent() == lastEventBefore) {
+      skipsEventsThrough = lastEventBefore + 1;
+    }
+  }
+
   private void write(Entry write) {
     writes.put(write.getKey().toByteArray(), write);
     if (staged != null) {
@@ -482,6 +492,11 @@ public final class Turn implements TurnState {
 
   @Override
   public void send(SocketOutput output) {
+    if (output instanceof SocketOutput.Close close
+        && context != null
+        && context.layout().hasFormat(Formats.FOURTH)) {
+      ClosedSockets.save(close, this);
+    }
     socketOutputs = socketOutputs.isEmpty() ? new ArrayList<>() : socketOutputs;
     socketOutputs.add(output);
   }
@@ -661,6 +676,10 @@ public final class Turn implements TurnState {
 
   public Collection<Entry> writes() {
     return writes.values();
+  }
+
+  Collection<Entry> writesFrom(ByteString key) {
+    return writes.isEmpty() ? List.of() : writes.tailMap(key.toByteArray()).values();
   }
 
   public List<ByteString> events() {

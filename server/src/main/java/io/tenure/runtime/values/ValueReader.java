@@ -277,9 +277,26 @@ final class ValueReader {
 
   private Object readMember(Struct struct, int index, DeclaredType type) {
     try {
-      return read(type);
+      int offset = in.position();
+      Object value = read(type);
+      if (struct.members[index].meaning != null && value instanceof Number number) {
+        requireSameMeaning(number, notes().meaningAt(offset), struct.members[index].meaning);
+      }
+      return value;
     } catch (UnfitValue e) {
       throw e.within(struct.type, struct.members[index].name);
+    }
+  }
+
+  /** A number that is not negative is the same whether its type is signed or not. */
+  private static void requireSameMeaning(Number number, String stored, String declared) {
+    if (stored != null
+        && !stored.equals(declared)
+        && (number.doubleValue() < 0 || stored.equals("Duration") || declared.equals("Duration"))) {
+      throw new UnfitValue(
+          "a %s is stored, which does not fit a %s"
+              .formatted(
+                  stored.isEmpty() ? "number" : stored, declared.isEmpty() ? "number" : declared));
     }
   }
 
