@@ -12,7 +12,7 @@ Ids follow from the key, and a refusal leaves that free.
 
 ## Fix
 
-A turn under a guessable key that draws an id and changes nothing runs again with a random key. So does the turn that judges a repeat. A count of refusals in the key's record would have expired with that record.
+A turn under a guessable key that draws an id and changes nothing runs again with a random key. A count of refusals in the key's record would have expired with that record.
 
 ## Cost
 

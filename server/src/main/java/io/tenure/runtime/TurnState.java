@@ -59,9 +59,7 @@ public interface TurnState {
   }
 
   /** Whether every node can read a change that follows a staged page of a database. */
-  default boolean mayExtendStagedPages() {
-    return true;
-  }
+  boolean mayExtendStagedPages();
 
   /** Deletes every key, and the events of earlier turns. Event numbers go on. */
   void deleteObject();

@@ -78,6 +78,18 @@ class ChangedConstantsTest {
   }
 
   @Test
+  void aMethodPointsAnAliasAtAnotherConstant_theStoredOneStays() throws IOException {
+    String source =
+        SOURCE
+                .replace("= new Standing(\"banned\")", "= java.util.List.of(All.OUT).getFirst()")
+                .replace("equals(Standing.BANNED)", "equals(All.OUT)")
+            + "static class All { static final Standing OUT = new Standing(\"banned\"); }";
+
+    assertThat(readerAfter(source, source.replace("of(All.OUT)", "of(WELCOME)")).call("show"))
+        .contains("true banned");
+  }
+
+  @Test
   void anotherClassGainsAMemberOfTheSameName_theStoredContentsStay() throws IOException {
     String source =
         WITH_EQUALS

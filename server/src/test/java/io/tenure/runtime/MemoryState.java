@@ -93,4 +93,9 @@ public class MemoryState implements TurnState {
   public CallJournal callJournal() {
     return new CallJournal();
   }
+
+  @Override
+  public boolean mayExtendStagedPages() {
+    return true;
+  }
 }

@@ -9,6 +9,7 @@ import io.tenure.edge.Code;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
 import io.tenure.wire.Call;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
 import java.util.ArrayList;
 import java.util.List;
@@ -203,6 +204,11 @@ class SqlMigrationTest {
     }
     deploy(FIRST, DOUBLE);
     assertThat(read(TOTAL)).isEqualTo("[40000]");
+    // An older host would pass over a change that follows a staged page.
+    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
+    assertThat(bench.insist(OBJECT, "raisePrices", Map.of()).value().toStringUtf8())
+        .contains("16 MiB");
+    bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
 
     for (int price = 3; price <= 4; price++) {
       assertThat(bench.insist(OBJECT, "raisePrices", Map.of()).code()).isEqualTo(Code.OK);

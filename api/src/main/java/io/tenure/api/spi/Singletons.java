@@ -285,18 +285,20 @@ public final class Singletons {
     List<Field> named = holders.stream().filter(each -> labelOf(each).equals(name)).toList();
     if (named.size() != 1) {
       return Optional.empty();
-    } else if (!ClassFiles.isAlias(named.getFirst())) {
-      return Optional.ofNullable(heldBy(named.getFirst()))
-          .filter(each -> hasOnlyConstants && type.isInstance(each) && canBeShared(each));
     }
-    // The alias has been pointed at another constant, so only the contents tell which was stored.
+    // The field may be an alias that has been pointed at another constant, so contents go first.
     List<Object> alike =
         holders.stream()
             .map(Singletons::heldBy)
             .filter(each -> isAlike(each, copy, addedMembers, 0) && canBeShared(each))
             .distinct()
             .toList();
-    return alike.size() == 1 ? Optional.of(alike.getFirst()) : Optional.empty();
+    if (alike.size() == 1) {
+      return Optional.of(alike.getFirst());
+    }
+    return Optional.ofNullable(heldBy(named.getFirst()))
+        .filter(_ -> hasOnlyConstants && alike.isEmpty() && !ClassFiles.isAlias(named.getFirst()))
+        .filter(each -> type.isInstance(each) && canBeShared(each));
   }
 
   /** Tells the members of different classes apart. */

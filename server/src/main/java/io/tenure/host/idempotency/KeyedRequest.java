@@ -14,6 +14,7 @@ public abstract class KeyedRequest {
 
   private volatile boolean hasRandomId;
   private volatile String standInKey;
+  private volatile String decoyKey;
   private StoredKeys storedKeys;
   private KeyRecord earlierAttempt = KeyRecord.getDefaultInstance();
 
@@ -41,9 +42,18 @@ public abstract class KeyedRequest {
     standInKey = key;
   }
 
-  /** Null unless {@link #deriveKeysFrom} has been called. */
+  /** Its ids are to follow from this throwaway key, or from its real one again if that is null. */
+  public void setDecoyKey(String key) {
+    decoyKey = key;
+  }
+
+  public boolean hasDecoyKey() {
+    return decoyKey != null;
+  }
+
+  /** Null unless its ids and the keys of its calls follow from another key than its own. */
   public String standInKey() {
-    return standInKey;
+    return decoyKey != null ? decoyKey : standInKey;
   }
 
   public boolean hasRandomId() {

@@ -130,7 +130,12 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
    */
   private KeyRecord withMarker(Request request, String marker, KeyRecord record) {
     Status status = record.getStatus();
-    if (marker.isEmpty() || Keys.leavesKeyFree(status) || status == Status.KEY_EXPIRED) {
+    // Under the key's other form, a retry of a half-done HTTP request would draw other ids.
+    boolean isHalfDone =
+        record.getMayHaveChangedOthers() && request.call.getMethod().equals(Methods.WEB_WRITE);
+    if (marker.isEmpty()
+        || (Keys.leavesKeyFree(status) && !isHalfDone)
+        || status == Status.KEY_EXPIRED) {
       return record;
     }
     KeyRecord marked = record.toBuilder().setMarkerKey(marker).build();

@@ -9,7 +9,6 @@ import io.tenure.host.idempotency.StoredKeys;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
-import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
@@ -56,8 +55,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     }
     if (request.mistake() == null && StrangersKeys.mayHaveAnotherSender(first, request.call)) {
       request.releaseLookupPermit();
-      request.senderCheck = new SenderCheck(first, tenancy.messaging());
-      request.deriveKeysFrom(RandomIds.newKey());
+      request.senderCheck = new SenderCheck(request, first, tenancy.messaging());
       return null;
     }
     KeptAnswers.addIfMissing(turn, request.call, first);

@@ -25,13 +25,15 @@ final class SenderCheck {
           "a request with this idempotency key was applied, and its response cannot be shown"
               + " because the handler does not accept this repeat of it");
 
+  private final Request repeat;
   private final KeyRecord first;
   private final Messaging messaging;
 
   /** Null unless the handler's latest run has accepted the repeat. */
   private volatile ByteString response;
 
-  SenderCheck(KeyRecord first, Messaging messaging) {
+  SenderCheck(Request repeat, KeyRecord first, Messaging messaging) {
+    this.repeat = repeat;
     this.messaging = messaging;
     this.first = first;
   }
@@ -46,7 +48,7 @@ final class SenderCheck {
     } else if (outcome instanceof Outcome.Returned(ByteString fresh) && turn.failure() == null) {
       if (Committer.hasEffects(turn)) {
         response = areAlike(statusOf(fresh), statusOf(first.getValue())) ? first.getValue() : null;
-      } else if (statusOf(fresh) < 400) {
+      } else if (statusOf(fresh) < 400 && !mayGiveIdsAway(fresh)) {
         // The handler has recognised the repeat by itself, and its answer rests on no lost write.
         response = fresh;
       }
@@ -61,6 +63,17 @@ final class SenderCheck {
     } else {
       reply.setStatus(Status.OK).setValue(shown);
     }
+  }
+
+  /** The repeat draws the first request's ids, and a handler may put one into a polite refusal. */
+  private boolean mayGiveIdsAway(ByteString fresh) {
+    return repeat.hasRandomId() && !withoutStatus(fresh).equals(withoutStatus(first.getValue()));
+  }
+
+  private static WebAnswer withoutStatus(ByteString answer) {
+    return WebCalls.answerIn(answer).orElse(WebAnswer.getDefaultInstance()).toBuilder()
+        .clearStatus()
+        .build();
   }
 
   private boolean mayWrite(ObjectCall call) {

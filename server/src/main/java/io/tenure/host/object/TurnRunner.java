@@ -532,6 +532,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return;
     }
     if (calls.takeNeedForNotice()) {
+      if (request.hasDecoyKey()) {
+        // What cannot be rolled back needs the keys that a retry will have.
+        request.abandonAttempt();
+        request.setCalls(null);
+        request.setDecoyKey(null);
+        return;
+      }
       Turn notice = live.newTurn();
       var _ = committer().save(request, notice, calls.writeNotice(notice));
     }
@@ -561,7 +568,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     } else if (wouldShowIdsOfAFreeKey(waiting.first(), turn, outcome)) {
       live.discardInstance();
       waiting.first().abandonAttempt();
-      waiting.first().deriveKeysFrom(RandomIds.newKey());
+      waiting.first().setDecoyKey(RandomIds.newKey());
     } else if (calls != null && outcome instanceof Outcome.Returned && calls.needsVotes()) {
       phase = Phase.CALLING;
       calls.gatherVotes(() -> resumeAfterCalls(calls, () -> commit(turn, outcome)));
@@ -586,7 +593,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     return outcome instanceof Outcome.Returned
         ? !Committer.hasEffects(turn) && (request.calls() == null || !request.calls().needsVotes())
-        : !(outcome instanceof Outcome.Harmed);
+        : !(outcome instanceof Outcome.Harmed || outcome instanceof Outcome.Unavailable);
   }
 
   /** To all others it looks as if the turn's code were still running. */

@@ -348,7 +348,7 @@ public final class Turn implements TurnState {
 
   @Override
   public boolean mayExtendStagedPages() {
-    return context != null && context.layout().hasFormat(Formats.FOURTH);
+    return hasFormat(Formats.FOURTH);
   }
 
   @Override

@@ -328,6 +328,11 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
+  public boolean mayExtendStagedPages() {
+    return state.mayExtendStagedPages();
+  }
+
+  @Override
   public long roomToWrite() {
     return Limits.WRITTEN_BYTES - writtenBytes;
   }

@@ -224,6 +224,33 @@ class PublicPathsTest {
   }
 
   @Test
+  void refusalIsRunAgainAndThenCallsIndependently_aRetryDoesNotRepeatThatCall() {
+    Till.REFUSES_NEXT_ORDER.add("late");
+    assertThat(till.post(HTTP + "/order?late", "", KEY, SIGNED)).contains("\"retryable\":true");
+
+    till.post(HTTP + "/order?late", "", KEY, SIGNED, "Stock: 1");
+
+    assertThat(List.of(cents("x"), cents("other"))).containsExactly("101", "1");
+  }
+
+  @Test
+  void handlerRecognisesARepeatAndDrawsAnId_itIsTheFirstOne() {
+    String first = till.post(HTTP + "/once", "", KEY, SIGNED);
+
+    assertThat(till.post(HTTP + "/once", "", KEY, SIGNED + ", but later")).isEqualTo(first);
+  }
+
+  @Test
+  void requestIsHalfDoneAsTokensAreTurnedOff_itsRetryIsRefused() {
+    till.post(HTTP + "/order", "", KEY, SIGNED);
+    var open = new AccessControl(Optional.empty(), Optional.empty(), ClientLimits.DEFAULTS);
+    till.node.security = new HttpSecurity(Optional.empty(), open, ClientLimits.DEFAULTS);
+
+    assertThat(till.post(HTTP + "/order", "", KEY, SIGNED)).contains("key_expired");
+    assertThat(cents("other")).isEqualTo("1");
+  }
+
+  @Test
   void retryMeetsAnEdgeThatHasAnotherFormat_itIsNotApplied() {
     till.post(TIP, "", "Idempotency-Key: new");
     till.setFormat(Formats.THIRD);

@@ -11,10 +11,15 @@ import io.tenure.api.WebResponse;
 import io.tenure.runtime.TurnState;
 import java.time.Duration;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Has a signed webhook beside a path that lets anybody write, and methods that take bytes. */
 public final class Till extends DurableObject {
   record Payment(String id, long cents) {}
+
+  /** Stands for anything that changes between two runs of a turn. It holds the orders' queries. */
+  static final Set<String> REFUSES_NEXT_ORDER = ConcurrentHashMap.newKeySet();
 
   private final Cell<Long> cents = cell("cents", 0L);
 
@@ -29,7 +34,15 @@ public final class Till extends DurableObject {
     if (!request.header("Signature").orElse("").startsWith("right")) {
       return WebResponse.text(401, "the signature is wrong")
           .withHeader("X-Incident", request.method().equals("POST") ? randomId() : "none");
+    } else if (request.path().equals("/once")) {
+      if (cents.get() == 100) {
+        add(1);
+      }
+      return WebResponse.text(200, randomId());
     } else if (request.path().equals("/order")) {
+      if (REFUSES_NEXT_ORDER.remove(request.query())) {
+        return WebResponse.text(409, randomId());
+      }
       object(Till.class, "other").independently().call(Till::charge, randomId());
       object(Till.class, "third")
           .within(Duration.ofSeconds(1))
