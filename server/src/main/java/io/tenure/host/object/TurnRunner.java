@@ -588,6 +588,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (!request.call.getIsKeyGuessable()
         || !request.hasRandomId()
         || request.standInKey() != null
+        || request.senderCheck != null
         || request.mayHaveChangedOthers()) {
       return false;
     }

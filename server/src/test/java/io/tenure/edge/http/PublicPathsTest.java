@@ -251,6 +251,29 @@ class PublicPathsTest {
   }
 
   @Test
+  void retryHasATokenWithoutAScopeOrAKnownKey_itAppliesOnce_expectedToFail() throws Exception {
+    String token = bearerWithoutScope("s", 9_999_999_999L);
+    till.post(TIP, "", KEY, token);
+    var other = Optional.of(new TokenVerifier(() -> SigningKeys.NONE, null, null));
+    var access = new AccessControl(other, Optional.empty(), ClientLimits.DEFAULTS);
+    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+
+    till.post(TIP, "", KEY, token);
+
+    assertThat(cents("x")).as("today's wrong outcome; it should be 101").isEqualTo("102");
+  }
+
+  @Test
+  void handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing_expectedToFail() {
+    String first = till.post(HTTP + "/count-first", PAYMENT, KEY, SIGNED);
+
+    assertThat(till.post(HTTP + "/count-first", PAYMENT, KEY))
+        .as("today's wrong outcome; it should be key_expired")
+        .contains("/receipt/")
+        .isEqualTo(first);
+  }
+
+  @Test
   void retryMeetsAnEdgeThatHasAnotherFormat_itIsNotApplied() {
     till.post(TIP, "", "Idempotency-Key: new");
     till.setFormat(Formats.THIRD);

@@ -28,6 +28,8 @@ public final class Till extends DurableObject {
   protected WebResponse onRequest(WebRequest request) {
     if (request.path().equals("/tip")) {
       return WebResponse.json(200, add(1));
+    } else if (request.path().equals("/count-first")) {
+      object(Till.class, "other").call(Till::add, 1L);
     } else if (request.path().equals("/ask-first")) {
       object(Till.class, "other").call(Till::cents, OptionalInt.empty());
     }
