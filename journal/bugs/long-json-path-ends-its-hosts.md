@@ -10,12 +10,12 @@ SQLite recurses once for each missing part of the path. The stack was checked at
 
 ## Fix
 
-`GuardedFunctions` stands in front of the functions that create a path's parts, and refuses over 1,000 parts. That does not depend on when a version allocates. The stack is also checked at every allocation of 8 KiB or more, for other recursions that only double an array.
+At first `GuardedFunctions` refused paths of over 1,000 parts in the functions that create them. That [missed JSONB](deep-jsonb-path-ends-its-hosts.md), so such statements now [run on a large stack](../a-large-stack-for-json.md). The stack is also checked at every allocation of 8 KiB or more, for other recursions that only double an array.
 
 ## Cost
 
-Each use of those functions passes through Java and a second connection.
+See that entry.
 
 ## Tests
 
-`SqlFailuresTest.aJsonPathIsVeryLong_theStatementFails`. Without the fix it ends the JVM, or fails with another reason.
+`DeepJsonTest`.

@@ -120,6 +120,7 @@ public final class Application {
     }
     JsonEncoder.warmUp();
     ValueCodec.warmUp();
+    BrokenClasses.initialiseJdk();
     BrokenClasses.initialiseAllBeside(DurableObject.class);
     BrokenClasses.initialiseAllBeside(Application.class);
     var application = new Application(classes, scripts, loader, environment);

@@ -47,6 +47,8 @@ public final class Failures {
       case TurnState.NotLoaded _ -> NOT_LOADED;
       case TurnState.OutboxFull full -> new Outcome.Unavailable(full.getMessage(), false);
       case LargeArrays.NoRoom full -> new Outcome.Unavailable(full.getMessage(), false);
+      case HostFault fault ->
+          Outcome.notRun(fail(" did not run: " + fault.getMessage(), thrown, objectName).detail());
       case CallFailed call when CallAnswer.TIMEOUT.equals(call.code()) ->
           new Outcome.Unavailable(detailOf(call), /* hasCalledOut= */ true);
       case CallFailed call -> fail(" failed " + detailOf(call), thrown, objectName);

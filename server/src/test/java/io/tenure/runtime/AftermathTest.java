@@ -41,6 +41,11 @@ class AftermathTest {
         public int free() { return Loan.FREE.availablePermits(); }
         public void sleep() throws Exception { try (var _ = new Loan()) { Thread.sleep(99_999); } }
         public void spin() throws Exception { try (var _ = new Loan()) { while (true) {} } }
+        public void query() throws Exception {
+          try (var _ = new Loan()) {
+            sql().execute("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT json(i) FROM n) SELECT max(i) FROM n");
+          }
+        }
         public void resist() throws Exception {
           try (var _ = new Loan()) { while (true) { try { while (true) {} } catch (Throwable t) {} } }
         }
@@ -70,7 +75,7 @@ class AftermathTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sleep", "spin"})
+  @ValueSource(strings = {"sleep", "spin", "query"})
   void stoppedTurn_givesBackWhatItBorrowed(String method) throws Exception {
     call("free");
     stop(method);

@@ -122,17 +122,6 @@ class SqlFailuresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"json_set", "json_insert"})
-  void aJsonPathIsVeryLong_theStatementFails(String function) {
-    for (String part : List.of(".a", "[0]")) {
-      String path = "$.a" + part.repeat(100_000);
-
-      assertThat(desk.failureOf(sql -> sql.execute("SELECT " + function + "('{}', ?, 1)", path)))
-          .contains("at most 1000 parts");
-    }
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {
         "printf('%5.2f %s %q %d', 1.005, NULL, 'it''s', '7x')",
@@ -142,6 +131,7 @@ class SqlFailuresTest {
         "json_set('{}', '$.a', '[1]', '$.b', json('[1]'), '$.c', 1.5, '$.d', NULL)",
         "json_array(json_insert('{\"a\":1}', '$.a', 2, '$.b.c', json_quote('x')))",
         "json_set(json_set('[]', '$[#]', json_set('{}', '$.a', json('true'))), '$[#]', 'é')",
+        "json_set('{}', '$.a', json_array(9e999))",
         "json_set(NULL, '$.a', 1)"
       })
   void guardedFunctions_answerAsSqlitesOwn(String expression) {

@@ -2,6 +2,7 @@ package io.tenure.host.turn;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.reply.Replies;
+import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
@@ -22,7 +23,7 @@ public final class Upkeep {
   private static final Outcome DONE = new Outcome.Returned(ByteString.EMPTY);
 
   private final Consumer<TurnState> work;
-  private Violation failure;
+  private RuntimeException failure;
   private long sinceNanos;
   private long pauseEndNanos;
 
@@ -37,7 +38,7 @@ public final class Upkeep {
       work.accept(turn);
     } catch (TurnState.NotLoaded _) {
       // The turn says what it lacks.
-    } catch (Violation e) {
+    } catch (Violation | HostFault e) {
       fail(e, nanoTime.getAsLong());
     }
     return DONE;
@@ -49,13 +50,13 @@ public final class Upkeep {
     return this;
   }
 
-  private void fail(Violation why, long nowNanos) {
+  private void fail(RuntimeException why, long nowNanos) {
     failure = why;
     pauseEndNanos = nowNanos + Math.max(LEAST_PAUSE_NANOS, nowNanos - sinceNanos);
   }
 
   /** Null unless it has failed. */
-  public Violation failure() {
+  public RuntimeException failure() {
     return failure;
   }
 

@@ -7,17 +7,26 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
+import java.security.GeneralSecurityException;
+import java.time.ZoneId;
+import java.util.Currency;
+import java.util.List;
+import java.util.TimeZone;
+import java.util.UUID;
+import javax.crypto.Mac;
+import java.net.InetAddress;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * A class is initialised by the first turn that uses it. If that turn happens to overflow its
- * stack, run out of memory or be stopped just then, the JVM never tries again, and the class is
+ * stack, run out of memory or of file descriptors, or be stopped just then, the JVM never tries again, and the class is
  * broken for all objects.
  */
 public final class BrokenClasses {
   private static final String NOT_INITIALISED = "Could not initialize class ";
+  private static final String NO_DESCRIPTORS = "Too many open files";
   private static final int MAX_CAUSES = 8;
 
   /** Its classes load SQLite, so they are left alone until a type that uses SQL asks for them. */
@@ -25,30 +34,63 @@ public final class BrokenClasses {
 
   /** The JVM keeps only a description of what the initialiser threw. */
   private static final Pattern ACCIDENT =
-      Pattern.compile("StackOverflowError|OutOfMemoryError|InterruptedExc|\\$(Stopped|NoRoom)");
+      Pattern.compile("StackOverflowError|OutOfMemoryError|InterruptedExc|\\$(Stopped|NoRoom)|" + NO_DESCRIPTORS);
 
   private BrokenClasses() {}
 
-  /**
-   * The class that this failure is owed to, if it broke by accident and might work another time.
-   */
-  static Optional<String> nameIn(Throwable thrown) {
+  /** The classes that this failure shows to be broken by accident. They might work another time. */
+  static List<String> namesIn(Throwable thrown) {
     try {
       return Stream.iterate(thrown, each -> each != null, Throwable::getCause)
           .limit(MAX_CAUSES)
-          .filter(BrokenClasses::followsAnAccident)
-          .map(error -> error.getMessage().substring(NOT_INITIALISED.length()))
-          .findFirst();
+          .flatMap(BrokenClasses::namedBy)
+          .toList();
     } catch (Throwable _) {
       // An exception's own methods are the user's code.
-      return Optional.empty();
+      return List.of();
     }
+  }
+
+  private static Stream<String> namedBy(Throwable error) {
+    if (followsAnAccident(error)) {
+      return Stream.of(error.getMessage().substring(NOT_INITIALISED.length()));
+    }
+    // An initialiser often wraps this cause, and then only its first failure shows it.
+    boolean lacksDescriptors =
+        error instanceof Error
+            && Stream.iterate(error, each -> each != null, Throwable::getCause)
+                .limit(MAX_CAUSES)
+                .anyMatch(each -> String.valueOf(each.getMessage()).contains(NO_DESCRIPTORS));
+    Throwable fromInitialiser =
+        error instanceof ExceptionInInitializerError && error.getCause() != null ? error.getCause() : error;
+    return lacksDescriptors
+        ? Arrays.stream(fromInitialiser.getStackTrace())
+            .filter(frame -> frame.getMethodName().equals("<clinit>"))
+            .map(StackTraceElement::getClassName)
+        : Stream.empty();
   }
 
   private static boolean followsAnAccident(Throwable error) {
     return error.getClass() == NoClassDefFoundError.class
         && String.valueOf(error.getMessage()).startsWith(NOT_INITIALISED)
         && (error.getCause() == null || ACCIDENT.matcher(error.getCause().toString()).find());
+  }
+
+  /**
+   * Initialises the common parts of the JDK that open a file at their first use. They would break
+   * for good if that came at a moment without a free descriptor.
+   */
+  public static void initialiseJdk() {
+    try {
+      var _ = Mac.getInstance("HmacSHA256");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK has no cryptography", e);
+    }
+    var _ = TimeZone.getTimeZone(ZoneId.of("Europe/London"));
+    var _ = ZoneId.systemDefault();
+    var _ = Currency.getInstance("EUR");
+    var _ = UUID.randomUUID();
+    var _ = InetAddress.getLoopbackAddress();
   }
 
   /** Initialises the classes of this one's package and those below it, before any turn can. */

@@ -136,18 +136,18 @@ public final class JarLoader extends SecureClassLoader implements ConstantOwners
     }
   }
 
-  /** Returns whether a turn failed only because an earlier one had {@link BrokenClasses}. */
+  /** Returns whether a turn failed only because of {@link BrokenClasses}. */
   public boolean noteIfClassIsBroken(Throwable thrown) {
-    Optional<String> name = BrokenClasses.nameIn(thrown);
-    if (name.isPresent()) {
-      Class<?> type = findLoadedClass(name.get());
+    List<String> names = BrokenClasses.namesIn(thrown);
+    for (String name : names) {
+      Class<?> type = findLoadedClass(name);
       if (type != null && equals(type.getClassLoader())) {
         damaged = true;
       } else {
-        brokenSharedClass = name.get();
+        brokenSharedClass = name;
       }
     }
-    return name.isPresent();
+    return !names.isEmpty();
   }
 
   /** Whether its classes should be loaded afresh. */

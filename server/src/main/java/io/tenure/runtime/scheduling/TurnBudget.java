@@ -170,7 +170,7 @@ final class TurnBudget {
   }
 
   private boolean isWaiting() {
-    return turn.thread().getState() != Thread.State.RUNNABLE;
+    return turn.thread().isWaiting();
   }
 
   private void yieldToOthers(long kindCpuNanos) {

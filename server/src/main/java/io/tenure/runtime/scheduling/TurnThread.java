@@ -44,6 +44,9 @@ public final class TurnThread extends Thread {
   /** Null unless the turn's code runs in another process. */
   private volatile Deputy deputy;
 
+  /** Null until this thread has needed one. */
+  private volatile DeepThread deep;
+
   /** A process that runs a turn's code while the turn's thread waits. The watchdog calls it. */
   public interface Deputy {
     long pid();
@@ -145,6 +148,15 @@ public final class TurnThread extends Thread {
     isAwaitingHost = isAwaiting;
   }
 
+  void setDeepThread(DeepThread thread) {
+    deep = thread;
+  }
+
+  /** To wait for its deep thread is to compute. */
+  boolean isWaiting() {
+    return getState() != State.RUNNABLE && (deep == null || !deep.isInUse() || isAwaitingHost);
+  }
+
   boolean hasDeputy() {
     return deputy != null;
   }
@@ -169,7 +181,7 @@ public final class TurnThread extends Thread {
   void tellToStop(boolean isHoarding) {
     spent = true;
     Unwinding.State doing =
-        getState() == State.RUNNABLE ? Unwinding.State.RUNNING : Unwinding.State.INTERRUPTED;
+        isWaiting() ? Unwinding.State.INTERRUPTED : Unwinding.State.RUNNING;
     unwinding = new Unwinding(isHoarding ? Unwinding.State.HOARDING : doing);
     StopCheck.addStopping(1);
     Deputy process = deputy;
@@ -185,6 +197,9 @@ public final class TurnThread extends Thread {
   void lowerPriority(int niceness) {
     spent = true;
     Niceness.set(systemId, niceness);
+    if (deep != null) {
+      deep.lowerPriority(niceness);
+    }
     Deputy process = deputy;
     if (process != null) {
       process.lowerPriority(niceness);
@@ -206,17 +221,20 @@ public final class TurnThread extends Thread {
 
   /** A thread that is blocked in I/O counts as runnable, but is in native code. */
   boolean isInNativeCode() {
-    ThreadInfo info = THREADS.getThreadInfo(threadId());
+    Thread working = deep != null && deep.isInUse() ? deep : this;
+    ThreadInfo info = THREADS.getThreadInfo(working.threadId());
     return info != null && info.isInNative();
   }
 
   long cpuNanos() {
     Deputy process = deputy;
     long deputyNanos = process == null ? 0 : process.cpuNanos();
-    return THREADS.getThreadCpuTime(threadId()) + deputyNanos;
+    long deepNanos = deep == null ? 0 : THREADS.getThreadCpuTime(deep.threadId());
+    return THREADS.getThreadCpuTime(threadId()) + deputyNanos + deepNanos;
   }
 
   long allocatedBytes() {
-    return THREADS.getThreadAllocatedBytes(threadId());
+    long deepBytes = deep == null ? 0 : THREADS.getThreadAllocatedBytes(deep.threadId());
+    return THREADS.getThreadAllocatedBytes(threadId()) + deepBytes;
   }
 }

@@ -116,7 +116,7 @@ final class Watchdog {
   }
 
   private boolean computesOrWaits(TurnThread loopThread) {
-    return loopThread.getState() != Thread.State.RUNNABLE
+    return loopThread.isWaiting()
         || loopThread.cpuNanos() - suspectCpuNanos >= COMPUTING_NANOS;
   }
 

@@ -1,6 +1,12 @@
 package io.tenure.runtime.script;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import io.tenure.loop.Niceness;
+import io.tenure.runtime.scheduling.SharedCore;
 import io.tenure.runtime.scheduling.TurnThread;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -19,7 +25,12 @@ final class Worker implements TurnThread.Deputy {
   private static final int TRAPPED = 128 + 5;
 
   private static final int ABORTED = 128 + 6;
-  private static final int KILLED = 128 + 9;
+  private static final int SIGKILL = 9;
+  private static final int KILLED = 128 + SIGKILL;
+
+  /** The JDK reads a file in /proc before it kills, and without a free descriptor does nothing. */
+  private static final MethodHandle KILL =
+      Linker.nativeLinker().downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("kill"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
 
   /** Why a process has ended. */
   enum Death {
@@ -152,7 +163,13 @@ final class Worker implements TurnThread.Deputy {
   @Override
   public void stop() {
     markSpent();
-    process.toHandle().destroyForcibly();
+    try {
+      if (!process.toHandle().destroyForcibly() && process.isAlive()) {
+        int _ = (int) KILL.invokeExact((int) process.pid(), SIGKILL);
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Kills the process, and closes the pipes. */

@@ -1,5 +1,6 @@
 package io.tenure.runtime.sql;
 
+import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.sql.Native.Function;
 
@@ -82,7 +83,7 @@ final class Allocator {
     }
     long resized = REALLOC.call(block, size);
     if (resized == 0) {
-      throw new Violation("the machine has no memory left for SQL");
+      throw new HostFault("the machine has no memory left for SQL", null);
     }
     bytes += SIZE.call(resized) - oldBytes;
     blocks += block == 0 ? 1 : 0;

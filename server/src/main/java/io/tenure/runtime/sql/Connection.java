@@ -3,7 +3,7 @@ package io.tenure.runtime.sql;
 import com.google.protobuf.ByteString;
 import io.tenure.api.SqlException;
 import io.tenure.runtime.Violation;
-import java.io.IOException;
+import io.tenure.runtime.scheduling.DeepThread;
 import java.lang.foreign.Arena;
 import java.time.InstantSource;
 import java.util.List;
@@ -32,6 +32,7 @@ final class Connection {
   final TempFiles tempFiles = new TempFiles();
   final GuardedFunctions functions = new GuardedFunctions();
 
+  private final JsonUse json = new JsonUse();
   private final DatabaseFile file = new DatabaseFile();
   private final Statements statements = new Statements(this);
 
@@ -108,22 +109,28 @@ final class Connection {
         if (handle == 0) {
           open();
         }
-        return statements.run(
-            text,
-            /* mayBeSeveral= */ mostRows == 0 && values.length == 0,
-            statement -> {
-              if (!statement.isReadOnly) {
-                beginWriting(mayWrite);
-              }
-              // Nobody catches a migration's failure, and all of its pages are dropped.
-              return statement.isReadOnly || isForMigration
-                  ? runBare(statement, values, mostRows)
-                  : runOrUndo(statement, values, mostRows);
-            });
+        return json.isPossibleIn(text)
+            ? visit.onDeepStack(() -> runEach(text, values, mostRows, mayWrite))
+            : runEach(text, values, mostRows, mayWrite);
       } finally {
         visit.throwIfFailed();
       }
     }
+  }
+
+  private SqlResult runEach(String text, Object[] values, int mostRows, boolean mayWrite) {
+    return statements.run(
+        text,
+        /* mayBeSeveral= */ mostRows == 0 && values.length == 0,
+        statement -> {
+          if (!statement.isReadOnly) {
+            beginWriting(mayWrite);
+          }
+          // Nobody catches a migration's failure, and all of its pages are dropped.
+          return statement.isReadOnly || isForMigration
+              ? runBare(statement, values, mostRows)
+              : runOrUndo(statement, values, mostRows);
+        });
   }
 
   private SqlResult runBare(Statement statement, Object[] values, int mostRows) {
@@ -184,6 +191,8 @@ final class Connection {
                   : ConnectionSetup.PRAGMAS_FOR_TURNS));
       ConnectionSetup.restrict(handle, isForMigration);
       hasVirtualTables = findsVirtualTables();
+      runOwn("SELECT sql FROM sqlite_schema WHERE sql NOT NULL")
+          .forEach(row -> json.noteSchema((String) row[0]));
     } catch (SqlException e) {
       throw new Violation("the database cannot be opened: " + e.reason(), e);
     }
@@ -212,20 +221,27 @@ final class Connection {
    */
   int commit() {
     try (Visit visit = Visit.begin(this)) {
-      if (isInTransaction) {
-        endTransaction("COMMIT");
-      }
-      if (fingerprint == null
-          || file.hasSchemaChanged()
-          || fingerprint.haveSettingsChangedIn(database)) {
-        fingerprint = Fingerprint.read(this::runOwn);
-        database.setSchema(database.schema().withFingerprint(fingerprint.hash()));
-      }
-      if (file.hasSchemaChanged()) {
-        statements.closeAll();
-        hasVirtualTables = findsVirtualTables();
-      }
+      // A virtual table writes to its own tables now, and those may have triggers or indexes.
+      int freedPages =
+          json.isInSchema() ? visit.onDeepStack(this::commitHere) : commitHere();
       visit.throwIfFailed();
+      return freedPages;
+    }
+  }
+
+  private int commitHere() {
+    if (isInTransaction) {
+      endTransaction("COMMIT");
+    }
+    if (fingerprint == null
+        || file.hasSchemaChanged()
+        || fingerprint.haveSettingsChangedIn(database)) {
+      fingerprint = Fingerprint.read(this::runOwn);
+      database.setSchema(database.schema().withFingerprint(fingerprint.hash()));
+    }
+    if (file.hasSchemaChanged()) {
+      statements.closeAll();
+      hasVirtualTables = findsVirtualTables();
     }
     return file.freedPages();
   }
@@ -296,7 +312,7 @@ final class Connection {
    */
   void noteProgress() {
     if (isForMigration && ++progress % PROGRESS_PER_CHECK == 0) {
-      database.throwUnlessStillWanted();
+      DeepThread.runOnOwner(database::throwUnlessStillWanted);
     }
   }
 
@@ -330,7 +346,7 @@ final class Connection {
   }
 
   long nowMillis() {
-    return clock.millis();
+    return DeepThread.callOnOwner(clock::millis);
   }
 
   /** The database has the number 0. */
@@ -338,7 +354,7 @@ final class Connection {
     return number == 0 ? file : tempFiles.get(number);
   }
 
-  int closeFile(long number) throws IOException {
+  int closeFile(long number) {
     if (number != 0) {
       tempFiles.close(number);
     }

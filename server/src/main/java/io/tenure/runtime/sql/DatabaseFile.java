@@ -3,6 +3,7 @@ package io.tenure.runtime.sql;
 import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.scheduling.DeepThread;
 import java.nio.ByteBuffer;
 
 /**
@@ -76,7 +77,7 @@ final class DatabaseFile implements Vfs.File {
       Native.setBytes(address, headerBytes, COUNTER_OFFSET, length);
       return Sqlite.OK;
     }
-    byte[] page = database.read(pageAt(offset));
+    byte[] page = DeepThread.callOnOwner(() -> database.read(pageAt(offset)));
     Native.setBytes(address, page, (int) (offset % PAGE_BYTES), length);
     if (offset == 0) {
       int counter = header.getInt(COUNTER_OFFSET);
@@ -99,7 +100,7 @@ final class DatabaseFile implements Vfs.File {
       header.put(0, page, 0, HEADER_BYTES);
       setCounter(first, 0);
     }
-    database.write(pageAt(offset), page);
+    DeepThread.runOnOwner(() -> database.write(pageAt(offset), page));
     return Sqlite.OK;
   }
 

@@ -1,41 +1,23 @@
 package io.tenure.runtime.sql;
 
-import static java.util.stream.Collectors.joining;
-
 import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Stands in front of those of SQLite's functions that are unsafe in some of its versions. The ones
- * that edit JSON recurse once for each part of a path, without a bound, and so overflow the stack.
- * The ones that format text give NULL instead of an error if the result is too long.
+ * Stands in front of SQLite's functions that format text. In some of its versions they give NULL
+ * instead of an error if the result is too long.
  *
  * <p>SQLite lets a function be replaced, but gives no way to call the one that it hides. So the
  * original runs on a second connection, which has no data.
  */
 final class GuardedFunctions {
-  private static final List<String> NAMES =
-      List.of(
-          "printf",
-          "format",
-          "json_set",
-          "json_insert",
-          "json_array_insert",
-          "jsonb_set",
-          "jsonb_insert",
-          "jsonb_array_insert");
-
-  private static final int MOST_PATH_PARTS = 1000;
-  private static final int JSON_SUBTYPE = 'J';
+  private static final List<String> NAMES = List.of("printf", "format");
   private static final int NULL = 5;
   private static final long UP_TO_A_ZERO_BYTE = -1;
 
   /** DETERMINISTIC and INNOCUOUS, so that indexes and generated columns may use them. */
   private static final int PURE = 0x800 | 0x200000;
-
-  /** SUBTYPE and RESULT_SUBTYPE, by which JSON is told from text. */
-  private static final int USES_SUBTYPES = 0x100000 | 0x1000000;
 
   private static final long CALLBACK =
       Native.pointerTo(
@@ -69,60 +51,20 @@ final class GuardedFunctions {
       present = NAMES.stream().filter(it -> prepare(it + "(NULL)") == Sqlite.OK).toList();
     }
     for (String name : present) {
-      int flags = PURE | (editsJson(name) ? USES_SUBTYPES : 0);
       Sqlite.createFunction(
-          connection, name, /* parameters= */ -1, flags, NAMES.indexOf(name), CALLBACK);
+          connection, name, /* parameters= */ -1, PURE, NAMES.indexOf(name), CALLBACK);
     }
-  }
-
-  private static boolean editsJson(String name) {
-    return name.startsWith("json");
   }
 
   private void answer(long context, String name, long[] arguments) {
     try {
-      if (editsJson(name)) {
-        editJson(context, name, arguments);
-      } else {
-        format(context, name, arguments);
-      }
+      format(context, name, arguments);
     } finally {
       if (prepared != 0) {
         Sqlite.RESET.call(prepared);
         Sqlite.CLEAR_BINDINGS.call(prepared);
       }
     }
-  }
-
-  private void editJson(long context, String name, long[] arguments) {
-    for (int i = 1; i < arguments.length; i += 2) {
-      if (partsOf(arguments[i]) > MOST_PATH_PARTS) {
-        try (Arena arena = Arena.ofConfined()) {
-          String reason = "a JSON path may have at most " + MOST_PATH_PARTS + " parts";
-          Sqlite.RESULT_ERROR.call(
-              context, arena.allocateFrom(reason).address(), UP_TO_A_ZERO_BYTE);
-        }
-        return;
-      }
-    }
-    // Binding a value drops its subtype, and json() gives that back.
-    String parameters =
-        IntStream.range(0, arguments.length)
-            .mapToObj(i -> i > 0 && i % 2 == 0 && isJsonText(arguments[i]) ? "json(?)" : "?")
-            .collect(joining(","));
-    if (evaluate(context, name + "(" + parameters + ")", arguments)) {
-      giveResult(context);
-    }
-  }
-
-  private static long partsOf(long path) {
-    String text = Native.getString(Sqlite.VALUE_TEXT.call(path));
-    return text.chars().filter(it -> it == '.' || it == '[').count();
-  }
-
-  private static boolean isJsonText(long value) {
-    return (int) Sqlite.VALUE_SUBTYPE.call(value) == JSON_SUBTYPE
-        && (int) Sqlite.VALUE_TYPE.call(value) == Statement.TEXT;
   }
 
   private void format(long context, String name, long[] arguments) {
@@ -135,7 +77,7 @@ final class GuardedFunctions {
     }
     // An empty result can be NULL too. One that begins with a letter is NULL only if too long.
     if (!isResultNull()) {
-      giveResult(context);
+      Sqlite.RESULT_VALUE.call(context, Sqlite.COLUMN_VALUE.call(prepared, 0));
     } else if (evaluate(context, name + "('x' || ?" + rest, arguments) && isResultNull()) {
       Sqlite.RESULT_ERROR_CODE.call(context, Sqlite.TOOBIG);
     }
@@ -157,11 +99,6 @@ final class GuardedFunctions {
 
   private boolean isResultNull() {
     return (int) Sqlite.COLUMN_TYPE.call(prepared, 0) == NULL;
-  }
-
-  /** The copy keeps the value's subtype. */
-  private void giveResult(long context) {
-    Sqlite.RESULT_VALUE.call(context, Sqlite.COLUMN_VALUE.call(prepared, 0));
   }
 
   private int prepare(String expression) {

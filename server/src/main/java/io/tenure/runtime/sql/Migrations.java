@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.SqlException;
+import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
@@ -89,7 +90,7 @@ public final class Migrations {
     database.allowStaging(scripts.size());
     try {
       database.save(applyTo(database, clock));
-    } catch (Violation e) {
+    } catch (Violation | HostFault e) {
       database.dropStagedPages();
       throw e;
     }

@@ -16,15 +16,18 @@ final class NativeStack {
   private static final Native.Function GET_ATTRIBUTES =
       Native.ofCLibrary("pthread_getattr_np").orElse(null);
   private static final long IDENTITY = function("labs").code().address();
+  private static final Native.Function ADVISE = function("madvise");
   private static final int ATTRIBUTES_BYTES = 256;
+  private static final int MADV_DONTNEED = 4;
+  private static final long MIB = 1 << 20;
+  private static final ThreadLocal<NativeStack> OF_THREAD = ThreadLocal.withInitial(NativeStack::new);
 
   private final boolean isKnown =
       ITERATE != null && GET_ATTRIBUTES != null && !Thread.currentThread().isVirtual();
   private long lowestAddress;
   private long sizeBytes = Integer.MAX_VALUE;
 
-  /** Of the present thread, which alone may use it. */
-  NativeStack() {
+  private NativeStack() {
     if (isKnown) {
       try (Arena arena = Arena.ofConfined()) {
         long attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES).address();
@@ -40,6 +43,11 @@ final class NativeStack {
     }
   }
 
+  /** No other thread may use it. */
+  static NativeStack ofThisThread() {
+    return OF_THREAD.get();
+  }
+
   long sizeBytes() {
     return sizeBytes;
   }
@@ -48,6 +56,13 @@ final class NativeStack {
     return isKnown
         ? Integer.toUnsignedLong((int) (ITERATE.call(IDENTITY) - lowestAddress))
         : sizeBytes;
+  }
+
+  /** Gives back the memory that deep recursion has left behind, but for the nearest MiB or two. */
+  void releaseUnusedMemory() {
+    if (isKnown) {
+      ADVISE.call(lowestAddress, (leftBytes() / MIB - 1) * MIB, MADV_DONTNEED);
+    }
   }
 
   private static Native.Function function(String name) {

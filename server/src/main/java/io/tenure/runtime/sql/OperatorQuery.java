@@ -2,6 +2,7 @@ package io.tenure.runtime.sql;
 
 import com.google.protobuf.ByteString;
 import io.tenure.api.SqlException;
+import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
@@ -39,6 +40,8 @@ public final class OperatorQuery {
           : new Outcome.Returned(ByteString.copyFrom(json));
     } catch (SqlException | Violation e) {
       return new Outcome.BadArguments(Limits.shorten(e.getMessage()));
+    } catch (HostFault e) {
+      return Outcome.notRun(e.getMessage());
     } catch (TurnState.NotLoaded e) {
       return new Outcome.Failed(e.getMessage());
     }

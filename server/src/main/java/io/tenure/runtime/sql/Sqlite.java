@@ -65,8 +65,6 @@ final class Sqlite {
   static final Function TOTAL_CHANGES64 = function("total_changes64");
   static final Function TXN_STATE = function("txn_state");
   static final Function USER_DATA = function("user_data");
-  static final Function VALUE_SUBTYPE = function("value_subtype");
-  static final Function VALUE_TEXT = function("value_text");
   static final Function VALUE_TYPE = function("value_type");
 
   private static final int CONFIG_MALLOC = 4;

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 final class Statement {
   private static final int INTEGER = 1;
   private static final int FLOAT = 2;
-  static final int TEXT = 3;
+  private static final int TEXT = 3;
   private static final int BLOB = 4;
   private static final int STATUS_REPREPARE = 5;
   private static final int MOST_RESULT_BYTES = 2 * Limits.RESULT_BYTES;

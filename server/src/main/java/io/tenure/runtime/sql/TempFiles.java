@@ -1,5 +1,6 @@
 package io.tenure.runtime.sql;
 
+import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Violation;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -39,7 +40,7 @@ final class TempFiles {
       }
       return lastNumber;
     } catch (IOException e) {
-      throw unwritable(e);
+      throw unusable(e);
     }
   }
 
@@ -47,14 +48,18 @@ final class TempFiles {
     return open.get(number);
   }
 
-  void close(long number) throws IOException {
+  void close(long number) {
     TempFile closed = open.remove(number);
     bytes -= closed.size;
-    closed.file.close();
+    try {
+ closed.file.close();
+} catch (IOException e) {
+ throw unusable(e);
+}
   }
 
-  private static Violation unwritable(IOException cause) {
-    return new Violation("SQL cannot write to the host's temporary folder (java.io.tmpdir)", cause);
+  private static HostFault unusable(IOException cause) {
+    return new HostFault("SQL cannot use the host's temporary folder (java.io.tmpdir)", cause);
   }
 
   private final class TempFile implements Vfs.File {
@@ -66,11 +71,15 @@ final class TempFiles {
     }
 
     @Override
-    public int read(long address, int length, long offset) throws IOException {
+    public int read(long address, int length, long offset) {
       var buffer = new byte[length];
       int present = Math.clamp(size - offset, 0, length);
+try {
       file.seek(offset);
       file.readFully(buffer, 0, present);
+} catch (IOException e) {
+ throw unusable(e);
+}
       Native.setBytes(address, buffer, 0, length);
       return present == length ? Sqlite.OK : Sqlite.IOERR_SHORT_READ;
     }
@@ -82,15 +91,19 @@ final class TempFiles {
         file.seek(offset);
         file.write(Native.getBytes(address, length));
       } catch (IOException e) {
-        throw unwritable(e);
+        throw unusable(e);
       }
       return Sqlite.OK;
     }
 
     @Override
-    public int truncate(long newSize) throws IOException {
+    public int truncate(long newSize) {
       resize(newSize);
+try {
       file.setLength(newSize);
+} catch (IOException e) {
+ throw unusable(e);
+}
       return Sqlite.OK;
     }
 

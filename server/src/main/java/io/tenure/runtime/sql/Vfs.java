@@ -98,6 +98,7 @@ final class Vfs {
   private static int read(Connection connection, long file, long to, long length, long offset)
       throws Exception {
     StopCheck.checkLoop();
+    Visit.current().throwIfFailed();
     return connection.file(numberOf(file)).read(to, (int) length, offset);
   }
 

@@ -1,6 +1,9 @@
 package io.tenure.runtime.sql;
 
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.sandbox.StopCheck;
+import io.tenure.runtime.scheduling.DeepThread;
+import java.util.function.Supplier;
 
 /**
  * A thread's stay in SQLite, on behalf of one connection. Callbacks find that connection here.
@@ -19,10 +22,13 @@ final class Visit implements AutoCloseable {
    */
   private static final int MOST_STACK_BYTES = 192 << 10;
 
-  private final NativeStack stack = new NativeStack();
+  /** In less time than this, SQLite can fill only a few MiB of a stack. */
+  private static final long BRIEF_NANOS = 1_000_000;
+
+  private NativeStack stack = NativeStack.ofThisThread();
   private long stackLeftAtStartBytes;
   private Connection connection;
-  private Throwable fault;
+  private volatile Throwable fault;
 
   private Visit() {}
 
@@ -50,7 +56,39 @@ final class Visit implements AutoCloseable {
     return connection;
   }
 
-  void fail(Throwable thrown) {
+  /** Goes on with this visit on a {@link DeepThread}. */
+  <T> T onDeepStack(Supplier<T> work) {
+    return DeepThread.call(() -> continueOnThisThread(work), this::failIfToldToStop);
+  }
+
+  private <T> T continueOnThisThread(Supplier<T> work) {
+    NativeStack ownersStack = stack;
+    long ownersLeftBytes = stackLeftAtStartBytes;
+    NativeStack deepStack = NativeStack.ofThisThread();
+    long startNanos = System.nanoTime();
+    try {
+      OF_THREAD.set(this);
+      stack = deepStack;
+      stackLeftAtStartBytes = deepStack.leftBytes();
+      return work.get();
+    } finally {
+      stack = ownersStack;
+      stackLeftAtStartBytes = ownersLeftBytes;
+      if (System.nanoTime() - startNanos > BRIEF_NANOS) {
+        deepStack.releaseUnusedMemory();
+      }
+    }
+  }
+
+  private void failIfToldToStop() {
+    try {
+      StopCheck.checkLoop();
+    } catch (Throwable thrown) {
+      fail(thrown);
+    }
+  }
+
+  synchronized void fail(Throwable thrown) {
     fault = fault != null ? fault : thrown;
   }
 

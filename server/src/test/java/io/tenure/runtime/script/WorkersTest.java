@@ -3,6 +3,7 @@ package io.tenure.runtime.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.OwnJvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,23 @@ class WorkersTest {
       printf '\\0\\0\\0\\15\\0\\0\\0\\11\\0\\0\\0\\5ready' >&4
       exec cat <&3 >/dev/null
       """;
+
+  static final class Stopping {
+    private Stopping() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      Process process = new ProcessBuilder("sleep", "20").start();
+      var worker = new Worker(process);
+      OwnJvm.withoutDescriptors(worker::stop);
+      process.waitFor();
+      System.out.println("its death: " + worker.death());
+    }
+  }
+
+  @Test
+  void noDescriptorIsFree_aWorkerCanStillBeKilled(@TempDir Path folder) throws IOException {
+    assertThat(OwnJvm.outputOf(Stopping.class, folder)).contains("its death: KILLED");
+  }
 
   @Test
   void aSlowTurnHasSpentItsProcess_itsMethodLeavesTheLastOneToOthers(@TempDir Path folder)

@@ -1,4 +1,4 @@
-package io.tenure.runtime.script;
+package io.tenure.runtime.scheduling;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -12,15 +12,15 @@ import java.lang.invoke.MethodHandle;
 import java.util.Map;
 
 /**
- * Keeps a turn's thread and its worker on one core, on Linux. Elsewhere it does nothing.
+ * Keeps a turn's thread and its worker or deep thread on one core, on Linux. Elsewhere it does nothing.
  *
  * <p>Only one of the two runs at a time, but the kernel does not know that, and wakes each on
  * another core. If that core is idle, waking it takes about 100 microseconds on a virtual machine.
  * If it is busy, the wait is milliseconds. On one core, each simply takes over from the other. See
  * journal/typescript.md.
  */
-final class SharedCore {
-  static final int ANY = -1;
+public final class SharedCore {
+  public static final int ANY = -1;
 
   private static final int THIS_THREAD = 0;
   private static final int MOST_CORES = 1_024;
@@ -35,7 +35,7 @@ final class SharedCore {
   private SharedCore() {}
 
   /** Keeps this thread on its present core, and returns that core, or {@link #ANY}. */
-  static int stayHere() {
+  public static int stayHere() {
     try {
       int core = IS_LINUX ? (int) Libc.GET_CPU.invokeExact() : ANY;
       confine(THIS_THREAD, core);
@@ -45,12 +45,12 @@ final class SharedCore {
     }
   }
 
-  static void moveFreely() {
+  public static void moveFreely() {
     confine(THIS_THREAD, ANY);
   }
 
   /** A failure costs only speed, and so is ignored. */
-  static void confine(int threadId, int core) {
+  public static void confine(int threadId, int core) {
     try {
       if (IS_LINUX && core < MOST_CORES) {
         MemorySegment mask = core == ANY ? Libc.HOSTS_CORES : Libc.SINGLE_CORES[core];
@@ -64,7 +64,7 @@ final class SharedCore {
   /**
    * From Linux 6.12 on, a thread with short time slices gets its core sooner, but no more often.
    */
-  static void shortenSlices(int threadId) {
+  public static void shortenSlices(int threadId) {
     Long call = IS_LINUX ? SCHED_SETATTR.get(System.getProperty("os.arch")) : null;
     try (var arena = Arena.ofConfined()) {
       if (call != null) {
