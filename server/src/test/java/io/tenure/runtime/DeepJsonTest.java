@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,7 +38,9 @@ class DeepJsonTest {
 
   private record Input(Object document, String path) {}
 
-  /** Before 3.45, SQLite makes room for more nodes than this has, and then fills it by recursion. */
+  /**
+   * Before 3.45, SQLite makes room for more nodes than this has, and then fills it by recursion.
+   */
   private static final Input WIDE =
       new Input("{\"b\":[" + "0,".repeat(330_000) + "0]}", longestPathOf(".a"));
 

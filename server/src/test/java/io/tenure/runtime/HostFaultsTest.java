@@ -3,14 +3,9 @@ package io.tenure.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.DurableObject;
-import java.io.FileInputStream;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.Currency;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,10 +46,11 @@ class HostFaultsTest {
       // A class of the tests is a file of its own, and so has to be loaded before.
       List<String> uses = USES_OF_THE_JDK;
       System.out.println(job.run("touch"));
-      OwnJvm.withoutDescriptors(() -> {
-        uses.forEach(method -> System.out.println(method + ": " + job.run(method)));
-        System.out.println("settings is an attempt: " + job.run("settings").isAttempt());
-      });
+      OwnJvm.withoutDescriptors(
+          () -> {
+            uses.forEach(method -> System.out.println(method + ": " + job.run(method)));
+            System.out.println("settings is an attempt: " + job.run("settings").isAttempt());
+          });
       System.out.println("to be loaded afresh: " + application.isDamaged());
       System.out.println("broken for good: " + application.brokenSharedClass());
     }
@@ -82,7 +78,8 @@ class HostFaultsTest {
       TestObject migrating = TestObject.of(Migrating.class);
       Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
       Files.delete(temporary);
-      System.out.println("a sort is an attempt: " + desk.attempt(it -> it.execute(SORT)).isAttempt());
+      System.out.println(
+          "a sort is an attempt: " + desk.attempt(it -> it.execute(SORT)).isAttempt());
       System.out.println("a migration is an attempt: " + migrating.run("read").isAttempt());
       Files.createDirectory(temporary);
       System.out.println("the next sort: " + desk.attempt(it -> it.execute(SORT)));

@@ -31,7 +31,8 @@ public final class OwnJvm {
   }
 
   /** What the class's {@code main} prints, with this as its working and its temporary folder. */
-  public static String outputOf(Class<?> program, Path folder, String... arguments) throws IOException {
+  public static String outputOf(Class<?> program, Path folder, String... arguments)
+      throws IOException {
     List<String> command = new ArrayList<>();
     command.addAll(List.of("sh", "-c", "ulimit -n " + MOST_DESCRIPTORS + "; exec \"$@\"", "sh"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -2,6 +2,7 @@ package io.tenure.runtime.loading;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -9,20 +10,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.Currency;
 import java.util.List;
 import java.util.TimeZone;
 import java.util.UUID;
-import javax.crypto.Mac;
-import java.net.InetAddress;
-import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.crypto.Mac;
 
 /**
  * A class is initialised by the first turn that uses it. If that turn happens to overflow its
- * stack, run out of memory or of file descriptors, or be stopped just then, the JVM never tries again, and the class is
- * broken for all objects.
+ * stack, run out of memory or of file descriptors, or be stopped just then, the JVM never tries
+ * again, and the class is broken for all objects.
  */
 public final class BrokenClasses {
   private static final String NOT_INITIALISED = "Could not initialize class ";
@@ -34,7 +34,9 @@ public final class BrokenClasses {
 
   /** The JVM keeps only a description of what the initialiser threw. */
   private static final Pattern ACCIDENT =
-      Pattern.compile("StackOverflowError|OutOfMemoryError|InterruptedExc|\\$(Stopped|NoRoom)|" + NO_DESCRIPTORS);
+      Pattern.compile(
+          "StackOverflowError|OutOfMemoryError|InterruptedExc|\\$(Stopped|NoRoom)|"
+              + NO_DESCRIPTORS);
 
   private BrokenClasses() {}
 
@@ -62,7 +64,9 @@ public final class BrokenClasses {
                 .limit(MAX_CAUSES)
                 .anyMatch(each -> String.valueOf(each.getMessage()).contains(NO_DESCRIPTORS));
     Throwable fromInitialiser =
-        error instanceof ExceptionInInitializerError && error.getCause() != null ? error.getCause() : error;
+        error instanceof ExceptionInInitializerError && error.getCause() != null
+            ? error.getCause()
+            : error;
     return lacksDescriptors
         ? Arrays.stream(fromInitialiser.getStackTrace())
             .filter(frame -> frame.getMethodName().equals("<clinit>"))
@@ -87,7 +91,7 @@ public final class BrokenClasses {
       throw new IllegalStateException("the JDK has no cryptography", e);
     }
     var _ = TimeZone.getTimeZone(ZoneId.of("Europe/London"));
-    var _ = ZoneId.systemDefault();
+    var _ = TimeZone.getDefault();
     var _ = Currency.getInstance("EUR");
     var _ = UUID.randomUUID();
     var _ = InetAddress.getLoopbackAddress();

@@ -12,7 +12,8 @@ import java.lang.invoke.MethodHandle;
 import java.util.Map;
 
 /**
- * Keeps a turn's thread and its worker or deep thread on one core, on Linux. Elsewhere it does nothing.
+ * Keeps a turn's thread and its worker or deep thread on one core, on Linux. Elsewhere it does
+ * nothing.
  *
  * <p>Only one of the two runs at a time, but the kernel does not know that, and wakes each on
  * another core. If that core is idle, waking it takes about 100 microseconds on a virtual machine.

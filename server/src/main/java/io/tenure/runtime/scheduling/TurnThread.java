@@ -180,8 +180,7 @@ public final class TurnThread extends Thread {
 
   void tellToStop(boolean isHoarding) {
     spent = true;
-    Unwinding.State doing =
-        isWaiting() ? Unwinding.State.INTERRUPTED : Unwinding.State.RUNNING;
+    Unwinding.State doing = isWaiting() ? Unwinding.State.INTERRUPTED : Unwinding.State.RUNNING;
     unwinding = new Unwinding(isHoarding ? Unwinding.State.HOARDING : doing);
     StopCheck.addStopping(1);
     Deputy process = deputy;

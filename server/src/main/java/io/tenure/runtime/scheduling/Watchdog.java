@@ -116,8 +116,7 @@ final class Watchdog {
   }
 
   private boolean computesOrWaits(TurnThread loopThread) {
-    return loopThread.isWaiting()
-        || loopThread.cpuNanos() - suspectCpuNanos >= COMPUTING_NANOS;
+    return loopThread.isWaiting() || loopThread.cpuNanos() - suspectCpuNanos >= COMPUTING_NANOS;
   }
 
   private void lookAside(long elapsedNanos) {

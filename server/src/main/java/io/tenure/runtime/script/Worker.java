@@ -2,14 +2,14 @@ package io.tenure.runtime.script;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import io.tenure.loop.Niceness;
 import io.tenure.runtime.scheduling.SharedCore;
 import io.tenure.runtime.scheduling.TurnThread;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -30,7 +30,10 @@ final class Worker implements TurnThread.Deputy {
 
   /** The JDK reads a file in /proc before it kills, and without a free descriptor does nothing. */
   private static final MethodHandle KILL =
-      Linker.nativeLinker().downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("kill"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("kill"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
 
   /** Why a process has ended. */
   enum Death {

@@ -222,8 +222,7 @@ final class Connection {
   int commit() {
     try (Visit visit = Visit.begin(this)) {
       // A virtual table writes to its own tables now, and those may have triggers or indexes.
-      int freedPages =
-          json.isInSchema() ? visit.onDeepStack(this::commitHere) : commitHere();
+      int freedPages = json.isInSchema() ? visit.onDeepStack(this::commitHere) : commitHere();
       visit.throwIfFailed();
       return freedPages;
     }

@@ -20,7 +20,8 @@ final class NativeStack {
   private static final int ATTRIBUTES_BYTES = 256;
   private static final int MADV_DONTNEED = 4;
   private static final long MIB = 1 << 20;
-  private static final ThreadLocal<NativeStack> OF_THREAD = ThreadLocal.withInitial(NativeStack::new);
+  private static final ThreadLocal<NativeStack> OF_THREAD =
+      ThreadLocal.withInitial(NativeStack::new);
 
   private final boolean isKnown =
       ITERATE != null && GET_ATTRIBUTES != null && !Thread.currentThread().isVirtual();

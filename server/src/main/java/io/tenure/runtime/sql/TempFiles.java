@@ -52,10 +52,10 @@ final class TempFiles {
     TempFile closed = open.remove(number);
     bytes -= closed.size;
     try {
- closed.file.close();
-} catch (IOException e) {
- throw unusable(e);
-}
+      closed.file.close();
+    } catch (IOException e) {
+      throw unusable(e);
+    }
   }
 
   private static HostFault unusable(IOException cause) {
@@ -74,12 +74,12 @@ final class TempFiles {
     public int read(long address, int length, long offset) {
       var buffer = new byte[length];
       int present = Math.clamp(size - offset, 0, length);
-try {
-      file.seek(offset);
-      file.readFully(buffer, 0, present);
-} catch (IOException e) {
- throw unusable(e);
-}
+      try {
+        file.seek(offset);
+        file.readFully(buffer, 0, present);
+      } catch (IOException e) {
+        throw unusable(e);
+      }
       Native.setBytes(address, buffer, 0, length);
       return present == length ? Sqlite.OK : Sqlite.IOERR_SHORT_READ;
     }
@@ -99,11 +99,11 @@ try {
     @Override
     public int truncate(long newSize) {
       resize(newSize);
-try {
-      file.setLength(newSize);
-} catch (IOException e) {
- throw unusable(e);
-}
+      try {
+        file.setLength(newSize);
+      } catch (IOException e) {
+        throw unusable(e);
+      }
       return Sqlite.OK;
     }
 
