@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The tester of the record found it. A host was out of file descriptors at its first `randomId()`. Every later one there gave a final 500, and the host kept its objects. While following that up, an endless TypeScript turn was seen to outlast its 5 s on such a host.
+The tester of the record found it. A host was out of file descriptors at its first `randomId()`. Every later one there gave a final 500, and the host kept its objects. A search for its kind showed that such a host could not kill a Node process either.
 
 ## Cause
 
@@ -19,6 +19,8 @@ A little more work as a host starts.
 ## What is open
 
 If an object's code catches the first failure of some other class, the JVM may keep too little of it to tell the accident.
+
+Without descriptors the watchdog cannot read a Node process's CPU time either. An endless TypeScript turn then had no answer after 12 s. By reading, it gets the 15 s of overtime, and ends as not run.
 
 The tester once saw "it ended its Node process" on a host without descriptors. That did not repeat in 3,049 calls during and around two such faults, so it is not known whether the lost signal explains it.
 
