@@ -81,6 +81,8 @@ public final class Replicas implements Receiver, AutoCloseable {
             new CheckpointSender(node),
             mapConfirmer,
             Inbox.newBudget(Runtime.getRuntime().maxMemory()),
+            LogMemory.of(Runtime.getRuntime().maxMemory()),
+            new WriteCheck(settings.folder()),
             new AtomicBoolean());
     folders = new ReplicaFolders(settings.folder());
     folders.list().forEach(this::noteOnDisk);

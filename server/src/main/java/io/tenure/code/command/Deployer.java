@@ -7,6 +7,7 @@ import io.tenure.code.Deployments;
 import io.tenure.code.Signer;
 import io.tenure.code.local.JarBundles;
 import io.tenure.wire.BundlePiece;
+import io.tenure.wire.CodeReply;
 import io.tenure.wire.CodeRequest;
 import io.tenure.wire.DeployReport;
 import io.tenure.wire.Deployment;
@@ -17,8 +18,10 @@ import io.tenure.wire.SignedDeployment;
 import io.tenure.yjs.Yjs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
@@ -59,11 +62,34 @@ public final class Deployer {
     SignedBundle bundle = signer.sign(packed.bundle());
     Deployment.Builder next = Deployments.rollOut(present(), bundle, percent);
     upload(bundle, packed);
-    return activate(next);
+    return activate(next, /* awaitsConfirmation= */ false);
   }
 
-  public Done rollBack() {
-    return activate(Deployments.rollBack(present()));
+  /** A repeat of a rollback that was interrupted finishes that one, and goes back no further. */
+  public Deployment rollBack() {
+    Deployment present = present();
+    OptionalLong confirmed = lastConfirmed();
+    if (isRollback(present) && confirmed.orElse(Long.MAX_VALUE) < present.getNumber()) {
+      progress.accept(
+          "Finishing the rollback that was interrupted. To go further back, repeat the command.");
+      settle(present);
+      return present;
+    }
+    return activate(Deployments.rollBack(present), confirmed.isPresent()).deployment();
+  }
+
+  private static boolean isRollback(Deployment deployment) {
+    return deployment.getNumber() > 0 && deployment.getLastRollback() == deployment.getNumber();
+  }
+
+  /** Empty if the registry's host runs an earlier release, which lacks the method. */
+  private OptionalLong lastConfirmed() {
+    try {
+      ByteString answer = edge.send(RegistryCalls.CONFIRMED, ByteString.EMPTY);
+      return OptionalLong.of(Bundles.parse(CodeRequest.parser(), answer).getDeployment());
+    } catch (CodeRefused _) {
+      return OptionalLong.empty();
+    }
   }
 
   private void upload(SignedBundle signed, JarBundles.Packed packed) {
@@ -84,18 +110,22 @@ public final class Deployer {
         "Stored %s, of %d bytes.".formatted(Bundles.nameOf(signed), packed.content().size()));
   }
 
-  private Done activate(Deployment.Builder next) {
+  private Done activate(Deployment.Builder next, boolean awaitsConfirmation) {
     DeployReport report = check(Deployments.running(next.build()));
-    // Only the jars of --app can differ from one host to the next.
-    List<String> types =
-        report.getHostsMap().values().stream()
-            .<List<String>>map(host -> host.getTypesList().getLast().getNamesList())
-            .reduce((some, others) -> some.stream().filter(others::contains).toList())
-            .orElseThrow();
+    List<String> types = commonTo(typesByHost(report, List::getLast));
+    next.clearOwnTypes();
+    if (Bundles.isOwnJars(next.getBase())) {
+      List<List<String>> own = typesByHost(report, List::getFirst);
+      if (next.getPercent() > 0 && own.size() > 1) {
+        throw new CodeRefused(
+            "the hosts' --app jars have different types, so they would disagree on which names keep the old code. Deploy one version to all names first");
+      }
+      next.addAllOwnTypes(commonTo(own));
+    }
     requireStoredTypes(report, types);
     next.setCluster(report.getCluster())
         .setNumber(Math.max(next.getReplaces(), report.getHighestMark()) + 1);
-    Deployment deployment = next.build();
+    Deployment deployment = next.setLastRollback(awaitsConfirmation ? next.getNumber() : 0).build();
     try {
       deployment = store(deployment);
       settle(deployment);
@@ -105,6 +135,25 @@ public final class Deployer {
               .formatted(e.getMessage(), deployment.getNumber()));
     }
     return new Done(deployment, types, report.getHostsMap().keySet().stream().sorted().toList());
+  }
+
+  /**
+   * The different lists of types that hosts have found in one bundle. Only the jars of --app can
+   * differ. A host that has none does not count, because it serves nothing while they run.
+   */
+  private static List<List<String>> typesByHost(
+      DeployReport report, Function<List<CodeReply.Types>, CodeReply.Types> bundle) {
+    return report.getHostsMap().values().stream()
+        .map(host -> List.copyOf(bundle.apply(host.getTypesList()).getNamesList()))
+        .filter(names -> !names.isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> commonTo(List<List<String>> lists) {
+    return lists.stream()
+        .reduce((some, others) -> some.stream().filter(others::contains).toList())
+        .orElse(List.of());
   }
 
   /**
@@ -173,13 +222,14 @@ public final class Deployer {
 
   /** Returns once no later call can run an earlier deployment. */
   public void settle(Deployment deployment) {
-    while (true) {
-      DeployReport report =
-          ask("settle", CodeRequest.newBuilder().setDeployment(deployment.getNumber()));
-      if (report.getObstacle().isEmpty()) {
-        return;
-      }
-      edge.pauseFor(report.getObstacle());
+    CodeRequest.Builder request = CodeRequest.newBuilder().setDeployment(deployment.getNumber());
+    String obstacle = ask("settle", request).getObstacle();
+    while (!obstacle.isEmpty()) {
+      edge.pauseFor(obstacle);
+      obstacle = ask("settle", request).getObstacle();
+    }
+    if (isRollback(deployment) && lastConfirmed().isPresent()) {
+      var _ = edge.send(RegistryCalls.CONFIRM, request.build().toByteString());
     }
   }
 
