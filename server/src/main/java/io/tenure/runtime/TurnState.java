@@ -66,6 +66,11 @@ public interface TurnState {
   /** Deletes every key, and the events of earlier turns. Event numbers go on. */
   void deleteObject();
 
+  /** Whether this turn, or an earlier step of its transaction, has a deletion that is not saved. */
+  default boolean deletesObject() {
+    return false;
+  }
+
   /** Adds an event for the object's subscribers, and returns its number. */
   long emit(ByteString json);
 

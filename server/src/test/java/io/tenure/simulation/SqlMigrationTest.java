@@ -57,6 +57,11 @@ class SqlMigrationTest {
       sql().execute("UPDATE goods SET price = price + 1");
     }
 
+    public void startAfresh() {
+      deleteObject();
+      fill(1);
+    }
+
     public void fillAndThrow() {
       fill(1);
       throw new Rejected("no");
@@ -184,6 +189,39 @@ class SqlMigrationTest {
       bench.restartHosts();
       assertThat(read(TOTAL)).isEqualTo("[%d]", 20_000 * price);
     }
+  }
+
+  @Test
+  void aMigrationWritesMoreThanATurnMay_onlyAWriteCreatesANewObject() {
+    deploy(FIRST, ENDLESS + "INSERT INTO goods (price, text) SELECT 1, hex(zeroblob(500)) FROM n LIMIT 19000");
+    assertThat(read(TOTAL)).isEqualTo("[19000]");
+    assertThat(bench.insist(OBJECT, "fillAndThrow", Map.of()).code()).isEqualTo(Code.REJECTED);
+    assertThat(readAsOperator(TOTAL)).contains("has no database");
+
+    fill(1);
+
+    bench.restartHosts();
+    assertThat(read(TOTAL)).isEqualTo("[19001]");
+    assertThat(read("PRAGMA integrity_check")).isEqualTo("[\"ok\"]");
+  }
+
+  @Test
+  void aTurnDeletesItsObjectAndWritesAgain_largeMigrationsArePartOfThatTurn() {
+    deploy(FIRST, ENDLESS + "INSERT INTO goods (price, text) SELECT 1, hex(zeroblob(500)) FROM n LIMIT 9000");
+    fill(5);
+
+    assertThat(bench.insist(OBJECT, "startAfresh", Map.of()).code()).isEqualTo(Code.OK);
+
+    assertThat(read(TOTAL)).isEqualTo("[9001]");
+  }
+
+  /** Expected to fail: see journal/bugs/large-migration-shuts-out-new-objects.md. */
+  @Test
+  void aMigrationWritesOver32MiB_aNewObjectWorks_expectedToFail() {
+    deploy(FIRST, ENDLESS + "INSERT INTO goods (text) SELECT zeroblob(100000) FROM n LIMIT 400");
+
+    assertThat(bench.insist(OBJECT, "fill", Map.of("rows", 1)).value().toStringUtf8())
+        .contains("at most 8192 pages");
   }
 
   @Test

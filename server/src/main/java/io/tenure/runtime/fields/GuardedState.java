@@ -220,6 +220,11 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
+  public boolean deletesObject() {
+    return state.deletesObject();
+  }
+
+  @Override
   public void deleteObject() {
     admitWrite(0);
     writtenBytesAtDeletion = writtenBytes;

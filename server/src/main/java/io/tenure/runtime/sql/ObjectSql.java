@@ -109,6 +109,10 @@ public final class ObjectSql implements Sql {
    */
   public void save(GuardedState state) {
     if (turn != null && (turn.hasWritten() || state.hasWrittenSinceDeletion())) {
+      // The deletion is not saved yet, so a commit of their own would meet the old database.
+      if (!state.deletesObject()) {
+        turn.saveLargeMigrationsFirst();
+      }
       turn.save();
     }
   }

@@ -18,6 +18,9 @@ import java.time.InstantSource;
  * must close it.
  */
 public final class SqlTurn implements AutoCloseable {
+  /** Half of what a turn may write. */
+  private static final int MOST_MIGRATED_PAGES = 2048;
+
   private final TurnState state;
   private final Migrations migrations;
   private final InstantSource clock;
@@ -27,6 +30,9 @@ public final class SqlTurn implements AutoCloseable {
   private Database database;
 
   private Connection connection;
+
+  /** The size that its migrations have given to a new database. */
+  private int migratedPages;
 
   /** False while something is under way, and for good if that has failed. */
   private boolean isSound = true;
@@ -80,13 +86,28 @@ public final class SqlTurn implements AutoCloseable {
     database = new Database(state);
     if (migrations != null && migrations.arePendingIn(database.schema())) {
       if (database.isStored()) {
-        throw state.demandUpkeep(own -> migrations.applyAsUpkeep(own, migrationClock));
+        throw demandMigration();
       }
       // A new database is part of the turn, so that a read or a failed call creates no object.
       migrations.applyTo(database, migrationClock);
+      migratedPages = database.pages();
     }
     connection = IdleConnections.OF_PROCESS.take(database);
     connection.attach(database, clock);
+  }
+
+  private Error demandMigration() {
+    return state.demandUpkeep(own -> migrations.applyAsUpkeep(own, migrationClock));
+  }
+
+  /**
+   * For a turn that is about to be saved. If a new database's migrations would use up its limits,
+   * they get a commit of their own, and the turn runs again.
+   */
+  public void saveLargeMigrationsFirst() {
+    if (migratedPages > MOST_MIGRATED_PAGES) {
+      throw demandMigration();
+    }
   }
 
   /** Whether any statement that can write has been run. */
