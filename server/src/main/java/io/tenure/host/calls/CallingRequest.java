@@ -42,6 +42,13 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   /** The keys from which those of its independent calls follow. */
   protected abstract TurnKeys independentKeys();
 
+  /**
+   * Whether its calls get {@linkplain CallKeys chained keys}. Every attempt must choose alike.
+   *
+   * @param ifUndecided the answer if no earlier attempt can have used a key
+   */
+  protected abstract boolean hasChainedKeys(boolean ifUndecided);
+
   /** How much its turn may send and start. */
   protected abstract OutboxAllowance outboxAllowance();
 
@@ -88,8 +95,18 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   }
 
   @Override
+  public boolean hasUsedChainedKeys() {
+    return calls != null ? calls.hasChainedKeys() : earlierAttempt().getHasChainedKeys();
+  }
+
+  @Override
   public String idAt(int position, Layout layout) {
     noteRandomId();
-    return TurnIds.idOf(this, position, layout);
+    return TurnIds.idOf(this, Integer.toString(position), layout);
+  }
+
+  @Override
+  public String effectKeyAt(int position, Layout layout) {
+    return TurnIds.idOf(this, "effect " + position, layout);
   }
 }

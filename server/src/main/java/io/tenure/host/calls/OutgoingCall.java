@@ -5,10 +5,12 @@ import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.runtime.outgoing.TurnClock;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallProgress;
 import io.tenure.wire.KeyedCall;
 import io.tenure.wire.ListedStep;
+import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -35,10 +37,11 @@ final class OutgoingCall {
     this.caller = caller;
     this.wanted = wanted;
     this.fingerprint = Fingerprints.unorderedOf(wanted);
+    // A write needs no clock, so neither may any answer that it rests on.
     call.setObject(wanted.callee())
         .setMethod(wanted.method())
         .setArguments(wanted.arguments())
-        .setQuorum(request.call.getQuorum());
+        .setQuorum(request.call.getQuorum() || !request.isReadOnly());
     origin
         .setObject(caller.object())
         .setReadOnly(!mayWrite)
@@ -53,6 +56,11 @@ final class OutgoingCall {
     if (request.trace() != null) {
       request.trace().passOn(call);
     }
+  }
+
+  /** Whether both have the same callee, method and arguments. */
+  boolean isLike(OutgoingCall other) {
+    return fingerprint == other.fingerprint && wanted.callee().equals(other.wanted.callee());
   }
 
   /** The failure of a call that could only wait for its own turn. */
@@ -73,6 +81,10 @@ final class OutgoingCall {
                 "this turn has locked that object, so an independent call would wait for ever"));
   }
 
+  MessageId number() {
+    return origin.getCallNumber();
+  }
+
   void setInsists(boolean insists) {
     origin.setInsists(insists);
   }
@@ -84,9 +96,21 @@ final class OutgoingCall {
   /** The callee only looks the key up, in case an earlier attempt made this call as a plain one. */
   void makePartOf(Transaction.Builder transaction, TurnKeys turnKeys, CallJournal journal) {
     origin.setTransaction(transaction);
+    origin
+        .getTransactionBuilder()
+        .addCallers(ListedStep.newBuilder().setObject(caller.object()).setStep(number()));
     setKeys(
         CallKeys.ofCall(
             turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
+  }
+
+  /** Gives the callee the keys for its random ids and its independent calls. */
+  void chainCalleeKeys(TurnKeys own, CallJournal journal) {
+    origin
+        .setHasChainedKeys(true)
+        .getTransactionBuilder()
+        .setCalleeKeys(
+            CallKeys.ofCallee(own, caller.object(), wanted, journal.earlierCallsLikeWanted()));
   }
 
   /** Gives the callee the random ids that it will also get if the spare key becomes the turn's. */
@@ -98,7 +122,7 @@ final class OutgoingCall {
 
   /** Makes it a call of the first format. */
   void makePlain(TurnKeys turnKeys, CallJournal journal) {
-    origin.addAllClockReadings(journal.clockReadings());
+    origin.addAllClockReadings(TurnClock.listOf(journal.clockReadings()));
     setKeys(
         CallKeys.ofCall(
             turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
@@ -112,11 +136,23 @@ final class OutgoingCall {
             .distinct()
             .toList();
     origin.setIsIndependent(true).clearWaiting().addAllWaiting(waiting);
+  }
+
+  /** The occurrence counts the like calls that the calling turn has made before. */
+  void chainIndependentKeys(TurnKeys own, long occurrence) {
+    setKeys(CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, occurrence));
+    // A method that only reads has no use for the call's key, and takes its ids from the spare one.
+    origin.setHasChainedKeys(true).setSpareKey(call.getKey());
+  }
+
+  /** Gives an independent call the keys that it had before the fourth format. */
+  void deriveKeysFromRoot(Transaction.Builder transaction) {
     long occurrence =
-        progress.getKeyedCallsList().stream()
+        transaction.getProgress().getKeyedCallsList().stream()
             .filter(
                 it -> it.getFingerprint() == fingerprint && it.getCallee().equals(wanted.callee()))
             .count();
+
     setKeys(
         CallKeys.ofIndependentCall(
             transaction.getRootKeys(),

@@ -90,6 +90,11 @@ public final class Participant {
     return lock != null && lock.prepared != null;
   }
 
+  /** What the object has promised to apply. It is empty unless the object is prepared. */
+  public Commit preparedCommit() {
+    return isPrepared() ? lock.prepared.getCommit() : Commit.getDefaultInstance();
+  }
+
   /** The transaction that holds the lock. */
   public TransactionId holder() {
     return lock.transaction;
@@ -131,14 +136,11 @@ public final class Participant {
   }
 
   /**
-   * Locks the object, and keeps the changes of a turn that {@link #beginCall} has begun. Returns
-   * null if they are too large to commit.
+   * Locks the object, and keeps the changes of a turn that {@link #beginCall} has begun. They must
+   * fit one commit.
    */
   public ListedStep addStep(ObjectOrigin origin, Turn turn) {
     Changes changes = turn.changes();
-    if (!changes.fitOneCommit()) {
-      return null;
-    }
     if (lock == null) {
       lock(new Lock(origin.getTransaction().getId(), origin.getAge()));
       lock.outboxHead = turn.get(StateKeys.OUTBOX_HEAD);
@@ -148,6 +150,11 @@ public final class Participant {
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();
     return ListedStep.newBuilder().setObject(activation.object()).setStep(step.id).build();
+  }
+
+  /** Whether the object has been locked ever since it made the step that a check names. */
+  public boolean hasStep(Signal check) {
+    return indexOf(check.getTransaction(), check.getStep()) >= 0;
   }
 
   /** Writes the promise into the turn, and returns the vote that is due once that is durable. */

@@ -5,10 +5,10 @@ import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Call;
 
 /**
- * Makes a turn's random ids. Nothing is stored for them: each is a keyed hash of the turn's
- * idempotency key and its position in the turn, under a secret that all hosts share. So every run
- * of the turn gets the same ids, on any owner. A key takes effect only once, so no other turn gets
- * them.
+ * Makes a turn's random ids, and the keys of its effects. Nothing is stored for them: each is a
+ * keyed hash of the turn's idempotency key and its position in the turn, under a secret that all
+ * hosts share. So every run of the turn gets the same ids, on any owner. A key takes effect only
+ * once, so no other turn gets them.
  *
  * <p>A turn without a key, such as an alarm's, draws a {@linkplain Request#spareKey spare} one.
  * That is saved as the alarm's key before anything outside the turn can keep one of its ids.
@@ -17,7 +17,7 @@ public final class TurnIds {
   private TurnIds() {}
 
   /** To be called by the thread that runs the turn. */
-  public static String idOf(CallingRequest request, int position, Layout layout) {
+  static String idOf(CallingRequest request, String position, Layout layout) {
     Call call = request.call;
     String key = request.independentKeys().getKey();
     return RandomIds.derive(
@@ -27,6 +27,6 @@ public final class TurnIds {
         // A client can work out the key of an object's call, and must not get that call's ids.
         call.getOrigin().getObject(),
         key.isEmpty() ? request.spareKey(RandomIds::newKey) : key,
-        Integer.toString(position));
+        position);
   }
 }

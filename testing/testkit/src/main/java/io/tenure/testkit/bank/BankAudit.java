@@ -37,7 +37,8 @@ import tools.jackson.databind.json.JsonMapper;
  *   <li>{@code refused}: a transfer whose every answer said {@code applied: "no"} left nothing
  *   <li>{@code isolated}: every step and event shows a state that the book has, and a step sees the
  *       earlier steps of its own transaction
- *   <li>{@code serializable}: one order of the transactions fits all books, reads and real time
+ *   <li>{@code serializable}: one order of the transactions fits all books, reads and real time,
+ *       also the reads of a turn that has thrown
  *   <li>{@code failure}: no call fails for good unless its plan gives a reason
  * </ul>
  */
@@ -60,7 +61,7 @@ public final class BankAudit {
   private final Precedence order = new Precedence();
   private final List<String> complaints = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();
-  private final List<String> slowSteps = new ArrayList<>();
+
   private final long cutAt;
 
   private BankAudit(long cutAt) {
@@ -98,11 +99,6 @@ public final class BankAudit {
   /** How often each kind of thing happened, so that a test can demand that it did. */
   public Map<String, Integer> counts() {
     return counts;
-  }
-
-  /** The ids of the steps whose caller caught a time-out, though no short one was asked for. */
-  public List<String> slowSteps() {
-    return slowSteps;
   }
 
   private void read(String account, BiFunction<String, Integer, JsonNode> pages) {
@@ -203,7 +199,29 @@ public final class BankAudit {
       if (!answer.json().isEmpty()) {
         count("thrown after calls", root.calls().isEmpty() ? 0 : 1);
         commitIndependent(root, outcomeIn(answer), transfer, answer.time());
+        if (root.kind() != Kind.PEEK) {
+          String thrown = "the throw of " + transaction;
+          order.happened(thrown, transfer.sentAt, answer.time());
+          noteLockedReads(thrown, root, outcomeIn(answer), new HashSet<>());
+        }
       }
+    }
+  }
+
+  /**
+   * A turn that has thrown counts as one that only read. Its first step in each account saw a
+   * committed state, and its later ones saw writes of its own that were dropped.
+   */
+  private void noteLockedReads(String transaction, Step step, Outcome outcome, Set<String> locked) {
+    if (!outcome.hasReturned() || step.kind() == Kind.PEEK || step.kind() == Kind.INDEPENDENT) {
+      return;
+    }
+    if (locked.add(step.account())) {
+      demandState(step.account(), outcome.version(), outcome.digest(), step.id());
+      reads.add(new Read(transaction, step.account(), outcome.version()));
+    }
+    for (int i = 0; i < outcome.calls().size(); i++) {
+      noteLockedReads(transaction, step.calls().get(i), outcome.calls().get(i), locked);
     }
   }
 
@@ -282,9 +300,7 @@ public final class BankAudit {
                 .skip(1)
                 .allMatch(step -> step.timeoutMillis() == Transfers.USUAL_TIMEOUT_MILLIS);
     count(isSlow ? "caught long timeout" : "caught " + code);
-    if (isSlow) {
-      slowSteps.add(call.id());
-    }
+
     boolean isExplained =
         switch (code) {
           case "timeout" -> true;
