@@ -218,7 +218,10 @@ class SqlMigrationTest {
 
   @Test
   void aMigrationWritesMoreThanATurnMay_onlyAWriteCreatesANewObject() {
-    deploy(FIRST, ENDLESS + "INSERT INTO goods (price, text) SELECT 1, hex(zeroblob(500)) FROM n LIMIT 19000");
+    deploy(
+        FIRST,
+        ENDLESS
+            + "INSERT INTO goods (price, text) SELECT 1, hex(zeroblob(500)) FROM n LIMIT 19000");
     assertThat(read(TOTAL)).isEqualTo("[19000]");
     assertThat(bench.insist(OBJECT, "fillAndThrow", Map.of()).code()).isEqualTo(Code.REJECTED);
     assertThat(readAsOperator(TOTAL)).contains("has no database");
@@ -232,7 +235,9 @@ class SqlMigrationTest {
 
   @Test
   void aTurnDeletesItsObjectAndWritesAgain_largeMigrationsArePartOfThatTurn() {
-    deploy(FIRST, ENDLESS + "INSERT INTO goods (price, text) SELECT 1, hex(zeroblob(500)) FROM n LIMIT 9000");
+    deploy(
+        FIRST,
+        ENDLESS + "INSERT INTO goods (price, text) SELECT 1, hex(zeroblob(500)) FROM n LIMIT 9000");
     fill(5);
 
     assertThat(bench.insist(OBJECT, "startAfresh", Map.of()).code()).isEqualTo(Code.OK);
