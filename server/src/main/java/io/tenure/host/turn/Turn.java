@@ -601,6 +601,7 @@ public final class Turn implements TurnState {
     return writes.size();
   }
 
+  @Override
   public boolean deletesObject() {
     return deletesObject;
   }
