@@ -116,8 +116,7 @@ final class Watchdog {
   }
 
   private boolean computesOrWaits(TurnThread loopThread) {
-    return loopThread.getState() != Thread.State.RUNNABLE
-        || loopThread.cpuNanos() - suspectCpuNanos >= COMPUTING_NANOS;
+    return loopThread.isWaiting() || loopThread.cpuNanos() - suspectCpuNanos >= COMPUTING_NANOS;
   }
 
   private void lookAside(long elapsedNanos) {
