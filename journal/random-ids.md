@@ -22,7 +22,7 @@ An alarm has no key until it makes an independent call. Its name and time would 
 
 ## What is left
 
-Before the third format the map has no secret, and each process uses its own, so ids do not yet repeat across a failover. Whoever can read the map, as any node can, can predict the ids of a key that it knows.
+Before the third format the map has no secret, and each process uses its own, so ids do not yet repeat across a failover. Whoever can read the secret, as any node but [an edge](bugs/edge-knows-the-secret-behind-random-ids.md) can, can predict the ids of a key that it knows.
 
 ## Internal methods
 

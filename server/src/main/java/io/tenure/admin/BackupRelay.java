@@ -123,6 +123,7 @@ public final class BackupRelay implements Receiver {
         || question.hasReleaseMessages()
         || question.hasImportPage()
         || question.hasRestore()
+        || question.hasIdSecret()
         || question.hasConfirmMap();
   }
 

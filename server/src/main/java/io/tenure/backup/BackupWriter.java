@@ -3,6 +3,7 @@ package io.tenure.backup;
 import static java.time.ZoneOffset.UTC;
 import static java.time.temporal.ChronoUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import io.tenure.backup.storage.BackupStorage;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ExportPage;
@@ -10,6 +11,7 @@ import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.ObjectPiece;
+import io.tenure.wire.Question;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -66,7 +68,7 @@ final class BackupWriter {
       snapshot.takeOf(partitions);
       Layout afterSnapshots = cluster.currentLayout();
       format = Formats.of(afterSnapshots.map().getFormat());
-      idSecret = HexFormat.of().formatHex(afterSnapshots.map().getIdSecret().toByteArray());
+      idSecret = HexFormat.of().formatHex(idSecretOf(afterSnapshots).toByteArray());
       // The snapshots may already show messages as delivered to a shard that has none.
       if (!idsOf(openShardsIn(afterSnapshots)).equals(idsOf(shards))) {
         throw BackupException.overtaken("a shard has only just opened or retired");
@@ -96,6 +98,14 @@ final class BackupWriter {
       throw refusal;
     }
     return manifest;
+  }
+
+  private ByteString idSecretOf(Layout layout) throws BackupException, InterruptedException {
+    Question.Builder question =
+        Question.newBuilder().setIdSecret(Question.Plain.getDefaultInstance());
+    return layout.map().getHidesIdSecret()
+        ? cluster.askLeader(Layout.MAP_GROUP, question).getIdSecret()
+        : layout.map().getIdSecret();
   }
 
   private Manifest.Source copy(Group group, ClusterSnapshot snapshot, Layout layout)

@@ -3,7 +3,6 @@ package io.tenure.cluster;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Hello;
-import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
 import java.time.Duration;
 import java.util.Collection;
@@ -48,7 +47,7 @@ final class Callers {
     List<NodeInfo> sources = nodes.stream().filter(Member::mayPassOnMap).toList();
     if (!invited.isEmpty() && !sources.isEmpty()) {
       String source = sources.get(Math.floorMod(turn++, sources.size())).getId();
-      context.outbox().send(Address.member(source), MapWanted.getDefaultInstance());
+      context.outbox().send(Address.member(source), IdSecrets.requestOf(context.self(), 0));
     }
   }
 

@@ -17,6 +17,7 @@ final class Dependents {
 
   private static final class Dependent {
     long version;
+    boolean needsIdSecret;
     long heardNanos;
   }
 
@@ -37,6 +38,7 @@ final class Dependents {
     Dependent dependent = dependents.computeIfAbsent(from, _ -> new Dependent());
     dependent.heardNanos = context.nanoTime();
     dependent.version = reports.getMapVersion();
+    dependent.needsIdSecret = reports.getNeedsIdSecret();
     var route = new Route(from, dependent.heardNanos);
     for (Report report : reports.getReportsList()) {
       if (report.getSerializedSize() > ReportCheck.LARGEST_REPORT_BYTES) {
@@ -80,7 +82,7 @@ final class Dependents {
   }
 
   private void update(Address address, Dependent dependent) {
-    context.outbox().send(address, copy.since(dependent.version).build());
+    context.outbox().send(address, copy.since(dependent.version, dependent.needsIdSecret).build());
     dependent.version = copy.version();
   }
 }

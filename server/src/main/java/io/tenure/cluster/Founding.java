@@ -4,7 +4,6 @@ import io.tenure.wire.Address;
 import io.tenure.wire.FoundingOrder;
 import io.tenure.wire.InitOutcome;
 import io.tenure.wire.MapOffered;
-import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.time.Duration;
@@ -65,7 +64,9 @@ final class Founding {
 
   void askSilentSeeds() {
     unheardSeeds()
-        .forEach(id -> context.outbox().send(Address.member(id), MapWanted.getDefaultInstance()));
+        .forEach(
+            id ->
+                context.outbox().send(Address.member(id), IdSecrets.requestOf(context.self(), 0)));
   }
 
   /** Tells the asker the outcome if there is one by now, and returns whether it did. */

@@ -191,7 +191,7 @@ final class Joining {
   }
 
   private void ask(NodeInfo seed, long version) {
-    MapWanted wanted = MapWanted.newBuilder().setVersion(version).build();
+    MapWanted wanted = IdSecrets.requestOf(context.self(), version);
     context.outbox().send(Address.member(seed.getId()), wanted);
   }
 

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's copy of the map, with the last changes to it, from which it brings others up to date.
+ * Edges get changes of their own, between the maps that {@link IdSecrets} lets them see.
  */
 final class MapCopy {
   private static final Logger log = LoggerFactory.getLogger(MapCopy.class);
@@ -26,6 +27,11 @@ final class MapCopy {
   private final List<MapChange> changes = new ArrayList<>();
   private final Counter wholeMaps;
   private final Counter divergences;
+
+  /** They end at the present version. They are worked out only once an edge has asked. */
+  private final List<MapChange> edgesChanges = new ArrayList<>();
+
+  private boolean servesEdges;
   private ByteString bytes;
   private boolean hasDiverged;
 
@@ -44,19 +50,26 @@ final class MapCopy {
 
   /** The version that further changes can build on, or 0 if only a whole map will do. */
   long soundVersion() {
-    return hasDiverged ? 0 : version();
+    return hasDiverged || lacksIdSecret(map()) ? 0 : version();
+  }
+
+  /** An edge that is restarted with a further role begins with such a map. */
+  private boolean lacksIdSecret(ClusterMap map) {
+    return map.getHidesIdSecret() && IdSecrets.isNeededBy(context.self());
   }
 
   /** What a node that has this version lacks. */
-  MapOffered.Builder since(long theirs) {
+  MapOffered.Builder since(long theirs, boolean needsIdSecret) {
+    servesEdges |= !needsIdSecret;
     MapOffered.Builder offer = MapOffered.newBuilder().setVersion(version());
     long behind = version() - theirs;
-    if (behind <= 0) {
+    if (behind <= 0 || (needsIdSecret && map().getHidesIdSecret())) {
       return offer;
     }
-    return theirs == 0 || behind > changes.size()
-        ? offer.setMap(map())
-        : offer.addAllChanges(changes.subList(changes.size() - (int) behind, changes.size()));
+    List<MapChange> kept = needsIdSecret ? changes : edgesChanges;
+    return theirs == 0 || behind > kept.size()
+        ? offer.setMap(needsIdSecret ? map() : IdSecrets.hiddenIn(map()))
+        : offer.addAllChanges(kept.subList(kept.size() - (int) behind, kept.size()));
   }
 
   /** Returns whether the offer led to a newer map. Several changes at once make only one. */
@@ -69,14 +82,17 @@ final class MapCopy {
     }
     ClusterMap whole = offer.getMap();
     boolean isOurs = version() == 0 || whole.getCluster().equals(map().getCluster());
-    if (isOurs && whole.getVersion() > reached) {
+    boolean isBetter =
+        whole.getVersion() > reached || (whole.getVersion() == reached && lacksIdSecret(map()));
+    if (isOurs && isBetter && !lacksIdSecret(whole)) {
       wholeMaps.increment();
       changes.clear();
+      edgesChanges.clear();
       bytes = whole.toByteString();
       hasDiverged = false;
       adopt.accept(whole);
     } else if (reached > version()) {
-      adopt.accept(parse());
+      adopt.accept(parse(bytes));
     } else {
       return false;
     }
@@ -93,16 +109,24 @@ final class MapCopy {
       hasDiverged = true;
       return false;
     }
+    if (servesEdges) {
+      ByteString before = IdSecrets.hiddenIn(parse(bytes)).toByteString();
+      keep(MapChanges.between(before, IdSecrets.hiddenIn(parse(next.get()))), edgesChanges);
+    }
     bytes = next.get();
     hasDiverged = false;
-    changes.add(change);
-    if (changes.size() > CHANGES_KEPT) {
-      changes.removeFirst();
-    }
+    keep(change, changes);
     return true;
   }
 
-  private ClusterMap parse() {
+  private static void keep(MapChange change, List<MapChange> kept) {
+    kept.add(change);
+    if (kept.size() > CHANGES_KEPT) {
+      kept.removeFirst();
+    }
+  }
+
+  private static ClusterMap parse(ByteString bytes) {
     try {
       return ClusterMap.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {

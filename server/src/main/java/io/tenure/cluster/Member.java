@@ -139,7 +139,7 @@ public final class Member implements Receiver {
     switch (message) {
       case Reports reports -> relay(from, reports);
       case MapOffered offer -> consider(from, offer);
-      case MapWanted wanted -> offerMap(from, wanted.getVersion());
+      case MapWanted wanted -> offerMap(from, wanted);
       case ReportWanted wanted -> reportDirectly(from, wanted);
       case Echo echo -> surveyor.receive(from, echo);
       case Answer answer -> groupClient.answered(answer);
@@ -197,7 +197,9 @@ public final class Member implements Receiver {
   }
 
   private Reports.Builder bundle() {
-    return Reports.newBuilder().setMapVersion(copy.soundVersion());
+    return Reports.newBuilder()
+        .setMapVersion(copy.soundVersion())
+        .setNeedsIdSecret(IdSecrets.isNeededBy(context.self()));
   }
 
   private void reportDirectly(Address asker, ReportWanted wanted) {
@@ -224,8 +226,14 @@ public final class Member implements Receiver {
         || node.getRolesList().contains(Role.COORDINATOR);
   }
 
-  private void offerMap(Address to, long theirs) {
-    context.outbox().send(to, copy.version() == 0 ? joining.noMap() : copy.since(theirs).build());
+  private void offerMap(Address to, MapWanted wanted) {
+    context
+        .outbox()
+        .send(
+            to,
+            copy.version() == 0
+                ? joining.noMap()
+                : copy.since(wanted.getVersion(), wanted.getNeedsIdSecret()).build());
   }
 
   private void consider(Address from, MapOffered offer) {
@@ -270,7 +278,7 @@ public final class Member implements Receiver {
   private void fetchIfBehind(String node, long theirs) {
     if (theirs > copy.version() && context.nanoTime() - fetchedNanos >= REPORT_NANOS) {
       fetchedNanos = context.nanoTime();
-      MapWanted wanted = MapWanted.newBuilder().setVersion(copy.soundVersion()).build();
+      MapWanted wanted = IdSecrets.requestOf(context.self(), copy.soundVersion());
       context.outbox().send(Address.member(node), wanted);
     }
   }

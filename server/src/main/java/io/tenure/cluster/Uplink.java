@@ -98,8 +98,7 @@ final class Uplink {
     }
     if (nowNanos - retriedNanos > RETRY_NANOS) {
       retriedNanos = nowNanos;
-      MapWanted wanted =
-          MapWanted.newBuilder().setVersion(context.layout().map().getVersion()).build();
+      MapWanted wanted = IdSecrets.requestOf(context.self(), context.layout().map().getVersion());
       above.stream()
           .takeWhile(passedOver::contains)
           .forEach(better -> context.outbox().send(Address.member(better), wanted));

@@ -88,6 +88,9 @@ public final class Coordinator implements Machine {
               .ifPresentOrElse(
                   answer -> leadership.answer(from, question.getId(), answer),
                   () -> leadership.decline(from, question));
+      case Question question when question.hasIdSecret() && leadership.leads() ->
+          leadership.answer(
+              from, question.getId(), Answer.newBuilder().setIdSecret(layout.map().getIdSecret()));
       case Question question when question.hasConfirmMap() && leadership.leads() -> {
         var unchanged = MapChange.newBuilder().setAsker(from.node()).setQuestion(question.getId());
         parts.log().propose(unchanged.setAskerMailbox(from.mailbox()).build().toByteString());

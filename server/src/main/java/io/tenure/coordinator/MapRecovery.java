@@ -62,7 +62,9 @@ final class MapRecovery {
     hasOwnNodeAnswered |= sender.equals(parts.node());
     ClusterMap map = offer.getMap();
     boolean isOurs = own.getVersion() == 0 || map.getCluster().equals(own.getCluster());
-    if (isOurs && map.getVersion() > Math.max(own.getVersion(), newest.getVersion())) {
+    if (isOurs
+        && !map.getHidesIdSecret()
+        && map.getVersion() > Math.max(own.getVersion(), newest.getVersion())) {
       newest = map;
     }
   }
@@ -100,6 +102,8 @@ final class MapRecovery {
   }
 
   private void ask(String node) {
-    parts.outbox().send(Address.member(node), MapWanted.getDefaultInstance());
+    parts
+        .outbox()
+        .send(Address.member(node), MapWanted.newBuilder().setNeedsIdSecret(true).build());
   }
 }

@@ -207,7 +207,7 @@ public final class OperatorRequests {
   }
 
   private static Overview overview(ClusterMap map, Census census) {
-    Overview.Builder overview = Overview.newBuilder().setMap(map);
+    Overview.Builder overview = Overview.newBuilder().setMap(map.toBuilder().clearIdSecret());
     for (NodeInfo node : map.getNodesList()) {
       long silentNanos = census.unheardNanos(node.getId());
       Overview.Sighting.Builder sighting =

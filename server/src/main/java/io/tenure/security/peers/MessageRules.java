@@ -80,9 +80,12 @@ public final class MessageRules {
 
     // Membership.
     allow(Echo.class, ANY_NODE);
-    allow(MapWanted.class, ANY_NODE);
+    allowIf(MapWanted.class, (sender, wanted) -> mayGetMap(sender, wanted.getNeedsIdSecret()));
     allowIf(MapOffered.class, MessageRules::mayOffer);
-    allowIf(Reports.class, MessageRules::mayReport);
+    allowIf(
+        Reports.class,
+        (sender, reports) ->
+            mayGetMap(sender, reports.getNeedsIdSecret()) && mayReport(sender, reports));
     // An operator's poll shows no more than the overview does, which any node may ask for.
     allowIf(
         ReportWanted.class,
@@ -121,6 +124,7 @@ public final class MessageRules {
     allow(Question.KindCase.CONFIRM_MAP, REPLICA.or(EDGE));
 
     // Backup and restore. They read and write every row, so no edge or host may pass them on.
+    allow(Question.KindCase.ID_SECRET, REPLICA);
     allow(Question.KindCase.SNAPSHOT, REPLICA);
     allow(Question.KindCase.READ_SNAPSHOT, REPLICA);
     allow(Question.KindCase.RELEASE_MESSAGES, REPLICA);
@@ -213,6 +217,10 @@ public final class MessageRules {
         offer.toBuilder().clearVersion().clearNode().build().getSerializedSize() > 0;
     return (!offer.hasNode() || sender.covers(offer.getNode()))
         && (!hasContent || REPLICA.test(sender));
+  }
+
+  private static boolean mayGetMap(NodeIdentity sender, boolean withIdSecret) {
+    return (withIdSecret ? HOST.or(REPLICA) : ANY_NODE).test(sender);
   }
 
   /** Only stores and coordinators pass on the reports of others. */

@@ -15,6 +15,7 @@ import io.tenure.wire.FrameKinds;
 import io.tenure.wire.Load;
 import io.tenure.wire.MapChange;
 import io.tenure.wire.MapOffered;
+import io.tenure.wire.MapWanted;
 import io.tenure.wire.Methods;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ObjectOrigin;
@@ -125,6 +126,17 @@ class MessageRulesTest {
         .allMatch(offer -> MessageRules.permits(STORE, offer))
         .noneMatch(offer -> MessageRules.permits(EDGE, offer))
         .noneMatch(offer -> MessageRules.permits(HOST, offer));
+  }
+
+  @Test
+  void theSecretBehindRandomIds_isNotForEdges() {
+    assertThat(
+            List.of(
+                MapWanted.newBuilder().setNeedsIdSecret(true).build(),
+                Reports.newBuilder().setNeedsIdSecret(true).build(),
+                Question.newBuilder().setIdSecret(Question.Plain.getDefaultInstance()).build()))
+        .allMatch(request -> MessageRules.permits(STORE, request))
+        .noneMatch(request -> MessageRules.permits(EDGE, request));
   }
 
   @Test
