@@ -90,6 +90,7 @@ final class BackupWriter {
             layout.map().getCluster(),
             layout.map().getGeneration(),
             idSecret,
+            layout.map().getRestore().getAncestorsList(),
             sources);
     if (!storage.create(Manifest.FILE, manifest.encode())) {
       var refusal =

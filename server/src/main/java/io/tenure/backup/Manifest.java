@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,6 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param id the folder that holds the files, so that those of two attempts never mix
  * @param takenAt every write that was acknowledged before this time is in the backup
  * @param idSecret the secret behind {@code randomId()}, in hex. Empty if the backup lacks it
+ * @param ancestors the clusters from which this one was restored, or none if it did not know them
+ *     all
  */
 public record Manifest(
     int format,
@@ -35,6 +38,7 @@ public record Manifest(
     String cluster,
     long generation,
     String idSecret,
+    List<String> ancestors,
     List<Source> sources) {
   static final String FILE = "MANIFEST";
 
@@ -50,6 +54,7 @@ public record Manifest(
     millisOf(takenAt);
     var _ = HexFormat.of().parseHex(idSecret);
     Objects.requireNonNull(cluster);
+    ancestors = List.copyOf(ancestors);
     sources = List.copyOf(sources);
   }
 
@@ -91,6 +96,16 @@ public record Manifest(
 
   List<Source> partitions() {
     return sources.stream().filter(source -> !source.isShard()).toList();
+  }
+
+  /** Whether its cluster had a secret behind {@code randomId()} that it has not saved. */
+  boolean hasLostIdSecret() {
+    return idSecret.isEmpty() && format >= Formats.THIRD;
+  }
+
+  List<String> ancestorsOfItsRestore() {
+    boolean areKnown = generation == 0 || !ancestors.isEmpty();
+    return areKnown ? Stream.concat(ancestors.stream(), Stream.of(cluster)).toList() : List.of();
   }
 
   List<Restore.Position> positions() {
@@ -164,6 +179,7 @@ public record Manifest(
     try {
       if (JsonMapper.shared().readTree(json) instanceof ObjectNode members) {
         members.putIfAbsent("idSecret", members.stringNode(""));
+        members.putIfAbsent("ancestors", members.arrayNode());
         return JsonMapper.shared()
             .readerFor(Manifest.class)
             .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)

@@ -75,6 +75,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
               withHoldFor(purpose, wanted)
                   .setIdSecret(ByteString.fromHex(manifest.idSecret()))
                   .setSourceCluster(manifest.cluster())
+                  .addAllAncestors(manifest.ancestorsOfItsRestore())
                   .addAllSourcePositions(manifest.positions())
                   .build(),
               state -> !state.getBackup().isEmpty());
@@ -96,6 +97,11 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
 
   private Purpose safePurposeFor(Purpose stated)
       throws BackupException, IOException, InterruptedException {
+    if (backup.manifest.hasLostIdSecret()) {
+      progress.accept(
+          "This backup lacks the secret behind randomId(). A call that was under way at %s draws other ids if its client repeats it."
+              .formatted(backup.manifest.takenAt()));
+    }
     Optional<String> danger = UnfinishedCalls.dangerIn(backup);
     if (danger.isEmpty()) {
       return stated;

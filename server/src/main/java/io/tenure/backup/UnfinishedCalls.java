@@ -2,7 +2,6 @@ package io.tenure.backup;
 
 import io.tenure.store.shard.PieceState;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Formats;
 import io.tenure.wire.ObjectPiece;
 import io.tenure.wire.StateKeys;
 import java.io.IOException;
@@ -24,7 +23,7 @@ final class UnfinishedCalls {
   static Optional<String> dangerIn(BackupReader backup)
       throws BackupException, IOException, InterruptedException {
     Manifest manifest = backup.manifest;
-    if (!manifest.idSecret().isEmpty() || manifest.format() < Formats.THIRD) {
+    if (!manifest.hasLostIdSecret()) {
       return Optional.empty();
     }
     Set<String> callees = new ConcurrentSkipListSet<>();
@@ -39,7 +38,7 @@ final class UnfinishedCalls {
       return Optional.empty();
     }
     return Optional.of(
-        "This backup lacks the secret behind randomId(), and unfinished turns have made independent calls to %d objects. A call that passes such an id would apply again. The objects are %s."
+        "Unfinished alarms, hooks or messages have made independent calls to %d objects. A call that passes a random id would apply again. The objects are %s."
             .formatted(callees.size(), callees.stream().limit(MOST_NAMED).toList())
             .replaceAll("\\p{Cc}", "?"));
   }

@@ -150,15 +150,20 @@ public final class CodeFollower implements CodeSource, Receiver {
         return;
       }
       Deployment deployment = trust.open(signed);
-      ClusterMap map = context.layout().map();
-      // A restored cluster has a new id, and the deployment of the cluster that was backed up.
-      if (!deployment.getCluster().equals(map.getCluster()) && map.getGeneration() == 0) {
+      if (!mayBeOurs(deployment.getCluster(), context.layout().map())) {
         throw new CodeRefused("it was made for another cluster");
       }
       whenDone(loader.install(deployment, this::fetch), _ -> caughtUp(), this::failed);
     } catch (CodeRefused e) {
       failed(e.getMessage());
     }
+  }
+
+  /** A restored cluster has a new id, and the deployment of a cluster from which it stems. */
+  private static boolean mayBeOurs(String cluster, ClusterMap map) {
+    List<String> ancestors = map.getRestore().getAncestorsList();
+    boolean areUnknown = map.getGeneration() > 0 && ancestors.isEmpty();
+    return cluster.equals(map.getCluster()) || ancestors.contains(cluster) || areUnknown;
   }
 
   private void caughtUp() {

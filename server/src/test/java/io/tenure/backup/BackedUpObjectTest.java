@@ -147,7 +147,8 @@ class BackedUpObjectTest {
     }
     storage.write(
         Manifest.FILE,
-        new Manifest(Formats.NEWEST, "id", Instant.EPOCH.toString(), "", 0, idSecret, shards)
+        new Manifest(
+                Formats.NEWEST, "id", Instant.EPOCH.toString(), "", 0, idSecret, List.of(), shards)
             .encode());
     return new BackupReader(storage);
   }

@@ -45,8 +45,21 @@ class ManifestTest {
         .containsExactly("sunday", "monday", "friday");
   }
 
+  @Test
+  void itsClusterWasRestored_theNextKnowsAllItsAncestorsOrNone() {
+    String time = "2026-01-01T00:00:00Z";
+    var knowing =
+        new Manifest(Formats.NEWEST, "id", time, "second", 1, "", List.of("first"), List.of());
+    var unknowing = new Manifest(Formats.NEWEST, "id", time, "second", 1, "", List.of(), List.of());
+
+    assertThat(backup("id", "first", 1).ancestorsOfItsRestore()).containsExactly("first");
+    assertThat(knowing.ancestorsOfItsRestore()).containsExactly("first", "second");
+    assertThat(unknowing.ancestorsOfItsRestore()).isEmpty();
+  }
+
   private static Manifest backup(String id, String cluster, long logIndex) {
     var shard = new Manifest.Source(2, true, "a", logIndex, 0, List.of());
-    return new Manifest(Formats.NEWEST, id, "2026-01-01T00:00:00Z", cluster, 0, "", List.of(shard));
+    return new Manifest(
+        Formats.NEWEST, id, "2026-01-01T00:00:00Z", cluster, 0, "", List.of(), List.of(shard));
   }
 }

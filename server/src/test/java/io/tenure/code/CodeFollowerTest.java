@@ -22,6 +22,7 @@ import io.tenure.wire.Deployment;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Restore;
 import io.tenure.wire.SignedBundle;
 import io.tenure.wire.SignedDeployment;
 import io.tenure.wire.Status;
@@ -56,14 +57,13 @@ class CodeFollowerTest {
   private LoadedCode code;
   private CodeFollower follower;
   private int readings;
-
+  private Layout layout;
   private Map<String, String> config = Map.of();
 
   CodeFollowerTest() throws GeneralSecurityException {}
 
   @BeforeEach
   void start() {
-
     code =
         new LoadedCode(
             Application.load(List.of()),
@@ -82,7 +82,7 @@ class CodeFollowerTest {
                     .setKind(Group.Kind.SHARD)
                     .setFounded(true)
                     .addHosts("host"));
-    var layout = new Layout(map.build());
+    layout = new Layout(map.build());
     var context =
         new Context(
             NodeInfo.getDefaultInstance(),
@@ -126,6 +126,33 @@ class CodeFollowerTest {
     assertThat(readings).isOne();
     assertThat(follower.trouble()).isEmpty();
     assertThat(code.running().getFirst().typeNames()).containsExactly("good");
+  }
+
+  @Test
+  void theClusterWasRestored_itRunsItsAncestorsDeploymentAndNoStrangers() throws IOException {
+    Restore origin =
+        Restore.newBuilder().setBackup("monday").setIsComplete(true).addAncestors("lost").build();
+    layout = new Layout(layout.map().toBuilder().setGeneration(1).setRestore(origin).build());
+    JarBundles.Packed good = pack("Good");
+    Deployment.Builder made = deployment(1, deployer.sign(good.bundle())).toBuilder();
+    follower.catchUp(() -> readings++);
+
+    assertRefused(deployer.sign(made.setCluster("staging").build()), good, "another cluster");
+
+    offer(deployer.sign(made.setCluster("lost").build()), good);
+    assertThat(follower.present().deployment()).isOne();
+  }
+
+  /** The rollback was accepted while hosts still had the former key. */
+  @Test
+  void theBasesKeyIsRemovedAfterARollback_aRestartedHostServes_expectedToFail()
+      throws GeneralSecurityException, IOException {
+    Signer former =
+        Signer.of(KeyPairGenerator.getInstance("Ed25519").generateKeyPair().getPrivate());
+    JarBundles.Packed good = pack("Good");
+    follower.catchUp(() -> readings++);
+
+    assertRefused(deployer.sign(deployment(3, former.sign(good.bundle()))), good, "no key");
   }
 
   @Test
