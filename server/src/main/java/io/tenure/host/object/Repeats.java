@@ -9,6 +9,7 @@ import io.tenure.host.idempotency.StoredKeys;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
@@ -54,7 +55,8 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     }
     if (request.mistake() == null && StrangersKeys.mayHaveAnotherSender(first, request.call)) {
       request.releaseLookupPermit();
-      request.senderCheck = new SenderCheck(first);
+      request.senderCheck = new SenderCheck(first, tenancy.messaging());
+      request.deriveKeysFrom(RandomIds.newKey());
       return null;
     }
     KeptAnswers.addIfMissing(turn, request.call, first);
