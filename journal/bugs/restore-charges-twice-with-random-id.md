@@ -22,4 +22,4 @@ Whoever can read a backup can predict the ids of the cluster and of its successo
 
 ## Test
 
-`BackupWriterTest`, `OperatorRequestsTest`, `ManifestTest`, and `BackedUpObjectTest` for older backups.
+`BackupWriterTest`, `OperatorRequestsTest`, `ManifestTest`, and `BackedUpObjectTest` for older backups. `RandomIdsTest` has the client's retry as an expected failure.

@@ -7,6 +7,7 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Internal;
 import io.tenure.api.ReadOnly;
+import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Batch;
@@ -81,6 +82,28 @@ class RandomIdsTest {
   @CsvSource({"x, draw", "x, drawLater", "sender, drawByMessage"})
   void ownerIsLostAfterAnotherObjectHasKeptTheIds_theNextOwnerDrawsTheSame(
       String name, String method) {
+    loseOwnerAndRetry(name, method, () -> {});
+
+    assertThat(heldBy("budget")).hasSize(3).isEqualTo(heldBy("x"));
+  }
+
+  /** The secret changes in this way when a backup by release 0.3.0 is restored. */
+  @Test
+  void secretIsLostBeforeAClientsRetry_eachCallAppliesOnce_expectedToFail() {
+    var restored =
+        new Layout(
+            bench.cluster.layout.map().toBuilder().setIdSecret(RandomIds.newSecret()).build());
+
+    loseOwnerAndRetry(
+        "x",
+        "draw",
+        () -> bench.cluster.hosts.forEach(it -> bench.cluster.laterLayouts.put(it.id(), restored)));
+
+    assertThat(heldBy("x")).hasSize(3);
+    assertThat(heldBy("budget")).hasSize(6);
+  }
+
+  private void loseOwnerAndRetry(String name, String method, Runnable meanwhile) {
     List<Object> lost = new ArrayList<>();
     bench.cluster.network.loses = it -> savesIdsOfX(it) && lost.add(it);
     bench.send("drawer/" + name, method, Map.of(), "key", _ -> {});
@@ -88,12 +111,11 @@ class RandomIdsTest {
       bench.world.runFor(10);
     }
     assertThat(lost).isNotEmpty();
+    meanwhile.run();
     bench.cluster.hosts.forEach(bench::restart);
     bench.cluster.network.loses = _ -> false;
     bench.world.runFor(30_000);
     assertThat(bench.await("drawer/" + name, method, Map.of(), "key").code()).isEqualTo(Code.OK);
-
-    assertThat(heldBy("budget")).hasSize(3).isEqualTo(heldBy("x"));
   }
 
   @Test

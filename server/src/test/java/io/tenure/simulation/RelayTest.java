@@ -141,7 +141,9 @@ class RelayTest {
     late.node.start();
     world.runFor(3000);
 
-    assertThat(late.layout).isSameAs(cluster.newest());
+    assertThat(late.layout.map())
+        .isEqualTo(
+            cluster.newest().map().toBuilder().clearIdSecret().setHidesIdSecret(true).build());
   }
 
   @Test

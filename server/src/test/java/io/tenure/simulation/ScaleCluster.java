@@ -50,6 +50,7 @@ final class ScaleCluster {
 
   private final Map<Integer, ScaleGroup> groups = new HashMap<>();
   private final TreeMap<Long, Layout> layouts = new TreeMap<>();
+  private final TreeMap<Long, Layout> edgesLayouts = new TreeMap<>();
 
   ScaleCluster(long seed, int nodes, Duration repairAfter) {
     world = new World(seed);
@@ -169,7 +170,24 @@ final class ScaleCluster {
     return groups.computeIfAbsent(group.getId(), _ -> new ScaleGroup(world, network, group));
   }
 
-  /** All nodes must have the same map under one version, and so can share its layout. */
+  /** An edge must have the others' map without its secret. */
+  Layout edgesLayoutOf(ClusterMap map) {
+    Layout layout =
+        edgesLayouts.computeIfAbsent(
+            map.getVersion(),
+            version ->
+                new Layout(
+                    layouts.get(version).map().toBuilder()
+                        .clearIdSecret()
+                        .setHidesIdSecret(true)
+                        .build()));
+    assertThat(map.equals(layout.map()))
+        .as("version %d is one map for edges", map.getVersion())
+        .isTrue();
+    return layout;
+  }
+
+  /** All other nodes must have the same map under one version, and so can share its layout. */
   Layout layoutOf(ClusterMap map) {
     Layout layout = layouts.computeIfAbsent(map.getVersion(), _ -> new Layout(map));
     assertThat(map.equals(layout.map())).as("version %d is one map", map.getVersion()).isTrue();

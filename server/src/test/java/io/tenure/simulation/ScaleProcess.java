@@ -21,6 +21,7 @@ import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Receiver;
@@ -120,7 +121,11 @@ final class ScaleProcess implements Member.Owner {
 
   @Override
   public void adopt(ClusterMap map) {
-    layout = cluster.layoutOf(map);
+    boolean isOnlyEdge = !has(Role.HOST) && !has(Role.STORE) && !has(Role.COORDINATOR);
+    layout =
+        isOnlyEdge && map.getFormat() >= Formats.FOURTH
+            ? cluster.edgesLayoutOf(map)
+            : cluster.layoutOf(map);
     follow(layout.map());
   }
 
