@@ -1,6 +1,7 @@
 package io.tenure.group;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /** The group's replicated log. */
 @FunctionalInterface
@@ -18,5 +19,10 @@ public interface Log {
    */
   default long lastArrivalNanos(long nowNanos) {
     return nowNanos;
+  }
+
+  /** What the wall clocks of the other replicas show now, as far as a leader has heard. */
+  default List<Long> peersWallMillis() {
+    return List.of();
   }
 }

@@ -29,6 +29,17 @@ public record ReplicaContext(
     message.addAllIncarnations(incarnations.header());
     shared
         .outbox()
-        .send(Address.raft(peer), message.setGroup(group).setFromReplica(self.number()).build());
+        .send(
+            Address.raft(peer),
+            message
+                .setGroup(group)
+                .setCannotSave(cannotSave())
+                .setFromReplica(self.number())
+                .build());
+  }
+
+  /** See {@link WriteCheck}. */
+  boolean cannotSave() {
+    return shared.writeCheck().cannotSave(loop.nanoTime());
   }
 }

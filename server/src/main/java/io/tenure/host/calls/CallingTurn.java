@@ -12,13 +12,17 @@ import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
+import io.tenure.runtime.outgoing.TurnClock;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.CallProgress;
+import io.tenure.wire.ClockReadings;
 import io.tenure.wire.CommitDecision;
+import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.KeyedCall;
 import io.tenure.wire.ListedStep;
+import io.tenure.wire.MessageId;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
@@ -28,9 +32,11 @@ import io.tenure.wire.Transaction;
 import io.tenure.wire.TurnAge;
 import io.tenure.wire.TurnKeys;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -68,6 +74,13 @@ public final class CallingTurn {
   /** Stands in for the key of a turn that has none. */
   private final String spareKey;
 
+  private final boolean hasChainedKeys;
+
+  private final CalleeClocks calleeClocks = new CalleeClocks();
+
+  /** The independent calls that the journal has answers to. */
+  private final List<OutgoingCall> independentCalls = new ArrayList<>(0);
+
   private CallJournal journal;
 
   /** Null unless an attempt is open. */
@@ -82,12 +95,17 @@ public final class CallingTurn {
   private Exchange call;
 
   private Ballot ballot;
+  private LockCheck check;
+
+  /** That of the latest call. */
+  private MessageId callNumber;
 
   /** Null until all callees have voted in favour. */
   private CommitDecision decision;
 
   private boolean hasTimedOutCall;
   private boolean hasSavedNotice;
+  private boolean hasMistakenAWrite;
   private boolean callsIndependently;
   private boolean hasAppliedPlainCall;
 
@@ -103,13 +121,14 @@ public final class CallingTurn {
     this.origin = request.call.getOrigin();
     this.earlier = earlier;
     this.journal = journal;
+    this.hasChainedKeys = request.hasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =
         origin.hasAge()
             ? origin.getAge()
             : TurnAge.newBuilder()
-                .setSinceMillis(context.loop().wallMillis())
+                .setSinceMillis(messaging.ageClock.nowMillis())
                 .setTieBreaker(context.random().nextLong())
                 .build();
   }
@@ -131,7 +150,11 @@ public final class CallingTurn {
     EarlierAttempts earlier = EarlierAttempts.read(request, state);
     return earlier == null
         ? null
-        : new CallingTurn(activation, request, earlier, new CallJournal(earlier.startOver()));
+        : new CallingTurn(
+            activation,
+            request,
+            earlier,
+            new CallJournal(TurnClock.readingsOf(earlier.startOver())));
   }
 
   public CallJournal journal() {
@@ -168,6 +191,10 @@ public final class CallingTurn {
     return callsIndependently;
   }
 
+  boolean hasChainedKeys() {
+    return hasChainedKeys;
+  }
+
   private boolean isRoot() {
     return !origin.hasTransaction();
   }
@@ -183,11 +210,9 @@ public final class CallingTurn {
       return TOO_MANY_CALLS;
     }
     ObjectCall wanted = journal.wanted();
-    callsIndependently |= wanted.isIndependent() && wanted.mayWrite();
+    callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
     boolean isOfFirstFormat =
-        !wanted.isIndependent()
-            && wantsPlainWrite()
-            && !messaging.typeOf(wanted.callee()).readOnlyMethods().contains(wanted.method());
+        !wanted.isIndependent() && wantsPlainWrite() && !isReadOnlyHere(wanted);
     return isOfFirstFormat ? earlier.refusalOfPlainCall(EarlierAttempts.idOfWanted(journal)) : null;
   }
 
@@ -196,6 +221,7 @@ public final class CallingTurn {
         isRoot()
             ? Transaction.newBuilder().setId(activation.decisions().begin())
             : origin.getTransaction().toBuilder();
+    transaction.getProgressBuilder().putAllClockReadings(calleeClocks.kept());
     transaction.setFollowsPlainCalls(
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
     isAtomic = messaging.areCallsAtomic();
@@ -217,7 +243,24 @@ public final class CallingTurn {
    * that.
    */
   private boolean mayWrite(ObjectCall wanted) {
-    return wanted.mayWrite() && (isAtomic || wanted.isIndependent() || !wanted.followsWrite());
+    return wanted.mayWrite()
+        && (wanted.isIndependent() ? !isTakenForARead(wanted) : isAtomic || !wanted.followsWrite());
+  }
+
+  /**
+   * Whether this host's code says that the method only reads. That does not count if an earlier
+   * attempt may have applied the call under other code, or if a callee has turned out to run other
+   * code.
+   */
+  private boolean isTakenForARead(ObjectCall wanted) {
+    return !request.isSavedWork()
+        && !transaction.getFollowsPlainCalls()
+        && !hasMistakenAWrite
+        && isReadOnlyHere(wanted);
+  }
+
+  private boolean isReadOnlyHere(ObjectCall wanted) {
+    return messaging.typeOf(wanted.callee()).readOnlyMethods().contains(wanted.method());
   }
 
   private boolean wantsPlainWrite() {
@@ -242,7 +285,7 @@ public final class CallingTurn {
   public KeyRecord writeNotice(Turn turn) {
     AlarmAttempt alarm = request.alarm();
     if (alarm != null && alarm.callKey().isEmpty()) {
-      alarm.keyIn(turn, spareKey);
+      alarm.keyIn(turn, spareKey, hasChainedKeys);
     }
     return CallRecords.unfinished(request, activation.wallMillis());
   }
@@ -252,7 +295,10 @@ public final class CallingTurn {
    */
   public void callOut(Runnable resume) {
     if (hasSavedNotice) {
-      transaction.setRootKeys(orSpare(request.independentKeys()));
+      transaction.setRootKeys(independentKeys());
+    }
+    if (!isRoot() && !earlier.setsTheClock()) {
+      CalleeClocks.report(request.call, journal, transaction.getProgressBuilder());
     }
     ObjectCall wanted = journal.wanted();
     boolean isPart = isAtomic && !wanted.isIndependent();
@@ -266,23 +312,109 @@ public final class CallingTurn {
     if (ownAnswer != null) {
       journal.answer(ownAnswer);
       resume.run();
-    } else if (wanted.isIndependent() && wanted.mayWrite() && !transaction.hasRootKeys()) {
+    } else if (wanted.isIndependent() && mayWrite(wanted) && !transaction.hasRootKeys()) {
       transaction.getProgressBuilder().setWantsRootKeys(true);
       isAborted = true;
       resume.run();
     } else {
       address(outgoing, wanted, isPart);
-      Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
-      long timeoutNanos = NANOSECONDS.convert(Collections.min(List.of(wanted.timeout(), left)));
-      call =
-          outgoing.exchange(
-              timeoutNanos,
-              reply -> {
-                answered(outgoing, id, isPart, reply);
-                resume.run();
-              });
-      call.start();
+      Runnable send = () -> send(outgoing, id, isPart, resume);
+      if (wanted.isIndependent() && mayWrite(wanted)) {
+        checkBeforeIndependentCall(() -> (isAborted ? resume : send).run());
+      } else {
+        send.run();
+      }
     }
+  }
+
+  private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
+    Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
+    long timeoutNanos =
+        NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
+    callNumber = outgoing.number();
+    call =
+        outgoing.exchange(
+            timeoutNanos,
+            reply -> {
+              answered(outgoing, id, isPart, reply);
+              resume.run();
+            });
+    call.start();
+  }
+
+  /** The call may rest on any step so far, and on the state of any turn that waits for this one. */
+  private void checkBeforeIndependentCall(Runnable then) {
+    Map<Long, ClockReadings> readings = transaction.getProgress().getClockReadingsMap();
+    List<ListedStep> held = new ArrayList<>(transaction.getCallersList());
+    held.addAll(transaction.getProgress().getStepsList());
+    if (!mayCheckLocks()) {
+      then.run();
+    } else if (isRoot() && !calleeClocks.keep(readings)) {
+      isAborted = true;
+      then.run();
+    } else if (held.isEmpty()) {
+      then.run();
+    } else {
+      checkLocks(held, readings, then);
+    }
+  }
+
+  /** Older hosts do not know the question. */
+  private boolean mayCheckLocks() {
+    return context.layout().hasFormat(Formats.FOURTH);
+  }
+
+  /**
+   * Whether the outcome may rest on steps that it drops, so that no ballot will ask for them. A
+   * turn that will be tried again as it is has said nothing, and code that cannot be stopped must
+   * not run again.
+   */
+  public boolean needsLockCheck(Outcome outcome) {
+    boolean isThrow =
+        switch (outcome) {
+          case Outcome.Returned _, Outcome.Unavailable _ -> false;
+          case Outcome.Harmed harm -> !harm.stillRuns();
+          default -> true;
+        };
+    return isThrow && isOpen() && mayCheckLocks() && !stepsOfOwnCalls().isEmpty();
+  }
+
+  /** The task runs when the throw may count, or when the attempt {@link #isAborted}. */
+  public void checkBeforeThrow(Runnable then) {
+    checkLocks(stepsOfOwnCalls(), Map.of(), then);
+  }
+
+  /** The others stay on the list of this turn's caller, who answers for them. */
+  private List<ListedStep> stepsOfOwnCalls() {
+    List<ListedStep> before = origin.getTransaction().getProgress().getStepsList();
+    return transaction.getProgress().getStepsList().stream()
+        .filter(it -> !before.contains(it))
+        .toList();
+  }
+
+  private void checkLocks(List<ListedStep> held, Map<Long, ClockReadings> readings, Runnable then) {
+    check =
+        new LockCheck(
+            activation,
+            transaction.getId(),
+            held,
+            readings,
+            ballotNanos,
+            areHeld -> {
+              check = null;
+              isAborted = !areHeld;
+              then.run();
+            });
+    check.start();
+  }
+
+  /**
+   * Answers a callee's {@link LockCheck}: whether this turn still waits for the call that it names.
+   */
+  public boolean confirm(Signal question) {
+    return call != null
+        && callNumber.equals(question.getStep())
+        && calleeClocks.keep(question.getClockReadingsMap());
   }
 
   private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
@@ -293,14 +425,26 @@ public final class CallingTurn {
     TurnKeys own = request.keys();
     if (wanted.isIndependent()) {
       outgoing.makeIndependentOf(transaction);
+      if (hasChainedKeys) {
+        outgoing.chainIndependentKeys(
+            independentKeys(), independentCalls.stream().filter(outgoing::isLike).count());
+      } else {
+        outgoing.deriveKeysFromRoot(transaction);
+      }
     } else if (isPart) {
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
-      if (own.getKey().isEmpty()) {
+      if (hasChainedKeys) {
+        outgoing.chainCalleeKeys(independentKeys(), journal);
+      } else if (own.getKey().isEmpty()) {
         outgoing.passOnSpareKey(orSpare(own), journal);
       }
     } else {
       outgoing.makePlain(orSpare(own), journal);
     }
+  }
+
+  private TurnKeys independentKeys() {
+    return orSpare(request.independentKeys());
   }
 
   private TurnKeys orSpare(TurnKeys keys) {
@@ -311,6 +455,7 @@ public final class CallingTurn {
     hasAppliedPlainCall |=
         (wantsPlainWrite() || reply.getIsRepeat()) && OutgoingCall.mayHaveApplied(reply);
     hasAppliedPlainCall |= reply.getMayHaveChangedOthers();
+    messaging.ageClock.catchUpWith(reply.getAgeClockMillis());
     if (reply.getHasRandomId()) {
       request.noteRandomId();
     }
@@ -320,8 +465,17 @@ public final class CallingTurn {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
+    } else if (reply.getStatus() == Status.NOT_READ_ONLY
+        && journal.wanted().isIndependent()
+        && journal.wanted().mayWrite()
+        && !hasMistakenAWrite) {
+      // The next run reaches the call again, and makes it as one that writes.
+      hasMistakenAWrite = true;
     } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
+      if (journal.wanted().isIndependent()) {
+        independentCalls.add(outgoing);
+      }
       journal.answer(outgoing.answerIn(reply));
     } else {
       startOver();
@@ -330,12 +484,20 @@ public final class CallingTurn {
 
   /** Drops the steps and answers of this turn's calls, but stays in the same attempt. */
   private void startOver() {
-    journal = new CallJournal(earlier.startOver());
+    renewJournal(/* keepsClock= */ !earlier.setsTheClock());
     if (isOpen()) {
       List<String> locked = transaction.getProgress().getLockedList();
       transaction.setProgress(
           origin.getTransaction().getProgress().toBuilder().clearLocked().addAllLocked(locked));
     }
+  }
+
+  /** A plain call that has passed on a reading of the clock must be repeated with the same. */
+  private void renewJournal(boolean keepsClock) {
+    List<TurnClock.Stretch> logged = TurnClock.readingsOf(earlier.startOver());
+    journal.rewind();
+    journal = new CallJournal(keepsClock ? journal.clockReadings() : logged);
+    independentCalls.clear();
   }
 
   /** How the turn ends after a run that was not cut short. Null if it is to run again. */
@@ -426,7 +588,8 @@ public final class CallingTurn {
    * What a called turn tells its caller. If it has left no step, as after a throw, then the steps
    * of its own calls are left out too.
    */
-  public static CallProgress.Builder progressOf(CallingRequest called, ListedStep step) {
+  public static CallProgress.Builder progressOf(
+      CallingRequest called, ListedStep step, CallJournal journal) {
     CallProgress before = called.call.getOrigin().getTransaction().getProgress();
     CallProgress.Builder progress = before.toBuilder();
     if (called.isInMidTurn()) {
@@ -436,6 +599,7 @@ public final class CallingTurn {
               .clearLocked()
               .addAllLocked(calls.mayBeLocked());
     }
+    CalleeClocks.report(called.call, journal, progress);
     List<ListedStep> steps = before.getStepsList();
     if (step != null) {
       Stream<ListedStep> others =
@@ -458,9 +622,7 @@ public final class CallingTurn {
     }
     hasAppliedPlainCall |= call != null && wantsPlainWrite();
     close(List.of());
-    List<Long> logged = earlier.startOver();
-    // A plain call that has passed on a reading of the clock must be repeated with the same.
-    journal = new CallJournal(mayHaveChangedOthers() ? journal.clockReadings() : logged);
+    renewJournal(/* keepsClock= */ mayHaveChangedOthers());
   }
 
   private Set<String> mayBeLocked() {
@@ -484,6 +646,10 @@ public final class CallingTurn {
     if (ballot != null) {
       ballot.cancel();
     }
+    if (check != null) {
+      check.cancel();
+    }
+    check = null;
     transaction = null;
     call = null;
     ballot = null;

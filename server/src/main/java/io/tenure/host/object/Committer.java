@@ -4,6 +4,7 @@ import io.tenure.host.calls.KeptAnswers;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.idempotency.StrangersKeys;
 import io.tenure.host.idempotency.UsualSpelling;
+import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
 import io.tenure.wire.Call;
@@ -26,23 +27,31 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
    * Commits the turn, with the key's record unless that is null, and returns what it will send out.
    */
   Response commit(Request request, Turn turn, KeyRecord record, Reply.Builder reply) {
+    if (turn.deletesObject() && tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
+      turn.numberSilentDeletion();
+    }
     Events events = null;
     if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
       events =
           Events.newBuilder()
               .setFollowsDeletion(turn.deletesObject())
-              .setFirst(live.lastEvent() + 1)
+              .setFirst(turn.lastEvent() - turn.events().size() + 1)
               .addAllData(turn.events())
               .build();
     }
     int commitBytes = save(request, turn, record);
     reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
+    if (request.call.getOrigin().hasAge()
+        && tenancy.shared.context().layout().hasFormat(Formats.FOURTH)) {
+      reply.setAgeClockMillis(tenancy.shared.messaging().ageClock.nowMillis());
+    }
     return new Response(
         request,
         reply,
         activation,
         events,
         turn.socketOutputs(),
+        ClosedSockets.madeBy(turn),
         activation.subscribers(),
         commitBytes);
   }
@@ -53,9 +62,17 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     // A write has such a batch already, and its events must not fall behind those of the next.
     boolean confirms =
         response.request().call.getQuorum()
+            && !leavesStep(response)
             && response.events() == null
             && response.direct().isEmpty();
     tenancy.hold(confirms ? tenancy.nextBatch() : live.lastBatch(), response);
+  }
+
+  /** A vote or a check confirms a step before anything comes of its answer. */
+  private boolean leavesStep(Response response) {
+    return response.request().work instanceof Work.Step
+        && !response.request().isReadOnly()
+        && response.reply().getStatus() == Status.OK;
   }
 
   /** Sends the commit unless it is empty, and returns its size or 0. The record may be null. */

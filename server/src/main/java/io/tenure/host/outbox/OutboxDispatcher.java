@@ -16,6 +16,7 @@ import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Commit;
+import io.tenure.wire.Formats;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.OutboxWakes;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -65,6 +67,7 @@ public final class OutboxDispatcher {
 
   private final OutboxOwner activation;
   private final EffectRunner effects;
+  private final ItemWindows itemWindows;
   private final Map<String, Channel> channels = new HashMap<>();
   private final Set<Channel> withConfirmed = new LinkedHashSet<>();
   private final ArrayDeque<Channel> awaitingRound = new ArrayDeque<>(1);
@@ -78,6 +81,8 @@ public final class OutboxDispatcher {
   private boolean isBookkeepingRequested;
   private boolean wasBookkeepingRefused;
   private boolean hasUnreadItems;
+  private boolean hasJustReadAgain;
+  private volatile boolean hasPromisedToCancel;
 
   /** The items up to these numbers have been read, and are known to be durable. */
   private long readThrough;
@@ -97,6 +102,7 @@ public final class OutboxDispatcher {
     this.messaging = activation.tenancy().messaging();
 
     this.effects = new EffectRunner(this);
+    this.itemWindows = new ItemWindows(messaging::hasRoomForItems);
     this.progressNanos = context.nanoTime();
     this.changedNanos = progressNanos;
     requestBookkeeping();
@@ -123,6 +129,7 @@ public final class OutboxDispatcher {
   }
 
   void append(Turn turn, OutboxItem.Builder row) {
+    row.setHasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
     wakeMillis = new OutboxRows(turn).append(row, epoch(), nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();
@@ -135,6 +142,17 @@ public final class OutboxDispatcher {
    */
   public void committing(Commit commit) {
     Cancellations.forEachIn(commit, readThrough, effects::cancel);
+  }
+
+  /**
+   * Takes note of what the object has promised to apply as a callee, which is empty once it is
+   * free. No effect starts while that cancels one, since the root may confirm the cancelling to its
+   * client long before its verdict comes.
+   */
+  public void promised(Commit prepared) {
+    List<Long> cancelled = new ArrayList<>(0);
+    Cancellations.forEachIn(prepared, readThrough, cancelled::add);
+    hasPromisedToCancel = !cancelled.isEmpty();
   }
 
   /** Roughly how much memory it takes. */
@@ -176,7 +194,14 @@ public final class OutboxDispatcher {
   }
 
   boolean mayRunCode() {
-    return !activation.tenancy().holdsSavedWork() && activation.mayRunCode();
+    return !activation.tenancy().holdsSavedWork()
+        && activation.mayRunCode()
+        && !hasPromisedToCancel;
+  }
+
+  /** Any thread may ask. */
+  boolean hasPromisedToCancel() {
+    return hasPromisedToCancel;
   }
 
   boolean isClosed() {
@@ -211,10 +236,12 @@ public final class OutboxDispatcher {
   /** The item has left the stored outbox. */
   void forget(OutboxItem item) {
     count(item, -1);
+    itemWindows.release(item);
 
     payloads.drop(item);
     progressNanos = context.nanoTime();
     changedNanos = progressNanos;
+    readOn();
   }
 
   private void count(OutboxItem item, int change) {
@@ -226,21 +253,14 @@ public final class OutboxDispatcher {
     messaging.pendingItemBytes += changeBytes;
   }
 
-  /** When the loop holds too many items, each object works through a small window of its own. */
-  private boolean mayReadItems() {
-    return heldItems < ITEMS_PER_TURN || messaging.hasRoomForItems();
-  }
-
   private void readOn() {
-    if (hasUnreadItems && mayReadItems()) {
+    if ((hasUnreadItems && itemWindows.mayReadNewItems())
+        || itemWindows.firstToReadAgain().isPresent()) {
       requestBookkeeping();
     }
   }
 
   private int itemsToRead(OutboxHead head) {
-    if (!mayReadItems()) {
-      return 0;
-    }
     long averageBytes = Math.max(0, head.getBytes()) / Math.max(1, head.getItems());
     return wasBookkeepingRefused
         ? 1
@@ -378,9 +398,15 @@ public final class OutboxDispatcher {
     public Reply.Builder prepare(Turn turn) {
       var rows = new OutboxRows(turn);
       OutboxHead head = rows.head();
-      long after = Math.max(readThrough, head.getEmptyAtNumber());
-      int limit = itemsToRead(head);
-      List<OutboxItem> items = rows.items(after, head.getLastNumber(), limit);
+      // New items take turns with those that were passed over.
+      OptionalLong again =
+          hasJustReadAgain && readThrough < head.getLastNumber()
+              ? OptionalLong.empty()
+              : itemWindows.firstToReadAgain();
+      long first = again.orElse(Math.max(readThrough, head.getEmptyAtNumber()) + 1);
+      long end = again.isPresent() ? readThrough : head.getLastNumber();
+      int limit = again.isPresent() || itemWindows.mayReadNewItems() ? itemsToRead(head) : 0;
+      List<OutboxItem> items = rows.items(first - 1, end, limit);
       Map<String, ChannelPosition> positions = new HashMap<>();
       for (OutboxItem item : items) {
         if (!item.getReceiver().isEmpty() && !channels.containsKey(item.getReceiver())) {
@@ -389,11 +415,15 @@ public final class OutboxDispatcher {
       }
       // Everything has been read, so the turn can no longer be cut short.
       isBookkeepingRequested = false;
-      take(items, positions);
-      if (items.size() < limit) {
-        readThrough = head.getLastNumber();
-      } else if (limit > 0) {
-        readThrough = items.getLast().getId().getNumber();
+      hasJustReadAgain = again.isPresent();
+      if (limit > 0) {
+        long last = items.size() < limit ? end : items.getLast().getId().getNumber();
+        take(
+            again.isPresent()
+                ? itemWindows.takeAgain(items, first, last, last == end)
+                : itemWindows.takeNew(items),
+            positions);
+        readThrough = again.isPresent() ? readThrough : last;
       }
       hasUnreadItems = readThrough < head.getLastNumber();
       write(turn, rows);
@@ -405,13 +435,15 @@ public final class OutboxDispatcher {
 
     private void take(List<OutboxItem> items, Map<String, ChannelPosition> positions) {
       read = items.stream().map(payloads::takeFrom).toList();
-      positions.forEach(
-          (receiver, position) ->
-              channels.put(receiver, new Channel(OutboxDispatcher.this, receiver, position)));
+
       for (OutboxItem item : read) {
         count(item, 1);
         if (!item.getReceiver().isEmpty()) {
-          channels.get(item.getReceiver()).add(item);
+          channels
+              .computeIfAbsent(
+                  item.getReceiver(),
+                  it -> new Channel(OutboxDispatcher.this, it, positions.get(it)))
+              .add(item);
         }
       }
     }

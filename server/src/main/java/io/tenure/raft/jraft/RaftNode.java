@@ -28,12 +28,15 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.alipay.sofa.jraft.util.ThreadId;
 import io.tenure.raft.ReplicaId;
+import io.tenure.raft.SharedRoom;
 import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
+import io.tenure.raft.snapshot.CommitPoint;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongSupplier;
 
@@ -75,7 +78,8 @@ public final class RaftNode {
   }
 
   /** The members serve only until the log names voters. The gate decides whether it may stand. */
-  public void start(Tuning tuning, List<ReplicaId> members) throws InterruptedException {
+  public void start(Tuning tuning, List<ReplicaId> members, SharedRoom forReceived)
+      throws InterruptedException {
     tuning.setInitialConf(configuration(members));
     NodeManager.getInstance().addAddress(self.getEndpoint());
     init(tuning);
@@ -85,7 +89,11 @@ public final class RaftNode {
     Internals.set(
         RepeatedTimer.class, Internals.field(node, "voteTimer"), "timeoutMs", voteWaitMillis);
     ballots = Internals.field(node, "ballotBox");
-    entriesInMemory = new EntriesInMemory(log);
+    entriesInMemory = new EntriesInMemory(log, lock, forReceived, this::leads);
+    Internals.set(
+        replicators(),
+        "commonOptions",
+        tuning.calls.rationed(Internals.field(replicators(), "commonOptions")));
     // Two threads and a timer for each group, for a kind of read that we never make.
     ReadOnlyService reads = Internals.field(node, "readOnlyService");
     reads.shutdown();
@@ -107,6 +115,9 @@ public final class RaftNode {
   public void shutDown() {
     // First, so that a node that will not stop cannot keep its successor from starting.
     NodeManager.getInstance().remove(node);
+    if (entriesInMemory != null) {
+      entriesInMemory.close();
+    }
     node.shutdown();
   }
 
@@ -177,16 +188,16 @@ public final class RaftNode {
     return log.getLastLogIndex();
   }
 
-  /** Call before a follower is given entries. See {@link EntriesInMemory}. */
-  public void makeRoomForEntries(long leadersCommittedIndex) {
-    if (entriesInMemory.areMany() && lastApplied() >= leadersCommittedIndex) {
-      lock.lock();
-      try {
-        entriesInMemory.dropIfAllAreWritten();
-      } finally {
-        lock.unlock();
-      }
-    }
+  /** Returns whether a follower may be given so many bytes now. See {@link EntriesInMemory}. */
+  public boolean makeRoomForEntries(long bytes, long leadersCommittedIndex) {
+    return entriesInMemory.makeRoomFor(bytes, lastApplied(), leadersCommittedIndex);
+  }
+
+  /**
+   * To be called a few times a second, so that a group that is stuck leaves room for the others.
+   */
+  public void freeMemoryIfShort() {
+    entriesInMemory.dropIfRoomIsShort();
   }
 
   /**
@@ -194,7 +205,9 @@ public final class RaftNode {
    * whether the log was given any.
    */
   public boolean appendWithoutLeader(List<LogEntry> entries) {
-    makeRoomForEntries(0);
+    if (!makeRoomForEntries(0, 0)) {
+      return false;
+    }
     lock.lock();
     try {
       boolean mayAppend =
@@ -217,6 +230,11 @@ public final class RaftNode {
   /** 0 if the log does not hold that entry. */
   public long termAt(long index) {
     return log.getTerm(index);
+  }
+
+  /** Empty if the log does not hold that entry, which must be committed. */
+  public Optional<CommitPoint> commitPointAt(long index) {
+    return CommitPoint.of(index, termAt(index), log.getConfiguration(index));
   }
 
   /** The last entry that the newest checkpoint stands for, or 0 if there is none. */

@@ -1,11 +1,8 @@
 package io.tenure.raft.log;
 
-import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import io.tenure.kv.DiskException;
@@ -60,6 +57,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
       Path folder,
       PrecedingTerms precedingTerms,
       long segmentBytes,
+      long committedIndex,
       FailureLatch latch,
       Executor background,
       GroupCommit syncs) {
@@ -69,7 +67,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     this.background = background;
     this.syncs = syncs;
     try {
-      segments.load(this::loaded);
+      segments.load(committedIndex, this::loaded);
     } catch (IOException | DiskException e) {
       close();
       throw failure(e);
@@ -127,6 +125,21 @@ public final class RaftLog implements LogStorage, AutoCloseable {
 
   @Override
   public LogEntry getEntry(long index) {
+    Segment.Large large = segments.largeAt(index);
+    return large == null
+        ? read(index)
+        : new UnreadEntry(
+            new LogId(index, large.term()),
+            large.sizeBytes(),
+            () -> read(index),
+            () -> latch.blow(new IOException("entry " + index + " has left the log")));
+  }
+
+  private void keepAsLast(LogEntry entry) {
+    last = segments.largeAt(entry.getId().getIndex()) == null ? new Last(entry) : null;
+  }
+
+  private LogEntry read(long index) {
     Last known = last;
     try {
       return known != null && known.index() == index ? known.entry() : segments.read(index);
@@ -157,7 +170,7 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     if (!entries.isEmpty()) {
       syncs.awaitTurn(entries.stream().mapToLong(entry -> entry.getData().remaining()).sum());
       change(() -> append(entries));
-      last = new Last(entries.getLast());
+      keepAsLast(entries.getLast());
     }
     return entries.size();
   }
@@ -255,15 +268,8 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   }
 
   private void loaded(LogEntry entry) {
-    last = new Last(entry);
-    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-      List<PeerId> old = entry.getOldPeers();
-      configurationsAtOpen.add(
-          new ConfigurationEntry(
-              entry.getId(),
-              new Configuration(entry.getPeers()),
-              old == null ? new Configuration() : new Configuration(old)));
-    }
+    keepAsLast(entry);
+    LogRecords.votersIn(entry).ifPresent(configurationsAtOpen::add);
   }
 
   private static DiskException failure(Exception e) {

@@ -1,6 +1,7 @@
 package io.tenure.raft.log;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -13,9 +14,12 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +27,12 @@ import java.util.function.Consumer;
  * changes it. Any may read, and never waits for a write.
  */
 final class Segment implements Closeable {
+  /** An entry that is larger than this is not read just for its term. */
+  private static final int LARGE_BYTES = 256 << 10;
+
+  /** What is known of such an entry without reading it. */
+  record Large(long term, int sizeBytes) {}
+
   final Path path;
   final long firstIndex;
 
@@ -36,11 +46,23 @@ final class Segment implements Closeable {
 
   private int count;
 
+  private final NavigableMap<Long, Large> largeEntries = new ConcurrentSkipListMap<>();
+
   /** Creates the file if need be. It counts as empty until it is loaded. */
   Segment(Path path, long firstIndex) throws IOException {
+    this(path, firstIndex, 0, CREATE, WRITE);
+  }
+
+  /** The part of a file from this offset on, which cannot be changed through the result. */
+  static Segment toRead(Path path, long firstIndex, int offset) throws IOException {
+    return new Segment(path, firstIndex, offset, READ);
+  }
+
+  private Segment(Path path, long firstIndex, int offset, OpenOption... access) throws IOException {
     this.path = path;
     this.firstIndex = firstIndex;
-    this.writer = FileChannel.open(path, CREATE, WRITE);
+    this.offsets[0] = offset;
+    this.writer = FileChannel.open(path, access);
     try {
       this.reader = new RandomAccessFile(path.toFile(), "r");
     } catch (IOException e) {
@@ -53,13 +75,14 @@ final class Segment implements Closeable {
   void load(Consumer<LogEntry> each) throws IOException {
     long fileBytes = writer.size();
     try (InputStream in = new BufferedInputStream(Files.newInputStream(path), 1 << 16)) {
+      in.skipNBytes(sizeBytes());
       while (true) {
         byte[] record = LogRecords.next(in, fileBytes - sizeBytes());
         LogEntry entry = LogRecords.decode(record, nextIndex());
         if (entry == null) {
           return;
         }
-        added(record.length);
+        added(entry, record.length);
         each.accept(entry);
       }
     }
@@ -71,6 +94,11 @@ final class Segment implements Closeable {
 
   synchronized int sizeBytes() {
     return offsets[count];
+  }
+
+  /** Null unless the entry is here, and is large. */
+  Large largeAt(long index) {
+    return largeEntries.get(index);
   }
 
   /** Null if the entry is not here, or the file has been closed. */
@@ -92,14 +120,16 @@ final class Segment implements Closeable {
 
   void append(List<LogEntry> entries, GroupCommit syncs) throws IOException {
     int[] lengths = new int[entries.size()];
-    ByteBuffer records = LogRecords.encode(entries, lengths);
     int start = sizeBytes();
-    while (records.hasRemaining()) {
-      writer.write(records, start + records.position());
+    int end = start;
+    for (ByteBuffer piece : LogRecords.encode(entries, lengths)) {
+      while (piece.hasRemaining()) {
+        end += writer.write(piece, end);
+      }
     }
     syncs.sync(path, writer, start);
-    for (int length : lengths) {
-      added(length);
+    for (int i = 0; i < lengths.length; i++) {
+      added(entries.get(i), lengths[i]);
     }
   }
 
@@ -107,6 +137,7 @@ final class Segment implements Closeable {
   void truncateFrom(long index) throws IOException {
     synchronized (this) {
       count = Math.clamp(index - firstIndex, 0, count);
+      largeEntries.tailMap(index).clear();
     }
     writer.truncate(sizeBytes());
     writer.force(true);
@@ -119,7 +150,10 @@ final class Segment implements Closeable {
     }
   }
 
-  private synchronized void added(int recordBytes) {
+  private synchronized void added(LogEntry entry, int recordBytes) {
+    if (recordBytes > LARGE_BYTES) {
+      largeEntries.put(nextIndex(), new Large(entry.getId().getTerm(), recordBytes));
+    }
     if (count + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
     }
