@@ -129,7 +129,7 @@ sealed interface Content {
       return positions[first + count] - positions[first] + (long) count * OVERHEAD_BYTES;
     }
 
-    private ByteString encoded() {
+    ByteString encoded() {
       return source.substring(positions[first], positions[first + count]);
     }
 

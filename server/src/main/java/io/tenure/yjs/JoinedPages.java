@@ -18,8 +18,17 @@ public final class JoinedPages {
   /** More than the objects take that describe one run, also if it is its client's only one. */
   private static final int RUN_OVERHEAD_BYTES = 512;
 
-  /** Structs of one client without a gap between them. */
-  private record Run(long end, int structs, ByteString encoded) {}
+  /** So many values in one struct are no map's present value, and are worth a run of their own. */
+  private static final int LEAST_JOINED_VALUES = 256;
+
+  /**
+   * Structs of one client without a gap between them.
+   *
+   * @param values null, or the run's one struct without its values, which are then all that is
+   *     encoded. Such pieces of an array are joined, since Yjs takes memory for that by the square
+   *     of their number.
+   */
+  private record Run(long end, int structs, ByteString encoded, Struct values) {}
 
   private static final class Section {
     final ClockRanges known = new ClockRanges();
@@ -65,6 +74,20 @@ public final class JoinedPages {
   }
 
   private void append(Struct struct) {
+    if (struct.content() instanceof Content.Values values
+        && values.length() >= LEAST_JOINED_VALUES) {
+      var count = new Content.Absent(values.kind(), values.length());
+      var head =
+          new Struct(
+              struct.id(),
+              struct.left(),
+              struct.right(),
+              copyOf(struct.parent()),
+              struct.isInMap(),
+              count);
+      keep(struct.id(), new Run(struct.end(), 1, copyOf(values.encoded()), head));
+      return;
+    }
     Struct last = openRun.isEmpty() ? null : openRun.getLast();
     if (last != null && !struct.id().equals(new Struct.Id(last.id().client(), last.end()))) {
       closeRun();
@@ -78,13 +101,21 @@ public final class JoinedPages {
     }
     var out = new Encoder();
     openRun.forEach(struct -> struct.write(out));
-    // Copied, because an encoder's buffer can be twice the size of what it holds.
-    ByteString encoded = ByteString.copyFrom(out.finish().asReadOnlyByteBuffer());
-    Struct.Id first = openRun.getFirst().id();
-    var run = new Run(openRun.getLast().end(), openRun.size(), encoded);
-    sections.get(first.client()).runsByStart.put(first.clock(), run);
-    heldBytes += encoded.size() + RUN_OVERHEAD_BYTES;
+    keep(
+        openRun.getFirst().id(),
+        new Run(openRun.getLast().end(), openRun.size(), copyOf(out.finish()), null));
     openRun.clear();
+  }
+
+  private void keep(Struct.Id first, Run run) {
+    sections.get(first.client()).runsByStart.put(first.clock(), run);
+    heldBytes +=
+        run.encoded.size() + RUN_OVERHEAD_BYTES + (run.values == null ? 0 : run.values.mostBytes());
+  }
+
+  /** The original may be a part of a page, or of an encoder's buffer that is twice its size. */
+  private static ByteString copyOf(ByteString bytes) {
+    return ByteString.copyFrom(bytes.asReadOnlyByteBuffer());
   }
 
   private static void write(long client, Section section, List<ByteString> pieces) {
@@ -93,6 +124,8 @@ public final class JoinedPages {
     long first = section.known.firstClock();
     long clock = first;
     long structs = 0;
+    Struct array = null;
+    int arrayIndex = 0;
     for (Map.Entry<Long, Run> entry : section.runsByStart.entrySet()) {
       if (entry.getKey() > clock) {
         var gap = new Encoder();
@@ -101,8 +134,19 @@ public final class JoinedPages {
         structs++;
       }
       Run run = entry.getValue();
+      if (array == null || run.values == null || !run.values.continues(array)) {
+        array = run.values;
+        arrayIndex = pieces.size();
+        pieces.add(ByteString.EMPTY);
+        structs += run.structs;
+      }
+      if (array != null) {
+        array = array.with(new Content.Absent(array.content().kind(), run.end - array.start()));
+        var head = new Encoder();
+        array.write(head);
+        pieces.set(arrayIndex, head.finish());
+      }
       pieces.add(run.encoded);
-      structs += run.structs;
       clock = run.end;
     }
     pieces.set(headerIndex, new Encoder().number(structs).number(client).number(first).finish());

@@ -286,6 +286,36 @@ class KotlinAndLombokTest {
         .hasToString("InDuration(wait=5s)");
   }
 
+  /** Expected to fail: see journal/bugs/kotlin-long-is-read-as-a-duration.md. */
+  @Test
+  void plainNumberWasStoredWithoutItsMeaning_itIsRefusedAsADuration_expectedToFail()
+      throws Exception {
+    var millis = new Bits();
+    millis.wait = 5000;
+    var earlier = new ValueCodec(new DeclaredTypes(builds.getFirst()), Bits.class);
+
+    assertThat(codecOf("InDuration").decode(earlier.encode(millis, 1)))
+        .hasToString("InDuration(wait=2.5us)");
+  }
+
+  /** Expected to fail: see journal/bugs/kotlin-added-property-loses-its-default.md. */
+  @Test
+  void javaClassHasOnlyConstructorsWithParameters_anAddedFieldIsInitialized_expectedToFail()
+      throws Exception {
+    var later = new ValueCodec(new DeclaredTypes(builds.getFirst()), Sized.class);
+
+    assertThat(((Sized) later.decode(stored("Bare", "{'id':'a'}"))).size).isZero();
+  }
+
+  static final class Sized {
+    final String id;
+    int size = 7;
+
+    Sized(String id) {
+      this.id = id;
+    }
+  }
+
   static final class Bits {
     long wait = 10_000_000_000L;
   }
