@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a leader does besides leading, for one term: it hands over to home, makes way when it is
- * stuck, still applying its log, cut off or on its way out, and brings the voters into line with
- * the map. It also drops a voter that has long been silent: see {@link TwoVoters}. Only the raft
- * loop runs it.
+ * stuck, unable to save, still applying its log, cut off or on its way out, and brings the voters
+ * into line with the map. It also drops a voter that has long been silent: see {@link TwoVoters}.
+ * Only the raft loop runs it.
  */
 final class LeaderDuties {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
@@ -104,10 +104,12 @@ final class LeaderDuties {
     silence.heard(peer);
   }
 
-  /** However late the reply is, the peer is there. */
-  void replied(String peer, long nowNanos) {
+  /** However late the reply is, the peer is there. But one that cannot save is as good as lost. */
+  void replied(String peer, boolean canSave, long nowNanos) {
     checkQuorum.heard(peer, nowNanos);
-    silence.replied(peer);
+    if (canSave) {
+      silence.replied(peer);
+    }
   }
 
   /**
@@ -162,6 +164,7 @@ final class LeaderDuties {
         || isReplaying
         || !asMapped
         || missesAVoter
+        || engine.context.cannotSave()
         || confirmedRevision < placement.revision()
         || isStopping()) {
       toProbe.addAll(placement.members());
@@ -239,6 +242,14 @@ final class LeaderDuties {
       peers
           .firstFit(wanted.stream().filter(voters::contains).toList(), nowNanos)
           .ifPresent(heir -> handOver(heir, "it is leaving", nowNanos));
+    } else if (engine.context.cannotSave()) {
+      // It cannot vote for its heir. Until all the others can, it is more useful answering reads.
+      List<ReplicaId> others = peersAmong(voters);
+      peers
+          .firstFit(wanted.stream().filter(others::contains).toList(), nowNanos)
+          .filter(_ -> others.size() > 1)
+          .filter(_ -> others.stream().allMatch(it -> peers.isWitness(it, nowNanos)))
+          .ifPresent(heir -> handOver(heir, "its disk takes no writes", nowNanos));
     } else if (!asMapped
         && !isMapOutdated
         && TwoVoters.mayChange(voters, wanted)

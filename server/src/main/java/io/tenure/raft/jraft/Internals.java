@@ -7,6 +7,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 
 /** Reaches the few private parts of JRaft that we need. Look at each use when upgrading it. */
 public final class Internals {
@@ -51,6 +52,15 @@ public final class Internals {
       declared(declarer, name).set(owner, value);
     } catch (IllegalAccessException e) {
       throw new LinkageError(name, e);
+    }
+  }
+
+  /** The second must be of a subclass of the first one's class. */
+  static void copyFields(Object from, Object to) {
+    for (Field field : from.getClass().getDeclaredFields()) {
+      if (!Modifier.isStatic(field.getModifiers())) {
+        set(from.getClass(), to, field.getName(), field(from, field.getName()));
+      }
     }
   }
 

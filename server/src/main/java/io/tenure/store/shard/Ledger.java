@@ -35,6 +35,7 @@ final class Ledger {
   final NameIndex names;
   final DeadLetterIndex deadLetters;
 
+  final SecondCopies secondCopies;
   final ObjectImporter importer;
   final MoveRules moves;
   final ShardShares shares;
@@ -51,10 +52,11 @@ final class Ledger {
     this.tenancies = new Tenancies(table);
     this.heirs = new Heirs(table, tenancies);
     this.contents = new Contents(table, eventsKept);
-    this.keys = new KeyRecords(table);
+    this.keys = new KeyRecords(table, this::lease);
     this.alarms = new AlarmIndex(table);
     this.names = new NameIndex(table);
     this.deadLetters = new DeadLetterIndex(table);
+    this.secondCopies = new SecondCopies(table);
     this.leases = new Leases(table, leaseCacheBytes);
     this.importer = new ObjectImporter(table, leases, keys, alarms, names, deadLetters);
     this.moves = new MoveRules(table, this, leases, heirs);

@@ -15,6 +15,7 @@ import io.tenure.wire.MoveRecord;
 import io.tenure.wire.MoveRequest;
 import io.tenure.wire.MoveStatus;
 import io.tenure.wire.Question;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,11 +32,8 @@ import java.util.function.ToIntFunction;
  * the lease as the log has left it. It also drives each {@link OutgoingMove}.
  */
 final class Moves {
-  /** Each may have a page on its way. Further requests are asked again later. */
-  private static final int MOST_OUTGOING = 256;
-
-  /** For the commits that objects make while their rows are being copied. */
-  private static final long MOST_COMMIT_BYTES = 32 << 20;
+  /** Of names that wait for a proof, and of moves that were too busy. */
+  private static final int MOST_REMEMBERED = 256;
 
   /**
    * A first piece may be large, so it waits for an heir to make way instead of being sent again.
@@ -48,6 +46,7 @@ final class Moves {
   final GroupLocator groups;
   final PeerClient peers;
   final Departures departures;
+  final HomeAudit audit;
   private final Machine.Parts parts;
   private final Leadership leadership;
   private final ProposalBatcher batcher;
@@ -57,13 +56,18 @@ final class Moves {
   /** The latest moves that were given up because their objects wrote too fast. */
   private final SequencedSet<MoveRules.Id> tooBusy = new LinkedHashSet<>();
 
+  /** The latest moves that were given up because their targets have commits of the same name. */
+  private final SequencedSet<MoveRules.Id> refused = new LinkedHashSet<>();
+
   /** The objects whose first pieces wait for an heir. */
   private final Set<String> awaitingHeirs = new LinkedHashSet<>();
 
   /** The names that the directory is being asked about. */
   private final Set<String> unproved = new LinkedHashSet<>();
 
-  private final PieceStream.Budget unconfirmed = new PieceStream.Budget();
+  Supplier<CopyLimits> limits = () -> CopyLimits.AMPLE;
+  private final PieceStream.Budget unconfirmed =
+      new PieceStream.Budget(() -> limits.get().unconfirmedBytes());
   private long commitBytes;
 
   /** While a backup's snapshots are taken, shards tell each other nothing, so that those agree. */
@@ -81,6 +85,7 @@ final class Moves {
     this.groups = groups;
     this.departures = new Departures(parts.loop(), ledger.moves);
     this.isHeldForBackup = isHeldForBackup;
+    this.audit = new HomeAudit(parts, this, batcher);
     this.peers = new PeerClient(parts, groups, () -> !isHeldForBackup.getAsBoolean());
   }
 
@@ -98,7 +103,10 @@ final class Moves {
       return;
     }
     MoveCommand.Builder command = MoveCommand.newBuilder().setObject(question.getObject());
-    if (question.hasMovePiece()) {
+    if (question.hasMovePiece() && hasOwnCommits(question.getObject())) {
+      // Unless this piece is a late repeat, one of the two shards has a second copy.
+      audit.suspect(question.getObject());
+    } else if (question.hasMovePiece()) {
       if (question.getMovePiece().getNumber() == 1) {
         makeWayFor(question);
         if (entriesToWait > 0
@@ -116,6 +124,10 @@ final class Moves {
       propose(command.setPiece(question.getMovePiece()));
     } else if (question.hasMoveVerdict()) {
       propose(command.setVerdict(question.getMoveVerdict()));
+    } else if (question.getMove().getDiscardsSecondCopy()) {
+      if (ledger.lease(question.getObject()).getIsSecondCopy()) {
+        propose(command.setDiscardSecondCopy(true));
+      }
     } else if (question.getMove().hasMoves() && mayBegin(question.getMove())) {
       proposeIfAtHome(command.setRequest(question.getMove()));
     }
@@ -132,7 +144,7 @@ final class Moves {
     String object = request.getObject();
     if (ledger.lease(object).getSequence() > 0 || leadsHere(groups.generatedHome(object), object)) {
       propose(request);
-    } else if (unproved.size() < MOST_OUTGOING && unproved.add(object)) {
+    } else if (unproved.size() < MOST_REMEMBERED && unproved.add(object)) {
       peers.ask(
           groups.partitionOf(object),
           HomeProofs.questionAbout(object),
@@ -146,15 +158,28 @@ final class Moves {
     }
   }
 
-  private boolean leadsHere(int home, String object) {
+  boolean leadsHere(int home, String object) {
     return home == shard() || ledger.shares.hasTaken(home, object);
+  }
+
+  /** The rows of a share that has left count for nothing, though they may await their sweep. */
+  private boolean hasOwnCommits(String object) {
+    return !ledger.shares.isGone(object) && MoveRules.hasOwnCommits(ledger.lease(object));
   }
 
   private boolean mayBegin(MoveRequest request) {
     int target = request.getToShard();
     return target == shard()
         ? request.getStays()
-        : !request.getStays() && outgoing.size() < MOST_OUTGOING && groups.isShard(target);
+        : !request.getStays() && hasRoomForMoveTo(target) && groups.isShard(target);
+  }
+
+  /** A shard that is down gets no further moves, and those that wait for it hold up no others. */
+  private boolean hasRoomForMoveTo(int target) {
+    int[] silent =
+        outgoing.values().stream().flatMapToInt(it -> it.silentTarget().stream()).toArray();
+    return outgoing.size() - silent.length < limits.get().moves()
+        && Arrays.stream(silent).noneMatch(it -> it == target);
   }
 
   /** A host may have claimed the name here, ahead of a home that went to another shard. */
@@ -172,14 +197,17 @@ final class Moves {
       return;
     }
     Lease lease = ledger.lease(question.getObject());
+    var latest = new MoveRules.Id(question.getObject(), lease.getMoves());
     MoveStatus.Builder status =
         MoveStatus.newBuilder()
             .setMoves(lease.getMoves())
             .setMovedTo(lease.getMovedTo())
             .setIncomingPieces(lease.getIncomingPieces())
             .setRequestedShard(lease.getRequestedShard())
-            .setWasTooBusy(
-                tooBusy.contains(new MoveRules.Id(question.getObject(), lease.getMoves())))
+            .setWasTooBusy(tooBusy.contains(latest))
+            .setMetSecondCopy(refused.contains(latest))
+            .setHasCommits(hasOwnCommits(question.getObject()))
+            .setIsSecondCopy(lease.getIsSecondCopy())
             .setIsLeaving(lease.getLeavingTo() != 0);
     if (lease.hasFollowing()) {
       status.setFollowing(lease.getFollowing());
@@ -232,6 +260,7 @@ final class Moves {
     outgoing.values().forEach(OutgoingMove::stopCopying);
     outgoing.clear();
     unproved.clear();
+    audit.leaderChanged();
     awaitingHeirs.clear();
     peers.startTerm(leadership.term());
     if (leadership.leads()) {
@@ -245,6 +274,7 @@ final class Moves {
 
   void tick() {
     peers.tick();
+    audit.tick();
     outgoing.values().forEach(OutgoingMove::advance);
   }
 
@@ -299,13 +329,27 @@ final class Moves {
    * too many and it has at least its share. The edge is then told not to start it again.
    */
   boolean isTooBusy(MoveRules.Id id, long ownBytes) {
-    if (commitBytes > MOST_COMMIT_BYTES && ownBytes * outgoing.size() >= commitBytes) {
-      tooBusy.add(id);
-      if (tooBusy.size() > MOST_OUTGOING) {
-        tooBusy.removeFirst();
-      }
+    if (commitBytes > limits.get().commitBytes() && ownBytes * outgoing.size() >= commitBytes) {
+      remember(id, tooBusy);
     }
     return tooBusy.contains(id);
+  }
+
+  /** The move's target has commits of the same name. */
+  void noteRefusal(MoveRules.Id id) {
+    remember(id, refused);
+    audit.suspect(id.object());
+  }
+
+  boolean wasRefused(MoveRules.Id id) {
+    return refused.contains(id);
+  }
+
+  private static void remember(MoveRules.Id id, SequencedSet<MoveRules.Id> latest) {
+    latest.add(id);
+    if (latest.size() > MOST_REMEMBERED) {
+      latest.removeFirst();
+    }
   }
 
   Table table() {
