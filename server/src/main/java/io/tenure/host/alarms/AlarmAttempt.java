@@ -20,6 +20,9 @@ public final class AlarmAttempt {
   /** In a stored key, this is followed by the number of the last attempt that threw. */
   private static final String AFTER_THROW = "#";
 
+  /** A stored key begins with this if the calls of the alarm's turn get chained keys. */
+  private static final String CHAINED = "+";
+
   private final LongSupplier nowMillis;
   private final IntConsumer chosen;
   private final Predicate<AlarmTable.Entry> mayRing;
@@ -27,6 +30,7 @@ public final class AlarmAttempt {
   private AlarmTable table;
   private AlarmTable.Entry alarm;
   private boolean isAnotherThanBefore;
+  private boolean runsCode;
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
   public AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
@@ -79,12 +83,16 @@ public final class AlarmAttempt {
 
   /** It is the same in every attempt, and empty until the alarm's turn makes a plain call. */
   public String callKey() {
-    return alarm.callKey().split(AFTER_THROW, -1)[0];
+    return independentCallKey().split(AFTER_THROW, -1)[0];
   }
 
   /** It changes with each attempt that throws. */
   public String independentCallKey() {
-    return alarm.callKey();
+    return alarm.callKey().substring(hasChainedKeys() ? CHAINED.length() : 0);
+  }
+
+  public boolean hasChainedKeys() {
+    return alarm.callKey().startsWith(CHAINED);
   }
 
   public String name() {
@@ -92,9 +100,16 @@ public final class AlarmAttempt {
   }
 
   /** Gives the alarm a key, and leaves it due. */
-  public void keyIn(TurnState turn, String callKey) {
-    alarm = alarm.withCallKey(callKey);
+  public void keyIn(TurnState turn, String callKey, boolean hasChainedKeys) {
+    alarm = alarm.withCallKey(hasChainedKeys ? CHAINED + callKey : callKey);
     table.withFirstReplacedBy(alarm).writeTo(turn);
+  }
+
+  /**
+   * An attempt that is refused, as in a quarantine, has not thrown, and so keeps the alarm's key.
+   */
+  public void setRunsCode(boolean runs) {
+    runsCode = runs;
   }
 
   /** Comes before the object's code, which may set the same alarm again. */
@@ -114,7 +129,7 @@ public final class AlarmAttempt {
   /** Takes the place of the writes of a turn that failed. */
   public void postponeIn(TurnState turn, double jitter, boolean renewsKey) {
     alarm = alarm.retried(nowMillis.getAsLong(), jitter);
-    if (renewsKey && !callKey().isEmpty()) {
+    if (renewsKey && runsCode && !callKey().isEmpty()) {
       alarm = alarm.withCallKey(callKey() + AFTER_THROW + alarm.failures());
     }
     table.with(alarm).writeTo(turn);
