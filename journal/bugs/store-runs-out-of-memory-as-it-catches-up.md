@@ -12,11 +12,12 @@ Each group could keep 96 MiB of entries that it had yet to apply, and each leade
 
 ## Fix
 
-`LogMemory` gives all of a node's followers a sixteenth of the heap, and all of its leaders an eighth. When the followers' part is spent, they drop their copies of the entries that are on disk, and refuse further entries until they can.
+`LogMemory` gives all of a node's followers a sixteenth of the heap, and all of its leaders a twelfth. When the followers' part is spent, they drop their copies of the entries that are on disk, and refuse further entries until they can.
 A leader drops the proposal, as it does when its own limit is reached, and the host sends it again. A group can always fill an equal part, so a busy one does not stop the others.
 
-That was not enough for twelve writers of 15 MB on heaps of 256 MiB, with one store paused: a leader still ran out as it encoded an entry.
-So large records are now written without a second copy, and the inboxes get an eighth of even a small heap, where they had at least 64 MiB.
+That was not enough for twelve writers of 15 MB on heaps of 256 MiB, with one store paused: stores ran out in four of four runs.
+Writing large records without a second copy, and giving the inboxes only an eighth of a small heap, did not end that. A heap dump then showed five entries in memory, since each budget could be passed by one.
+Now an entry must fit, unless its budget is nearly unused, and groups take turns to apply large entries (`LargeEntryTurns`).
 
 ## Cost
 
@@ -24,4 +25,4 @@ A follower that is far behind reads entries from its log that it had in memory.
 
 ## Tests
 
-`ProposalsTest.manyGroupsProposeLargeEntries…`, and `LogMemoryTest.followerCannotApply…`.
+`ProposalsTest.manyGroupsProposeLargeEntries…`, `LargeEntryTurnsTest`, and `LogMemoryTest.followerCannotApply…`.

@@ -109,14 +109,18 @@ final class Applier extends StateMachineAdapter implements AutoCloseable {
         entries.done().run(Status.OK());
       }
       if (index > appliedIndex) {
-        callMachine(
-            machine -> {
-              machine.apply(index, entry);
-              appliedIndex = index;
-            });
+        context.shared().memory().applying().run(entry.size(), () -> apply(index, entry));
       }
     }
     checkpointIfDue();
+  }
+
+  private void apply(long index, ByteString entry) {
+    callMachine(
+        machine -> {
+          machine.apply(index, entry);
+          appliedIndex = index;
+        });
   }
 
   /**

@@ -6,8 +6,8 @@ import java.util.function.LongSupplier;
 
 /**
  * A number of bytes that a node's groups share, where each counts what it holds by itself. A group
- * can always fill an equal part, and may take more until all together are over the limit. Any
- * thread may use it.
+ * can always fill an equal part, and may take more as long as that fits. While three quarters are
+ * free, it may take any amount. Any thread may use it.
  */
 public final class SharedRoom {
   private final long mostBytes;
@@ -33,8 +33,11 @@ public final class SharedRoom {
     }
 
     public boolean hasRoomFor(long bytes) {
-      return (heldBytes.getAsLong() + bytes) * shares.size() <= mostBytes
-          || shares.stream().mapToLong(it -> it.heldBytes.getAsLong()).sum() <= mostBytes;
+      if ((heldBytes.getAsLong() + bytes) * shares.size() <= mostBytes) {
+        return true;
+      }
+      long allBytes = shares.stream().mapToLong(it -> it.heldBytes.getAsLong()).sum();
+      return allBytes + bytes <= mostBytes || allBytes <= mostBytes / 4;
     }
 
     @Override

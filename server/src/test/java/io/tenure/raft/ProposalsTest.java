@@ -89,9 +89,9 @@ class ProposalsTest {
     groups.forEach(group -> group.open(1));
 
     groups.forEach(group -> group.propose(large));
-    assertThat(proposed).hasSize(5);
+    assertThat(proposed).hasSize(4);
 
     groups.getLast().propose(ByteString.copyFromUtf8("renewal"));
-    assertThat(proposed).hasSize(6);
+    assertThat(proposed).hasSize(5);
   }
 }
