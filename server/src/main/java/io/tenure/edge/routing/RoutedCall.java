@@ -50,6 +50,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   private boolean contests;
   private boolean isChecked;
   private boolean hasAskedDirectory;
+  private boolean waitsForSlowHost;
 
   /** It has a place among the {@link NewNames}. */
   private boolean isNewName;
@@ -74,6 +75,14 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
   public void start(Consumer<Hint> onHolderCutOff) {
     this.onHolderCutOff = onHolderCutOff;
     start();
+  }
+
+  /**
+   * Has the call wait for as long as its host lives. That is for a call whose callee may keep no
+   * record of it, so that a copy would start the work again.
+   */
+  public void waitForSlowHost() {
+    waitsForSlowHost = true;
   }
 
   /**
@@ -404,7 +413,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   @Override
   public boolean mayBeQueued() {
-    return router.calls.admission.isOverloaded(object());
+    return waitsForSlowHost || router.calls.admission.isOverloaded(object());
   }
 
   @Override

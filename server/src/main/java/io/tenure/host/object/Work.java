@@ -8,6 +8,7 @@ import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.PresenceHook;
+import io.tenure.host.turn.ClosedSockets;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
@@ -18,11 +19,13 @@ import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.sql.OperatorQuery;
 import io.tenure.wire.Call;
 import io.tenure.wire.Formats;
+import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
 import io.tenure.wire.Transaction;
+import io.tenure.wire.TransactionState;
 import io.tenure.wire.TurnKeys;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -90,6 +93,15 @@ public sealed interface Work {
     return request.usualSpelling == null ? keys(request) : keysIn(UsualSpelling.keysOf(request));
   }
 
+  /** See {@link Request#hasChainedKeys}. */
+  default boolean hasChainedKeys(Request request, boolean ifUndecided) {
+    if (request.call.hasOrigin()) {
+      return request.call.getOrigin().getHasChainedKeys();
+    }
+    KeyRecord earlier = request.earlierAttempt();
+    return earlier.getMayHaveChangedOthers() ? earlier.getHasChainedKeys() : ifUndecided;
+  }
+
   private static TurnKeys keysIn(Call call) {
     return TurnKeys.newBuilder()
         .setKey(call.getKey())
@@ -140,6 +152,11 @@ public sealed interface Work {
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
         return Start.answer(WebAccess.noSuchObject());
+      } else if (mistake == null
+          && request.call.getMethod().equals(Methods.CONNECT)
+          && !request.type().hasHook(ObjectType.CONNECT_HOOK)) {
+        // A deploy has removed the hook since the socket joined.
+        return new Start.End(noResult());
       } else if (mistake == null) {
         return request.call.getMethod().equals(Methods.CONNECT)
             ? runOrPostpone(activation)
@@ -217,6 +234,12 @@ public sealed interface Work {
       activation.participant().beginCall(transaction, turn, /* mayWrite= */ !request.isReadOnly());
       return runUnlessQuarantined(activation);
     }
+
+    @Override
+    public TurnKeys independentKeys(Request request) {
+      Transaction transaction = request.call.getOrigin().getTransaction();
+      return transaction.hasCalleeKeys() ? transaction.getCalleeKeys() : keys(request);
+    }
   }
 
   /** It runs no code. An edge learns the number of the last event, and may subscribe. */
@@ -230,6 +253,8 @@ public sealed interface Work {
       reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
       reply.setAdmitsSockets(request.type().hasHook(ObjectType.CONNECT_HOOK));
       if (request.call.hasSubscribe()) {
+        reply.setCloses(
+            ClosedSockets.missedBy(request.call.getSubscribe(), turn).forLane(request.edge));
         if (!activation
             .tenancy
             .shared
@@ -319,9 +344,12 @@ public sealed interface Work {
         request.beginAnotherTurn();
       }
       alarm.removeIn(turn);
-      return request.type().hasHook(ObjectType.ALARM_HOOK)
-          ? runUnlessQuarantined(activation)
-          : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
+      Start start =
+          request.type().hasHook(ObjectType.ALARM_HOOK)
+              ? runUnlessQuarantined(activation)
+              : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
+      alarm.setRunsCode(start instanceof Start.RunCode);
+      return start;
     }
 
     @Override
@@ -360,6 +388,11 @@ public sealed interface Work {
     public TurnKeys independentKeys(Request request) {
       return only(alarm.independentCallKey());
     }
+
+    @Override
+    public boolean hasChainedKeys(Request request, boolean ifUndecided) {
+      return alarm.callKey().isEmpty() ? ifUndecided : alarm.hasChainedKeys();
+    }
   }
 
   /** A message from another object. */
@@ -396,6 +429,11 @@ public sealed interface Work {
     @Override
     public TurnKeys keys(Request request) {
       return only(message.callKey());
+    }
+
+    @Override
+    public boolean hasChainedKeys(Request request, boolean ifUndecided) {
+      return request.call.getOrigin().getEnvelope().getHasChainedKeys();
     }
   }
 
@@ -434,6 +472,11 @@ public sealed interface Work {
     public TurnKeys keys(Request request) {
       return only(plan.callKey());
     }
+
+    @Override
+    public boolean hasChainedKeys(Request request, boolean ifUndecided) {
+      return plan.hasChainedKeys();
+    }
   }
 
   /**
@@ -453,6 +496,11 @@ public sealed interface Work {
       switch (request.call.getMethod()) {
         case Methods.PREPARE ->
             reply.setTransactionState(activation.participant().prepare(signal, turn));
+        case Methods.CHECK ->
+            reply.setTransactionState(
+                activation.confirms(signal)
+                    ? TransactionState.TRANSACTION_OPEN
+                    : TransactionState.TRANSACTION_ABORTED);
         case Methods.VERDICT -> activation.participant().resolve(signal, turn);
         default ->
             reply.setTransactionState(
