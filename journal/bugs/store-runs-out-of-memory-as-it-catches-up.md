@@ -23,6 +23,10 @@ Now an entry must fit, unless its budget is nearly unused, and groups take turns
 
 A follower that is far behind reads entries from its log that it had in memory.
 
+## What is open
+
+An entry of 15 MB is still in memory many times over while it is written, sent to two peers and applied. A node that has every role and a heap of 256 MiB ran out under such turns: its replica restarted, and an object was quarantined. With 512 MiB it did not.
+
 ## Tests
 
-`ProposalsTest.manyGroupsProposeLargeEntries…`, `LargeEntryTurnsTest`, and `LogMemoryTest.followerCannotApply…`.
+`ProposalsTest.manyGroupsProposeLargeEntries…`, `LargeEntryTurnsTest`, and `LogMemoryTest.followerCannotApply…`. `checks/defects/storage/large-turns-end-small-stores.js` has the twelve writers.

@@ -26,6 +26,9 @@ public final class Limits {
   /** For a turn's keys, values and events together. */
   public static final int WRITTEN_BYTES = 16 << 20;
 
+  /** For what all of a turn's callees write. They hold it in memory, and all save it at once. */
+  public static final int CALLEES_WRITTEN_BYTES = 2 * WRITTEN_BYTES;
+
   /** What each write counts for beyond its bytes, since millions of tiny ones are not cheap. */
   public static final int WRITE_OVERHEAD_BYTES = 32;
 

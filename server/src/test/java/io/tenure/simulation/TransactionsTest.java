@@ -308,6 +308,20 @@ class TransactionsTest {
     assertThat(stage.totals()).isEqualTo("0 0 0 0");
   }
 
+  @Test
+  void calleesTogetherWriteTooMuch_theTurnFailsEvenIfItCatchesThat() {
+    Deed six = deed("write 6 MB");
+    Deed first = call("b", add(), six, six);
+    Deed second = call("c", add(), six, six);
+
+    Result tooMuch = stage.await("a", "", add(), first, second, deed("try", "d", six, six));
+    assertThat(tooMuch.value().toStringUtf8()).contains("32 MiB together");
+    assertThat(stage.totals()).isEqualTo("0 0 0 0");
+
+    stage.await("a", "", add(), first, second, call("d", six), call("d", add()));
+    assertThat(stage.totals()).isEqualTo("1 1 1 1");
+  }
+
   /** The root commits, and its callees stay prepared. */
   private void commitUnheard(Deed... script) {
     stage.loseCallsOf(Methods.VERDICT, Methods.INQUIRE);

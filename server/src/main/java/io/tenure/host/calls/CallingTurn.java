@@ -7,6 +7,7 @@ import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.Turn;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -37,6 +38,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -60,6 +62,11 @@ public final class CallingTurn {
       new Outcome.Failed(
           "a turn and its callees may make %d calls of methods that write"
               .formatted(CallJournal.MAX_CALLS));
+
+  private static final Outcome CALLEES_WRITE_TOO_MUCH =
+      new Outcome.Failed(
+          "a turn's callees may write %d MiB together. Send messages, or call independently()"
+              .formatted(Limits.CALLEES_WRITTEN_BYTES >> 20));
 
   private final CallingObject activation;
   private final CallingRequest request;
@@ -206,8 +213,9 @@ public final class CallingTurn {
     if (!isOpen()) {
       open();
     }
-    if (hasTooManyCalls()) {
-      return TOO_MANY_CALLS;
+    Optional<Outcome> excess = excess();
+    if (excess.isPresent()) {
+      return excess.get();
     }
     ObjectCall wanted = journal.wanted();
     callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
@@ -234,8 +242,17 @@ public final class CallingTurn {
     deadlineNanos = nowNanos + leftNanos - (origin.hasAge() ? marginNanos : 0);
   }
 
-  private boolean hasTooManyCalls() {
-    return isOpen() && transaction.getProgress().getWritingCalls() > CallJournal.MAX_CALLS;
+  /** How the turn ends if its transaction has outgrown a limit. */
+  private Optional<Outcome> excess() {
+    CallProgress progress =
+        isOpen() ? transaction.getProgress() : CallProgress.getDefaultInstance();
+    if (progress.getWritingCalls() > CallJournal.MAX_CALLS) {
+      return Optional.of(TOO_MANY_CALLS);
+    }
+    long bytes = progress.getStepsList().stream().mapToLong(ListedStep::getBytes).sum();
+    return bytes > Limits.CALLEES_WRITTEN_BYTES
+        ? Optional.of(CALLEES_WRITE_TOO_MUCH)
+        : Optional.empty();
   }
 
   /**
@@ -503,9 +520,9 @@ public final class CallingTurn {
   /** How the turn ends after a run that was not cut short. Null if it is to run again. */
   public Outcome judge(Outcome ran) {
     Outcome outcome =
-        hasTooManyCalls() && ran instanceof Outcome.Returned
-            ? TOO_MANY_CALLS
-            : earlier.checked(journal.checked(ran));
+        excess()
+            .filter(_ -> ran instanceof Outcome.Returned)
+            .orElseGet(() -> earlier.checked(journal.checked(ran)));
     // A client can start afresh under another key, but saved work would fail so for ever.
     boolean mayRecover =
         switch (outcome) {

@@ -149,7 +149,11 @@ public final class Participant {
     var step = new Step(activation.nextId(), changes);
     lock.steps.add(step);
     lock.heardNanos = context.nanoTime();
-    return ListedStep.newBuilder().setObject(activation.object()).setStep(step.id).build();
+    return ListedStep.newBuilder()
+        .setObject(activation.object())
+        .setStep(step.id)
+        .setBytes((int) changes.bytes())
+        .build();
   }
 
   /** Whether the object has been locked ever since it made the step that a check names. */
