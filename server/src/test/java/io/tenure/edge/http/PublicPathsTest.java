@@ -254,12 +254,14 @@ class PublicPathsTest {
   void retryHasATokenWithoutAScopeOrAKnownKey_itAppliesOnce_expectedToFail() throws Exception {
     String token = bearerWithoutScope("s", 9_999_999_999L);
     till.post(TIP, "", KEY, token);
+    HttpSecurity first = till.node.security;
     var other = Optional.of(new TokenVerifier(() -> SigningKeys.NONE, null, null));
     var access = new AccessControl(other, Optional.empty(), ClientLimits.DEFAULTS);
     till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
 
     till.post(TIP, "", KEY, token);
 
+    till.node.security = first;
     assertThat(cents("x")).as("today's wrong outcome; it should be 101").isEqualTo("102");
   }
 
