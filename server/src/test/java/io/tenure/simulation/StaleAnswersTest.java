@@ -135,7 +135,7 @@ class StaleAnswersTest {
       deletion = bench.await(X, Methods.DELETE, Map.of(), "delete");
     } while (deletion.code() != Code.OK);
 
-    assertThat(heardAfter(0)).containsExactly("reset 2");
+    assertThat(heardAfter(0)).as("the deletion took number 3").containsExactly("reset 3");
   }
 
   private List<String> heardAfter(long number) {
