@@ -263,7 +263,8 @@ class BackupTest {
         .containsExactlyInAnyOrderElementsOf(counters.stream().map(Name::name).toList());
     assertThat(namesOf("chat")).containsExactly(chat.name());
     assertJson(edge.insist(deleted.get("history?limit=9")).value(), "[]");
-    assertJson(edge.insist(post(deleted, "again").withKey("again")).value(), "{\"seq\": 4}");
+    // The deletion took number 4.
+    assertJson(edge.insist(post(deleted, "again").withKey("again")).value(), "{\"seq\": 5}");
   }
 
   @Test
