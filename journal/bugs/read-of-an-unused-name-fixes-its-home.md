@@ -4,8 +4,6 @@
 
 **Cause.** `Trials.run` treated such a call as a write, so that its result could be stored.
 
-**Fix.** It runs as a trial, like any other read of that name.
-
-**Cost.** Its key is not recorded. A repeat runs the read again, and sees any write that has come since.
+**Open.** Running it as a trial, like any other read, was tried and undone. The tester of the fixes to storage showed what that cost (`keyed-read-of-a-new-name-forgets-its-key`): a repeat got another result, and another call was applied under the key. A fix needs a place for the key that does not settle the home.
 
 **Test.** `UnwrittenNameTest`.

@@ -145,7 +145,7 @@ final class Completion implements TurnPlan {
 
   @Override
   public String callKey() {
-    return "completion %s %s".formatted(item.getId().getEpoch(), item.getId().getNumber());
+    return "completion " + IncomingMessage.keyPartOf(item.getId(), item.getGeneration());
   }
 
   @Override

@@ -76,7 +76,7 @@ public final class Trials {
       request.reply(Reply.newBuilder().setStatus(Status.NEEDS_HOME).setHasNoSocketHooks(!hasHooks));
     } else if (!request.isForMethod()) {
       request.reply(Status.NEEDS_HOME);
-    } else if (!request.isReadOnly()) {
+    } else if (!request.isReadOnly() || request.isKeyed()) {
       checkArguments(request);
     } else if (!context.layout().canServe()) {
       request.reply(Status.NOT_HERE);
