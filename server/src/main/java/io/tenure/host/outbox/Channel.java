@@ -142,7 +142,8 @@ final class Channel {
             .setMayFollowFailure(mayFollowFailure)
             .setStage(message.getStage())
             .setIsUnchecked(message.getIsUnchecked())
-            .setHasChainedKeys(message.getHasChainedKeys()).setGeneration(message.getGeneration())
+            .setHasChainedKeys(message.getHasChainedKeys())
+            .setGeneration(message.getGeneration())
             .setWaitsForJar(outbox.shardMillis() < message.getWaitsForJarUntilMillis())
             .setOutboxFill(outbox.fill());
     return Call.newBuilder()
