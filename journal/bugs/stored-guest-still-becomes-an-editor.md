@@ -12,7 +12,7 @@ An alias that a method fills was not known for one, so its name decided.
 
 ## Fix
 
-A constant that has exactly the stored contents goes before the name.
+The value is refused if another constant has exactly the stored contents. Letting the contents win was tried first, and the tester of the fixes to SQL showed that a stored `PRO` then became `BASIC` when prices rose.
 
 ## Cost
 

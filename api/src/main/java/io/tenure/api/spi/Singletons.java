@@ -286,18 +286,19 @@ public final class Singletons {
     if (named.size() != 1) {
       return Optional.empty();
     }
-    // The field may be an alias that has been pointed at another constant, so contents go first.
+    // The field may be an alias that has been pointed at another constant. Unless that is
+    // known, a name and contents that lead to different constants decide nothing.
     List<Object> alike =
         holders.stream()
             .map(Singletons::heldBy)
             .filter(each -> isAlike(each, copy, addedMembers, 0) && canBeShared(each))
             .distinct()
             .toList();
-    if (alike.size() == 1) {
-      return Optional.of(alike.getFirst());
+    if (ClassFiles.isAlias(named.getFirst())) {
+      return alike.stream().filter(_ -> alike.size() == 1).findAny();
     }
     return Optional.ofNullable(heldBy(named.getFirst()))
-        .filter(_ -> hasOnlyConstants && alike.isEmpty() && !ClassFiles.isAlias(named.getFirst()))
+        .filter(_ -> hasOnlyConstants && alike.isEmpty())
         .filter(each -> type.isInstance(each) && canBeShared(each));
   }
 
