@@ -12,7 +12,7 @@ An alias that a method fills was not known for one, so its name decided.
 
 ## Fix
 
-The value is refused if another constant has exactly the stored contents. Letting the contents win was tried first, and the tester of the fixes to SQL showed that a stored `PRO` then became `BASIC` when prices rose.
+The name decides only for a field that is given a new instance, and otherwise the contents do. Letting the contents always win was tried first, and the tester of the fixes to SQL showed that a stored `PRO` then became `BASIC` when prices rose (`stored-pro-becomes-basic-when-prices-rise`).
 
 ## Cost
 

@@ -78,22 +78,22 @@ class ChangedConstantsTest {
   }
 
   @Test
-  void aMethodPointsAnAliasAtAnotherConstant_theValueIsRefused() throws IOException {
+  void aMethodPointsAnAliasAtAnotherConstant_theStoredOneStays() throws IOException {
     String source =
         SOURCE
                 .replace("= new Standing(\"banned\")", "= java.util.List.of(All.OUT).getFirst()")
                 .replace("equals(Standing.BANNED)", "equals(All.OUT)")
             + "static class All { static final Standing OUT = new Standing(\"banned\"); }";
 
-    assertThat(readerAfter(source, source.replace("of(All.OUT)", "of(WELCOME)")).run("show").toString())
-        .contains("no constant BANNED");
+    assertThat(readerAfter(source, source.replace("of(All.OUT)", "of(WELCOME)")).call("show"))
+        .contains("true banned");
   }
 
   @Test
-  void anotherConstantGetsItsContents_theValueIsRefused() throws IOException {
+  void anotherConstantGetsItsContents_itIsStillThatConstant() throws IOException {
     String next = SOURCE.replace("banned", "barred").replace("welcome", "banned");
 
-    assertThat(readerAfter(SOURCE, next).run("show").toString()).contains("no constant BANNED");
+    assertThat(readerAfter(SOURCE, next).call("show")).contains("true barred");
   }
 
   @Test

@@ -91,6 +91,15 @@ public final class ClassFiles {
 
   /** Whether a static field is initialised with the value of another one. */
   static boolean isAlias(Field field) {
+    return isInitialisedBy(Opcode.GETSTATIC, field);
+  }
+
+  /** Whether a static field is initialised with a new instance. */
+  static boolean isMadeInPlace(Field field) {
+    return isInitialisedBy(Opcode.INVOKESPECIAL, field);
+  }
+
+  private static boolean isInitialisedBy(Opcode source, Field field) {
     List<Instruction> code =
         modelOf(field.getDeclaringClass()).stream()
             .flatMap(type -> type.methods().stream())
@@ -101,9 +110,8 @@ public final class ClassFiles {
     return IntStream.range(1, code.size())
         .anyMatch(
             at ->
-                code.get(at - 1).opcode() == Opcode.GETSTATIC
-                    && code.get(at) instanceof FieldInstruction put
-                    && put.opcode() == Opcode.PUTSTATIC
+                code.get(at - 1).opcode() == source
+ && code.get(at) instanceof FieldInstruction put && put.opcode() == Opcode.PUTSTATIC
                     && put.name().equalsString(field.getName()));
   }
 

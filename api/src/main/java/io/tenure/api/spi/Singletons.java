@@ -285,21 +285,18 @@ public final class Singletons {
     List<Field> named = holders.stream().filter(each -> labelOf(each).equals(name)).toList();
     if (named.size() != 1) {
       return Optional.empty();
+    } else if (ClassFiles.isMadeInPlace(named.getFirst())) {
+      return Optional.ofNullable(heldBy(named.getFirst()))
+          .filter(each -> hasOnlyConstants && type.isInstance(each) && canBeShared(each));
     }
-    // The field may be an alias that has been pointed at another constant. Unless that is
-    // known, a name and contents that lead to different constants decide nothing.
+    // An alias may have been pointed at another constant, so only the contents tell which was stored.
     List<Object> alike =
         holders.stream()
             .map(Singletons::heldBy)
             .filter(each -> isAlike(each, copy, addedMembers, 0) && canBeShared(each))
             .distinct()
             .toList();
-    if (ClassFiles.isAlias(named.getFirst())) {
-      return alike.stream().filter(_ -> alike.size() == 1).findAny();
-    }
-    return Optional.ofNullable(heldBy(named.getFirst()))
-        .filter(_ -> hasOnlyConstants && alike.isEmpty())
-        .filter(each -> type.isInstance(each) && canBeShared(each));
+    return alike.size() == 1 ? Optional.of(alike.getFirst()) : Optional.empty();
   }
 
   /** Tells the members of different classes apart. */

@@ -270,7 +270,7 @@ final class ValueReader {
   private Object constantFor(Struct struct, Object copy, String name) {
     Object restored = struct.singletons.restore(copy, name, absentNames);
     if (restored == copy && name != null && struct.singletons.hasOnlyConstants()) {
-      throw new UnfitValue(nameOf(struct.type) + " has no constant " + name + " that is known to be the stored one");
+      throw new UnfitValue(nameOf(struct.type) + " has no constant " + name);
     }
     return restored;
   }
