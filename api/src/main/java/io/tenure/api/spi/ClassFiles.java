@@ -111,7 +111,8 @@ public final class ClassFiles {
         .anyMatch(
             at ->
                 code.get(at - 1).opcode() == source
- && code.get(at) instanceof FieldInstruction put && put.opcode() == Opcode.PUTSTATIC
+                    && code.get(at) instanceof FieldInstruction put
+                    && put.opcode() == Opcode.PUTSTATIC
                     && put.name().equalsString(field.getName()));
   }
 

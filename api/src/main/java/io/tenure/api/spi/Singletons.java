@@ -289,7 +289,8 @@ public final class Singletons {
       return Optional.ofNullable(heldBy(named.getFirst()))
           .filter(each -> hasOnlyConstants && type.isInstance(each) && canBeShared(each));
     }
-    // An alias may have been pointed at another constant, so only the contents tell which was stored.
+    // An alias may have been pointed at another constant, so only the contents tell which was
+    // stored.
     List<Object> alike =
         holders.stream()
             .map(Singletons::heldBy)
