@@ -50,6 +50,9 @@ public final class Cashier extends DurableObject {
       switch (deed.kind()) {
         case "add" -> total.update(it -> it + 1);
         case "total" -> seen.append(total.get());
+        case "say" -> seen.append(deed.target());
+        case "in the order of" ->
+            play(other.call(Cashier::total) == 0 ? deed.script() : deed.script().reversed());
         case "now" -> seen.append(now());
         case "stamp" -> IntStream.range(0, 300).forEach(_ -> now());
 
@@ -76,6 +79,12 @@ public final class Cashier extends DurableObject {
         case "try" -> seen.append(attempt(other, deed.script()));
         case "note" -> seen.append(other.independently().call(Cashier::note, seen.toString()));
         case "ticket" -> seen.append(other.independently().call(Cashier::note, "ticket"));
+        case "throw once" -> {
+          if (other.independently().call(Cashier::note, "attempt") == 1) {
+            throw new IllegalStateException("not yet");
+          }
+        }
+        case "time" -> notes.append(Long.toString(millisOfAnIndependentCall(other)));
         case "exhaust" -> throw new OutOfMemoryError();
         case "late effect" -> {
           planned.set(deed.script());
@@ -136,10 +145,18 @@ public final class Cashier extends DurableObject {
   }
 
   public long millisOfACall(String callee) {
+    return millisOf(() -> object(Cashier.class, callee).call(Cashier::total));
+  }
+
+  private long millisOfAnIndependentCall(ObjectRef<Cashier> callee) {
+    return millisOf(() -> callee.independently().call(Cashier::note, "timed"));
+  }
+
+  private long millisOf(Runnable call) {
     Instant start = now();
     Instant end;
     try {
-      object(Cashier.class, callee).call(Cashier::total);
+      call.run();
     } finally {
       end = now();
     }

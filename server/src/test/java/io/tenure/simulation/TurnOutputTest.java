@@ -33,6 +33,7 @@ class TurnOutputTest {
   private static final Deed TOTAL = deed("total");
   private static final Deed NOTE = deed("note", "book");
   private static final Deed TICKET = deed("ticket", "book");
+  private static final Deed THROW_ONCE = deed("throw once", "attempts");
   private static final Deed GATE = deed("call briefly", "gate", add());
 
   private final Workbench bench = new Workbench(1, Duration.ofSeconds(90), Cashier.class);
@@ -111,6 +112,19 @@ class TurnOutputTest {
 
     assertThat(bench.call("cashier/root", "millisOfACall", Map.of("callee", "far")).asLong())
         .isPositive();
+  }
+
+  @Test
+  void aCalleesFinallyBlockReadsTheClock_itShowsTheTimeAfterTheCallAndAbortsNothing() {
+    bench.home = "c";
+    play("far");
+    Deed timed = deed("time", "far");
+
+    // The root's own independent call comes first, so the callee need not abort to ask for keys.
+    play("root", TICKET, call("middle", timed, timed, timed));
+
+    assertThat(notesOf("middle")).map(Long::valueOf).hasSize(3).allMatch(millis -> millis > 0);
+    assertThat(bench.cluster.meters.counter("tenure.host.transaction.conflicts").count()).isZero();
   }
 
   @Test
@@ -220,6 +234,43 @@ class TurnOutputTest {
   }
 
   @Test
+  void anAlarmHasThrownAndACalleesAnswerIsLost_theAlarmGetsAnotherTicket() {
+    bench.cluster.network.loses =
+        it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
+
+    play("root", deed("alarm", THROW_ONCE, deed("try", "middle", TICKET), TICKET, add()));
+    bench.world.runFor(20_000);
+
+    assertThat(play("root", TOTAL)).isEqualTo("1");
+    assertThat(notes()).hasSize(2);
+  }
+
+  @Test
+  void anAlarmHasThrownAndLosesAConflict_theTimeThatItsCalleePassedOnStaysTheSame() {
+    loseAConflictWithin(
+        10_000, deed("alarm", THROW_ONCE, call("x", deed("now"), NOTE), call("gate"), add()));
+
+    assertThat(play("root", TOTAL)).isEqualTo("1");
+    assertThat(notes()).hasSize(1);
+  }
+
+  /** The wanted outcome is two notes. A callee's keys follow from the position of its call. */
+  @Test
+  void aRetryCallsACalleeInAnotherOrder_itsIndependentCallsApplyOnce_expectedToFail() {
+    Deed payAnn = call("middle", deed("say", "ann"), NOTE);
+    Deed payBob = call("middle", deed("say", "bob"), NOTE);
+    Map<String, ?> script = script(deed("in the order of", "x", payAnn, payBob), GATE);
+    holdCallsTo("gate");
+    assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
+    holdCallsTo("nobody");
+    // This stands for another JVM, which goes through a set in another order.
+    play("x", add());
+
+    assertThat(bench.await("cashier/root", "play", script, "key").code()).isEqualTo(Code.OK);
+    assertThat(notes()).containsExactly("ann", "bob", "bob", "ann");
+  }
+
+  @Test
   void aQuarantineComesBetweenTwoAttemptsAtAnAlarm_itsIndependentCallAppliesOnce() {
     holdCallsTo("gate");
     play("root", deed("alarm", TICKET, GATE));
@@ -317,6 +368,11 @@ class TurnOutputTest {
    * to both "x" and "y", and so takes away any lock that the root has there.
    */
   private Result loseAConflict(Deed... script) {
+    return loseAConflictWithin(1000, script);
+  }
+
+  /** The conflict must be over so long after the root's answer. */
+  private Result loseAConflictWithin(int millis, Deed... script) {
     List<Result> results = new ArrayList<>();
     boolean[] isAtGate = {false};
     bench.cluster.network.forger =
@@ -340,7 +396,7 @@ class TurnOutputTest {
         results::add);
     bench.world.runFor(500);
     Result result = bench.await("cashier/root", "play", script(script), "key");
-    bench.world.runFor(1000);
+    bench.world.runFor(millis);
     assertThat(results).extracting(Result::code).containsExactly(Code.OK);
     assertThat(bench.cluster.meters.counter("tenure.host.transaction.conflicts").count())
         .isPositive();
@@ -357,8 +413,12 @@ class TurnOutputTest {
   }
 
   private List<String> notes() {
+    return notesOf("book");
+  }
+
+  private List<String> notesOf(String name) {
     return bench
-        .call("cashier/book", "notes", Map.of())
+        .call("cashier/" + name, "notes", Map.of())
         .valueStream()
         .map(JsonNode::asString)
         .toList();

@@ -101,8 +101,12 @@ public final class AlarmAttempt {
 
   /** Gives the alarm a key, and leaves it due. */
   public void keyIn(TurnState turn, String callKey, boolean hasChainedKeys) {
-    alarm = alarm.withCallKey(hasChainedKeys ? CHAINED + callKey : callKey);
+    setKey(callKey, hasChainedKeys);
     table.withFirstReplacedBy(alarm).writeTo(turn);
+  }
+
+  private void setKey(String key, boolean hasChainedKeys) {
+    alarm = alarm.withCallKey(hasChainedKeys ? CHAINED + key : key);
   }
 
   /**
@@ -130,7 +134,7 @@ public final class AlarmAttempt {
   public void postponeIn(TurnState turn, double jitter, boolean renewsKey) {
     alarm = alarm.retried(nowMillis.getAsLong(), jitter);
     if (renewsKey && runsCode && !callKey().isEmpty()) {
-      alarm = alarm.withCallKey(callKey() + AFTER_THROW + alarm.failures());
+      setKey(callKey() + AFTER_THROW + alarm.failures(), hasChainedKeys());
     }
     table.with(alarm).writeTo(turn);
   }

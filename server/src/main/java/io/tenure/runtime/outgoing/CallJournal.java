@@ -83,8 +83,9 @@ public final class CallJournal {
     rewind();
   }
 
+  /** Leaves out what a run has read after it was cut short at a call, as the next run will. */
   public List<TurnClock.Stretch> clockReadings() {
-    return clock.readings();
+    return wanted == null ? clock.readings() : clock.settledReadings();
   }
 
   /** Notes what the call that was just answered is about to throw at the object's code. */

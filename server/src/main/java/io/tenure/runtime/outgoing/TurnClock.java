@@ -59,10 +59,14 @@ public final class TurnClock {
 
   /** Whether a turn that has taken all the readings has taken those of the start first. */
   public static boolean startsWith(List<Stretch> all, List<Stretch> start) {
+    return firstOf(all, new TurnClock(start).settled).equals(start);
+  }
+
+  private static List<Stretch> firstOf(List<Stretch> all, long count) {
     var cut = new TurnClock(all);
-    cut.settled = new TurnClock(start).settled;
+    cut.settled = count;
     cut.rewind();
-    return cut.readings().equals(start);
+    return cut.readings();
   }
 
   Instant now(InstantSource clock) {
@@ -107,5 +111,9 @@ public final class TurnClock {
 
   List<Stretch> readings() {
     return List.copyOf(stretches);
+  }
+
+  List<Stretch> settledReadings() {
+    return firstOf(stretches, settled);
   }
 }
