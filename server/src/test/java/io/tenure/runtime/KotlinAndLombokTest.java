@@ -263,6 +263,59 @@ class KotlinAndLombokTest {
   }
 
   @Test
+  void addedPropertyWouldRestOnDefaultsThatTheValueContradicts_itIsRefused() throws Exception {
+    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+
+    for (String name :
+        List.of(
+            "Plot",
+            "OptionalPlot",
+            "GivenPlot",
+            "ScaledPlot",
+            "EmptyPlot",
+            "GrownPlot",
+            "LargePlot")) {
+      assertThatThrownBy(() -> codecOf(name).decode(stored), "%s", name)
+          .hasMessageContainingAll(name + ".area", "write a migration");
+    }
+  }
+
+  @Test
+  void addedPropertyRestsOnNoContradictedDefault_itGetsItsOwn() throws Exception {
+    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+
+    assertThat(codecOf("TaxedPlot").decode(stored))
+        .extracting("width", "height", "tax", "uses")
+        .containsExactly(3, 4, 7, List.of("hay"));
+    assertThat(codecOf("SeededPlot").decode(stored))
+        .extracting("width", "height", "tax")
+        .containsExactly(3, 4, 7);
+  }
+
+  @Test
+  void oneStoredMemberFitsTwoParameters_neitherIsGivenIt() throws Exception {
+    ByteString stored = stored("Strip", "{'id':'a','width':3}");
+
+    assertThatThrownBy(() -> codecOf("Plot").decode(stored)).hasMessageContaining("Plot.");
+  }
+
+  /** Expected to fail: see journal/bugs/kotlin-added-property-is-made-from-defaults.md. */
+  @Test
+  void methodFillsInAnAddedPropertyFromDefaults_itIsRefused_expectedToFail() throws Exception {
+    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+
+    assertThat(codecOf("MeasuredPlot").decode(stored)).extracting("area").isEqualTo(1);
+  }
+
+  /** Expected to fail: see journal/bugs/kotlin-added-property-is-made-from-defaults.md. */
+  @Test
+  void propertyChangesTheParameterOfItsName_anAddedOneIsRefused_expectedToFail() throws Exception {
+    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+
+    assertThat(codecOf("ShadowedPlot").decode(stored)).extracting("area").isEqualTo(36);
+  }
+
+  @Test
   void storedNumberWouldChangeItsMeaning_itIsRefused() throws Exception {
     ByteString millis = stored("InMillis", "{'wait':5000}");
     ByteString negative = stored("InMillis", "{'wait':-1}");

@@ -114,6 +114,20 @@ class Seeded(val id: String, seed: Int = 6) { val size = seed + 1 }
 class Prefixed(raw: String, val size: Int = 7) { val id = "#$raw" }
 class PrefixedWithNull(raw: String, val note: String? = null) { val id = "#$raw" }
 
+data class EarlierPlot(val id: String, val width: Int, val height: Int)
+data class Strip(val id: String, val width: Int)
+class Plot(val id: String, w: Int = 1, h: Int = 1) { val width = w; val height = h; val area = w * h }
+class OptionalPlot(val id: String = "", w: Int = 1, h: Int = 1) { val width = w; val height = h; val area = width * height }
+class GivenPlot(val id: String, w: Int = 1, h: Int = 1, val area: Int = w * h) { val width = w; val height = h }
+class ScaledPlot(val id: String = "", w: Int = 1, val height: Int = 1) { val width = w * 3; val area = width * height }
+class ShadowedPlot(val id: String = "", width: Int = 1, val height: Int = 1) { val width = width * 3; val area = this.width * height }
+class EmptyPlot(val id: String, w: Int = 0, h: Int = 0) { val width = w; val height = h; val area = w * h }
+class GrownPlot(val id: String, w: Int = 1, h: Int = 1) { val width = w; val height = h; val area = ArrayList<Int>(); init { area.add(w * h) } }
+class LargePlot(val id: String, w: Int = 1, h: Int = 1) { var width = w; val height = h; var area = 0; init { if (w > 2) { width = 3; area = 12 } } }
+class MeasuredPlot(val id: String, w: Int = 1, h: Int = 1) { val width = w; val height = h; var area = 0; init { measure() }; fun measure() { area = width * height } }
+class TaxedPlot(val id: String, w: Int = 1, h: Int = 1, val tax: Int = 7) { val width = w; val height = h; val uses = listOf("hay") }
+class SeededPlot(val id: String, seed: Int = 6) { var width = 0; var height = 1; val tax = seed + 1 }
+
 data class InMillis(val wait: Long)
 data class InDuration(val wait: kotlin.time.Duration)
 data class Unsigned(val wait: ULong)

@@ -1,12 +1,14 @@
 package io.tenure.runtime.values;
 
 import io.tenure.api.spi.ClassFiles;
+import io.tenure.api.spi.Initializers;
+import io.tenure.api.spi.Initializers.Source;
 import io.tenure.api.spi.KotlinClasses;
 import io.tenure.api.spi.KotlinParameters;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 final class KotlinDefaults {
   private final Class<?> type;
   private final List<String> names;
+  private final List<Source> sources;
 
   /** Null unless the class has a primary constructor with parameters. */
   private final KotlinParameters parameters;
@@ -30,6 +33,7 @@ final class KotlinDefaults {
   KotlinDefaults(Class<?> type, List<Field> fields) {
     this.type = type;
     this.names = fields.stream().map(Field::getName).toList();
+    this.sources = fields.stream().map(Initializers::sourceOf).toList();
     this.parameters = KotlinClasses.primaryConstructorOf(type).orElse(null);
     for (int i = 0; i < fields.size(); i++) {
       int index = parameters == null ? -1 : parameters.names().indexOf(names.get(i));
@@ -65,10 +69,9 @@ final class KotlinDefaults {
     if (parameters == null) {
       return Optional.empty();
     }
-    List<Integer> positions = new ArrayList<>();
-    for (int i = 0; i < parameters.names().size(); i++) {
-      positions.add(memberFor(i, values));
-      if (positions.getLast() < 0 && !parameters.hasDefault(i)) {
+    List<Integer> positions = membersFor(values);
+    for (int i = 0; i < positions.size(); i++) {
+      if (positions.get(i) < 0 && !parameters.hasDefault(i)) {
         return Optional.empty();
       }
     }
@@ -85,7 +88,43 @@ final class KotlinDefaults {
         positions.stream()
             .filter(at -> at >= 0 && !Struct.ABSENT.equals(values[at]))
             .allMatch(at -> Objects.deepEquals(values[at], struct.members[at].get(made)));
+    if (isAlike && positions.contains(-1)) {
+      requireDefaultsFit(struct, values, made);
+    }
     return isAlike ? Optional.of(made) : Optional.empty();
+  }
+
+  /**
+   * Checks an instance that was made with defaults for unknown arguments. Throws {@link UnfitValue}
+   * if a stored member shows that those were others, and an absent member may depend on them.
+   */
+  void requireDefaultsFit(Struct struct, Object[] values, Object made) {
+    if (parameters == null) {
+      return;
+    }
+    int dependent = inNeed(values).filter(this::dependsOnOtherArguments).findFirst().orElse(-1);
+    if (dependent >= 0
+        && IntStream.range(0, values.length)
+            .filter(i -> !Struct.ABSENT.equals(values[i]) && sources.get(i) != Source.NO_INPUT)
+            .anyMatch(i -> !Objects.deepEquals(values[i], struct.members[i].get(made)))) {
+      throw refusalOf(dependent);
+    }
+  }
+
+  private boolean dependsOnOtherArguments(int member) {
+    int own = parameters.names().indexOf(names.get(member));
+    return switch (sources.get(member)) {
+      case NO_INPUT -> false;
+      case PARAMETER -> own < 0 || parameters.defaultReadsOthers(own);
+      case COMPUTED -> true;
+    };
+  }
+
+  /** The member for each parameter, or -1. A member that fits two parameters tells of neither. */
+  private List<Integer> membersFor(Object[] values) {
+    List<Integer> found =
+        IntStream.range(0, parameters.names().size()).mapToObj(i -> memberFor(i, values)).toList();
+    return found.stream().map(at -> Collections.frequency(found, at) == 1 ? at : -1).toList();
   }
 
   /** Returns -1 if there is none. */
@@ -108,9 +147,13 @@ final class KotlinDefaults {
   }
 
   UnfitValue refusalOf(Object[] values) {
+    return refusalOf(inNeed(values).findFirst().orElseThrow());
+  }
+
+  private UnfitValue refusalOf(int member) {
     return new UnfitValue(
             "it is not stored, and only a constructor can give it a value; name each parameter of"
                 + " the primary constructor as its property, or write a migration")
-        .within(type, names.get(inNeed(values).findFirst().orElseThrow()));
+        .within(type, names.get(member));
   }
 }

@@ -176,9 +176,12 @@ final class Struct implements ClassLayout {
       return kotlin.newInstance(this, values);
     }
     Optional<Object> made = kotlinDefaults.newInstance(this, values);
-    return constructor != null || !kotlinDefaults.areNeededFor(values)
-        ? made.orElseGet(this::newInstance)
-        : made.orElseThrow(() -> kotlinDefaults.refusalOf(values));
+    if (made.isPresent() || (constructor == null && kotlinDefaults.areNeededFor(values))) {
+      return made.orElseThrow(() -> kotlinDefaults.refusalOf(values));
+    }
+    Object withoutArguments = newInstance();
+    kotlinDefaults.requireDefaultsFit(this, values, withoutArguments);
+    return withoutArguments;
   }
 
   /**
