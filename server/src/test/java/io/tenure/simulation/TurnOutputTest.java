@@ -160,6 +160,31 @@ class TurnOutputTest {
     assertThat(deletions.getFirst().getSkipsEventsThrough()).isOne();
   }
 
+  @Test
+  void oneCallDeletesSilentlyAndTheNextEmits_aSubscriberIsReset() {
+    Guest guest = followThrough(call("x", deed("delete")), call("x", deed("emit")));
+
+    assertThat(guest.resets).containsExactly(2L);
+    assertThat(play("x", deed("emit"))).isEqualTo("4");
+  }
+
+  @Test
+  void oneCallDeletesAndEmits_aSubscriberGetsOnlyTheEvent() {
+    Guest guest = followThrough(call("x", deed("delete"), deed("emit")));
+
+    assertThat(guest.resets).isEmpty();
+    assertThat(guest.events).isEqualTo(2);
+  }
+
+  private Guest followThrough(Deed... deeds) {
+    play("x", deed("emit"));
+    var guest = new Guest(bench.cluster, bench.cluster.edges.getFirst(), "cashier/x", "");
+    bench.world.runFor(3000);
+    play("root", deeds);
+    bench.world.runFor(3000);
+    return guest;
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"key", "\"key\""})
   void theFormatRisesBetweenTwoAttempts_eachIndependentCallAppliesOnce(String key) {

@@ -27,9 +27,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
    * Commits the turn, with the key's record unless that is null, and returns what it will send out.
    */
   Response commit(Request request, Turn turn, KeyRecord record, Reply.Builder reply) {
-    if (turn.deletesObject() && tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
-      turn.numberSilentDeletion();
-    }
+    turn.numberSilentDeletion(tenancy.shared.context().layout());
     Events events = null;
     if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
       events =

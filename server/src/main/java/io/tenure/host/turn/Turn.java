@@ -457,8 +457,11 @@ public final class Turn implements TurnState {
    * Has a deletion that no event tells of take a number, so that subscribers can tell before from
    * after. An object that has never emitted has nobody who follows its state by events.
    */
-  public void numberSilentDeletion() {
-    if (deletesObject && lastEventBefore > 0 && lastEvent() == lastEventBefore) {
+  public void numberSilentDeletion(Layout layout) {
+    if (deletesObject
+        && layout.hasFormat(Formats.THIRD)
+        && lastEventBefore > 0
+        && lastEvent() == lastEventBefore) {
       skipsEventsThrough = lastEventBefore + 1;
     }
   }
