@@ -46,3 +46,6 @@ A first version lacked that second condition, and missed a planted deadlock in o
 Checks of locks and quorum reads then made turns longer, and that rule flagged 6 of 400 calm seeds, among them 5 and 15. The traces showed queues that kept moving. A time-out is the wrong sign, so `DeadlockWatch` replaced
 `TimeoutWatch`. It follows what each call waits for, and fails if none of those objects has moved for three seconds, even if nothing times out. Every transfer must also get a final answer. Two seconds were too few: one message took 2.1 s with no lock in its way.
 The workload is the same, and the storm has its 200 seeds again.
+
+A second reader found that looser: a call that starves while its object serves others passed. So `TimeoutWatch` is back with its rule unchanged, beside `DeadlockWatch`. Its failures are named `timeout`, so that a planted deadlock must still be found as one.
+The 200 seeds pass both. Two later seeds show [an open bug](bugs/call-between-busy-objects-times-out.md).

@@ -76,6 +76,24 @@ class AlarmTimersTest {
   }
 
   @Test
+  void ownerCrashesAmidSlowTurnsAndLostEntries_theNextMakesUpTheTicks_andFewAreLate() {
+    start();
+    bench.restartHosts();
+    bench.world.runFor(15_000);
+
+    List<Long> madeUp = lateMillis();
+    assertThat(madeUp).hasSizeBetween(400, 415);
+    bench.world.runFor(120_000);
+
+    List<Long> late = lateMillis();
+    assertThat(late).hasSizeGreaterThan(madeUp.size() + 2400).allMatch(it -> it >= 0);
+    // This is the bound for an owner that has never crashed.
+    assertThat(late.subList(madeUp.size(), late.size()))
+        .filteredOn(it -> it >= LATEST_MILLIS)
+        .hasSizeLessThan(120);
+  }
+
+  @Test
   void hostsClockJumpsAhead_noTickComesEarly() {
     start();
     bench.cluster.hosts.forEach(host -> host.setWallError(1500));

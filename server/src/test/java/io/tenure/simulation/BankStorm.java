@@ -24,8 +24,8 @@ import tools.jackson.databind.JsonNode;
 public final class BankStorm {
   enum Kind {
     /**
-     * No faults. No call may be {@linkplain DeadlockWatch stuck}, and every transfer must get a
-     * final answer.
+     * No faults. No call may be {@linkplain DeadlockWatch stuck} or {@linkplain TimeoutWatch time
+     * out}, and every transfer must get a final answer.
      */
     CALM,
     FAULTS,
@@ -50,6 +50,7 @@ public final class BankStorm {
   private final SimCluster cluster;
   private final Transfers transfers;
   private final DeadlockWatch deadlocks;
+  private final TimeoutWatch timeouts;
   private final Set<String> unfinished = new TreeSet<>();
   private final List<SimSocket> sockets = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();
@@ -64,8 +65,13 @@ public final class BankStorm {
     world = bench.world;
     cluster = bench.cluster;
     deadlocks = new DeadlockWatch(world);
+    timeouts = new TimeoutWatch(world);
     if (kind == Kind.CALM) {
-      cluster.network.tap = deadlocks::see;
+      cluster.network.tap =
+          message -> {
+            deadlocks.see(message);
+            timeouts.see(message);
+          };
     }
     transfers = new Transfers("bank", world.pick(List.of(5, 6, 10)), world.random.split());
     if (kind == Kind.WILD_CLOCKS) {
@@ -78,9 +84,16 @@ public final class BankStorm {
    * rule that was broken.
    */
   public static Map<String, Integer> run(long seed) {
+    return runExpectingTimeouts(seed, List.of());
+  }
+
+  /** As {@link #run}, but exactly these transfers must time out without any fault. */
+  static Map<String, Integer> runExpectingTimeouts(long seed, List<String> expected) {
     var storm = new BankStorm(seed);
     try {
-      return storm.play();
+      Map<String, Integer> counts = storm.play();
+      storm.demandTimeouts(expected);
+      return counts;
     } catch (AssertionError | RuntimeException failure) {
       String diary = String.join("\n", storm.world.diary);
       throw new AssertionError(
@@ -155,6 +168,9 @@ public final class BankStorm {
         result -> {
           transfer.answered(answer(transfer, result));
           counts.merge("answered " + result.code().word, 1, Integer::sum);
+          if (result.code().word.equals("timeout")) {
+            timeouts.timedOut(transfer.id());
+          }
           if (!result.code().isRetryable()) {
             unfinished.remove(transfer.id());
           }
@@ -205,6 +221,7 @@ public final class BankStorm {
     }
     counts.putAll(audit.counts());
     counts.put("restores", backup.exists() ? 1 : 0);
+    audit.slowSteps().forEach(timeouts::timedOut);
     if (!deadlocks.stuckCalls().isEmpty()) {
       throw new AssertionError("deadlock: calls were stuck at " + deadlocks.stuckCalls());
     }
@@ -212,6 +229,14 @@ public final class BankStorm {
       throw new AssertionError("progress: no final answer without any fault: " + unfinished);
     }
     return counts;
+  }
+
+  private void demandTimeouts(List<String> expected) {
+    if (kind == Kind.CALM && !timeouts.unexplained().equals(expected)) {
+      throw new AssertionError(
+          "timeout: %s timed out without any fault, and %s were expected to"
+              .formatted(timeouts.unexplained(), expected));
+    }
   }
 
   /** How often a locked callee has asked its root for the verdict. */

@@ -3,11 +3,13 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link BankStorm}. {@code -Dseeds=N} takes more seeds, and {@code -Dseed=N} replays one. */
@@ -44,5 +46,13 @@ class BankStormTest {
     System.out.println(counts);
     counts.values().removeIf(count -> count == 0);
     assertThat(counts).containsKeys(RARE_PATHS);
+  }
+
+  /** Expected to fail: see journal/bugs/call-between-busy-objects-times-out.md. */
+  @ParameterizedTest
+  @CsvSource({"1115, t64", "1355, t30"})
+  void withoutAnyFault_noCallTimesOut_expectedToFail(long seed, String transfer) {
+    assertThatCode(() -> BankStorm.runExpectingTimeouts(seed, List.of(transfer)))
+        .doesNotThrowAnyException();
   }
 }

@@ -42,7 +42,8 @@ class ForgedPresenceTest {
     bench.world.runFor(1000);
     // The shard has to ask the directory before the object's first claim can win.
     cluster.network.outbox(HONEST).send(HOST, call().setMethod("summary").build());
-    while (heard.stream().noneMatch(Reply.class::isInstance)) {
+    for (int millis = 0; heard.stream().noneMatch(Reply.class::isInstance); millis += 10) {
+      assertThat(millis).as("the wait for the first reply").isLessThan(2000);
       bench.world.runFor(10);
     }
   }

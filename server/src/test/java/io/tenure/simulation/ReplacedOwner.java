@@ -93,7 +93,10 @@ public final class ReplacedOwner {
             step("t.0", FAR, Kind.LOCK, 0),
             step("t.1", OTHER, Kind.PAY, 5)));
     // The second call is sent only once the old owner has granted the lock.
-    while (delayed.isEmpty()) {
+    for (int millis = 0; delayed.isEmpty(); millis += 10) {
+      if (millis >= 2000) {
+        throw new AssertionError("progress: the old owner has not granted the lock");
+      }
       world.runFor(10);
     }
     replaceOwner();

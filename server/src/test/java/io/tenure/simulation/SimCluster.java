@@ -112,7 +112,7 @@ final class SimCluster {
   private final Map<Integer, LeaseOracle> oracles = new TreeMap<>();
   private final Map<String, Integer> homes = new HashMap<>();
   private final Map<Address, Machine> unwrapped = new HashMap<>();
-  private final Map<String, Set<Integer>> shardsAskedFor = new HashMap<>();
+  private final Map<String, Set<Integer>> shardsThatRefused = new HashMap<>();
   private final int loopsPerHost;
   private int lanesPerEdge = 1;
   private boolean areEffectsBrief;
@@ -428,9 +428,14 @@ final class SimCluster {
     return oracles.values().stream().anyMatch(oracle -> oracle.isInMidMove(object));
   }
 
-  /** Whether a shard that did not become the name's home has judged a claim of it. */
+  /**
+   * Whether a shard that did not become the name's home has turned a claim of it away, while
+   * another has granted one.
+   */
   boolean wasClaimedInVain(String object) {
-    return shardsAskedFor.getOrDefault(object, Set.of()).size() > 1;
+    return oracles.values().stream().anyMatch(oracle -> oracle.hasGranted(object))
+        && shardsThatRefused.getOrDefault(object, Set.of()).stream()
+            .anyMatch(shard -> !oracles.get(shard).hasGranted(object));
   }
 
   /** The fence must not hide a host's mistake: no honest batch of a living tenancy meets it. */
@@ -442,9 +447,11 @@ final class SimCluster {
                 .formatted(result.getShard(), result.getNumber(), result.getTenancy()));
       }
       for (ClaimResult claim : result.getClaimsList()) {
-        shardsAskedFor
-            .computeIfAbsent(claim.getObject(), _ -> new HashSet<>())
-            .add(result.getShard());
+        if (claim.getHasNoHome() || claim.getLease().getMovedTo() != 0) {
+          shardsThatRefused
+              .computeIfAbsent(claim.getObject(), _ -> new HashSet<>())
+              .add(result.getShard());
+        }
       }
     }
   }

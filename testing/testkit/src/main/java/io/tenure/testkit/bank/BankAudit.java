@@ -61,7 +61,7 @@ public final class BankAudit {
   private final Precedence order = new Precedence();
   private final List<String> complaints = new ArrayList<>();
   private final Map<String, Integer> counts = new TreeMap<>();
-
+  private final List<String> slowSteps = new ArrayList<>();
   private final long cutAt;
 
   private BankAudit(long cutAt) {
@@ -99,6 +99,11 @@ public final class BankAudit {
   /** How often each kind of thing happened, so that a test can demand that it did. */
   public Map<String, Integer> counts() {
     return counts;
+  }
+
+  /** The ids of the steps whose caller caught a time-out, though no short one was asked for. */
+  public List<String> slowSteps() {
+    return slowSteps;
   }
 
   private void read(String account, BiFunction<String, Integer, JsonNode> pages) {
@@ -300,7 +305,9 @@ public final class BankAudit {
                 .skip(1)
                 .allMatch(step -> step.timeoutMillis() == Transfers.USUAL_TIMEOUT_MILLIS);
     count(isSlow ? "caught long timeout" : "caught " + code);
-
+    if (isSlow) {
+      slowSteps.add(call.id());
+    }
     boolean isExplained =
         switch (code) {
           case "timeout" -> true;

@@ -1,0 +1,22 @@
+# A call between busy objects times out without any fault
+
+This bug is open.
+
+## How it showed
+
+A second reader found that a time-out no longer failed a bank storm without faults. With [that rule](../checking-atomic-calls.md#a-queue-is-no-deadlock) back, the storm's 200 seeds pass, also 5 and 15, which had once broken it.
+Which change made those two pass is not known, and it may only have shifted their timing. Of 216 calm seeds tried between 5 and 2,000, two break the rule: 1115 and 1355.
+Both pass every other check, so nothing is lost, applied twice or stuck.
+
+## The cause
+
+This is read from traces of the calls and replies. An object serves one transaction at a time and stays taken while that waits for its callees. A turn that loses a conflict starts again, and those behind it wait on.
+
+- In seed 1115, the call `t64.0` waits 4.5 s for `bank.4`, and its caller catches the time-out. Meanwhile that account takes part in two other transactions, and starts its own turn `t66` three times, since two attempts are aborted. The third takes over 2 s.
+- In seed 1355, the client's request `t30` queues at `bank.3` for 9.2 of its 9.5 s. Four of those go to `t26`, which is aborted once and then times out itself. The retry of `t30` succeeds.
+
+Neither is a deadlock. No fix has been tried.
+
+## Tests
+
+`BankStormTest.withoutAnyFault_noCallTimesOut_expectedToFail` asserts that exactly these transfers break the rule.
