@@ -19,4 +19,5 @@ Neither is a deadlock. No fix has been tried.
 
 ## Tests
 
-`BankStormTest.withoutAnyFault_noCallTimesOut_expectedToFail` asserts that exactly these transfers break the rule.
+`BankStormTest.withoutAnyFault_noCallTimesOut_expectedToFail` asserts that exactly `t30` breaks the rule in seed 1355.
+Seed 1115 breaks it at 56c454a7, but no longer with the changes up to 0ee33212. Those were not aimed at this bug, and have probably only shifted its timing.

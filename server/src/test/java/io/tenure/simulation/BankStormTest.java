@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link BankStorm}. {@code -Dseeds=N} takes more seeds, and {@code -Dseed=N} replays one. */
@@ -49,10 +48,9 @@ class BankStormTest {
   }
 
   /** Expected to fail: see journal/bugs/call-between-busy-objects-times-out.md. */
-  @ParameterizedTest
-  @CsvSource({"1115, t64", "1355, t30"})
-  void withoutAnyFault_noCallTimesOut_expectedToFail(long seed, String transfer) {
-    assertThatCode(() -> BankStorm.runExpectingTimeouts(seed, List.of(transfer)))
+  @Test
+  void withoutAnyFault_noCallTimesOut_expectedToFail() {
+    assertThatCode(() -> BankStorm.runExpectingTimeouts(1355, List.of("t30")))
         .doesNotThrowAnyException();
   }
 }
