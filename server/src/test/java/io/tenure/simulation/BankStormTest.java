@@ -3,6 +3,7 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
@@ -44,5 +45,12 @@ class BankStormTest {
     System.out.println(counts);
     counts.values().removeIf(count -> count == 0);
     assertThat(counts).containsKeys(RARE_PATHS);
+  }
+
+  /** Expected to fail: see journal/bugs/call-between-busy-objects-times-out.md. */
+  @Test
+  void withoutAnyFault_noCallTimesOut_expectedToFail() {
+    assertThatCode(() -> BankStorm.runExpectingTimeouts(1355, List.of("t30")))
+        .doesNotThrowAnyException();
   }
 }
