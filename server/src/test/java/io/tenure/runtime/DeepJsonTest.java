@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,10 +60,31 @@ class DeepJsonTest {
               new Input(overlapping(0xec, 0x17, 'a', 0xbc), longestPathOf(".a")))) {
         for (String use : USES) {
           String query = "SELECT " + use + " FROM (SELECT ? AS doc, ? AS path)";
-          desk.attempt(sql -> sql.execute(query, input.document, input.path));
+          assertThat(desk.attempt(sql -> sql.execute(query, input.document, input.path)))
+              .as(use)
+              .isInstanceOfAny(Outcome.Returned.class, Outcome.Failed.class);
         }
       }
+      for (String function : List.of("json_set", "json_insert")) {
+        requireWholeOrFailed(desk, function + "('{}', ?, 1)", ".a", "{\"a\":}");
+        requireWholeOrFailed(desk, function + "('[]', ?, 1)", "[0]", "[]");
+      }
       System.out.println("still answers " + desk.query(String.class, "SELECT json_array(1)"));
+    }
+
+    /** Later versions of SQLite refuse so long a path, and earlier ones make every level. */
+    private static void requireWholeOrFailed(SqlDesk desk, String call, String part, String level) {
+      int depth = 100_000;
+      List<Integer> lengths = new ArrayList<>();
+      String query = "SELECT length(" + call + ")";
+      Outcome outcome =
+          desk.attempt(
+              sql -> lengths.addAll(sql.query(Integer.class, query, "$" + part.repeat(depth))));
+      if (outcome instanceof Outcome.Failed failed) {
+        assertThat(failed.detail()).contains("too deep");
+      } else {
+        assertThat(lengths).containsExactly(depth * level.length() + 1);
+      }
     }
   }
 

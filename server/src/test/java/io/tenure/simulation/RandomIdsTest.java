@@ -87,21 +87,6 @@ class RandomIdsTest {
     assertThat(heldBy("budget")).hasSize(3).isEqualTo(heldBy("x"));
   }
 
-  @Test
-  void restoredClusterSendsAMessageUnderALostOnesNumber_itsTurnGetsOtherIds() {
-    assertThat(idsOfTheFirstMessageIn(7)).isEqualTo(idsOfTheFirstMessageIn(7));
-    assertThat(idsOfTheFirstMessageIn(7)).hasSize(3).isNotEqualTo(idsOfTheFirstMessageIn(0));
-  }
-
-  private static JsonNode idsOfTheFirstMessageIn(long generation) {
-    var own = new Workbench(1, Drawer.class);
-    var layout = new Layout(own.cluster.layout.map().toBuilder().setGeneration(generation).build());
-    own.cluster.hosts.forEach(it -> own.cluster.laterLayouts.put(it.id(), layout));
-    own.call("drawer/sender", "drawByMessage", Map.of());
-    own.world.runFor(5000);
-    return own.call("drawer/x", "held", Map.of());
-  }
-
   /** The secret changes in this way when a backup by release 0.3.0 is restored. */
   @Test
   void secretIsLostBeforeAClientsRetry_eachCallAppliesOnce_expectedToFail() {

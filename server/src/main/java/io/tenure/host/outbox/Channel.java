@@ -143,7 +143,6 @@ final class Channel {
             .setStage(message.getStage())
             .setIsUnchecked(message.getIsUnchecked())
             .setHasChainedKeys(message.getHasChainedKeys())
-            .setGeneration(message.getGeneration())
             .setWaitsForJar(outbox.shardMillis() < message.getWaitsForJarUntilMillis())
             .setOutboxFill(outbox.fill());
     return Call.newBuilder()

@@ -145,7 +145,7 @@ final class Completion implements TurnPlan {
 
   @Override
   public String callKey() {
-    return "completion " + IncomingMessage.keyPartOf(item.getId(), item.getGeneration());
+    return "completion %s %s".formatted(item.getId().getEpoch(), item.getId().getNumber());
   }
 
   @Override

@@ -92,12 +92,8 @@ public final class IncomingMessage {
   }
 
   public String callKey() {
-    return "message %s %s".formatted(keyPartOf(envelope.getId(), envelope.getGeneration()), sender);
-  }
-
-  /** Tells an item from all others of its sender, even from those of a lost cluster. */
-  static String keyPartOf(MessageId id, long generation) {
-    return (generation == 0 ? "" : generation + "/") + id.getEpoch() + " " + id.getNumber();
+    return "message %s %s %s"
+        .formatted(envelope.getId().getEpoch(), envelope.getId().getNumber(), sender);
   }
 
   private Reply.Builder earlierOutcome() {

@@ -130,7 +130,6 @@ public final class OutboxDispatcher {
 
   void append(Turn turn, OutboxItem.Builder row) {
     row.setHasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
-    row.setGeneration(row.getHasChainedKeys() ? context.layout().map().getGeneration() : 0);
     wakeMillis = new OutboxRows(turn).append(row, epoch(), nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();
