@@ -1,0 +1,18 @@
+# What the fixes since 0.3.0 cost
+
+`./tenure bench peak` ran on ac941e04 and on 2dc82b1b in turn, three times each, on a machine with 32 cores that ran nothing else:
+
+    taskset -c 24-31 ./tenure bench peak --duration 15s --set objects.named=500000 --set objects.filled=100000 \
+      --set share.dormant=0 --dev "--rtt 30,80,150" --dev-cores 0-23
+
+Every run carried about 100,000 requests a second, with no failure and no wrong answer. The generator ran late in five of the six.
+
+| | ac941e04 | 2dc82b1b |
+|---|---|---|
+| Server CPU per request, µs | 159, 158, 159 | 160, 161, 158 |
+| Warm write above the floor, p99, ms | 40, 23, 18 | 35, 40, 24 |
+| Cold write above the floor, p50, ms | 77, 75, 74 | 121, 120, 120 |
+| Cold write above the floor, p99, ms | 153, 134, 135 | 294, 283, 279 |
+
+The cold writes here are first writes of new names. Their shard now [asks the directory before it grants a lease](bugs/aborted-transfer-leaves-a-second-copy.md), which is the likely cause, but the fixes were not measured one by one.
+The further commits in calls between objects were not measured.
