@@ -9,7 +9,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Applying the log](applying.md)
 - [Maven artifacts without a registry](artifacts.md)
 - [A call is part of its turn](atomic-calls.md)
-- [The keys of independent calls are chained](chained-keys.md)
+- [The keys of independent calls and of callees](chained-keys.md)
 - [Backups](backups.md)
 - [The baseline, as first measured](baseline.md)
 - [When a batch leaves](batching.md)

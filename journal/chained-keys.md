@@ -1,4 +1,4 @@
-# The keys of independent calls are chained
+# The keys of independent calls and of callees
 
 ## The problem
 
@@ -16,6 +16,20 @@ The key must not depend on which calls timed out, since that differs between att
 
 These were compared on paper. The last was built, because a turn that makes the same calls again then always gets the same keys. A callee's random ids already followed that rule. A root whose callees make no like calls has the keys that it had before.
 
+## Announced calls
+
+That choice was wrong for independent calls. A loop over a `Set` has another order in another JVM, so [a failover paid six people twice](bugs/failover-pays-a-set-of-people-twice.md). Every name for a callee's turn has such a case, so the key must not name the turn at all. What 0.3.0 lacked was only a true count.
+
+| Who knows the count | Outcome |
+|---|---|
+| Each object counts its own calls | A callee that is late, and is called again after its failover, counts from zero again. |
+| The root hands out numbers | A call that is sent again runs again, and asks again. The root would have to tell a turn's runs apart, at every depth. |
+| The count travels with the calls, and a callee announces each call to all turns that wait for it | Built. A call that is sent again carries the same count, and a caller that gives up adds what was announced. |
+
+The check of the locks already goes to those turns, and fails once any of them has given up. `tickets.pml` shows that the count alone is not enough: an announcement that reaches only some turns leaves a gap, so a number that is taken is skipped.
+
+Independent calls therefore have the same keys in every format. Chained keys remain for callees' random ids and effects' keys, and name the turns whose readings of the clock are kept.
+
 ## Work that is half done at the upgrade
 
 The first version gave each independent call both keys, looked both up, and recorded it under the new one from format 4 on. That doubled the lookups for good, and was still wrong. The callee of a half-done message took its random ids from the new key after the format had risen, so its own independent calls looked new.
@@ -28,4 +42,4 @@ Now each piece of work uses one derivation for life, and passes the choice on to
 | An alarm | in the key that it gets at that same moment |
 | A message or a hook | in the outbox's item, when that is made |
 
-Work from before format 4 therefore keeps the old keys, and their faults, until it is done. The tests of `TurnOutputTest` whose names begin with `theFormatRises` cover each kind.
+Work from before format 4 therefore keeps its random ids until it is done. The tests of `TurnOutputTest` whose names begin with `theFormatRises` cover each kind.

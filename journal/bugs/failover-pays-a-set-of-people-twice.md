@@ -1,25 +1,23 @@
-# A failover pays a set of people twice
+# A failover paid a set of people twice
 
-The tester of the fixes to calls found it. It is still open.
+The tester of the fixes to calls found it. No release has it.
 
-## How it shows
+## How it showed
 
-A turn goes through a `Set`, and has one callee make an independent call for each member. Its host is lost. The retry makes the same calls in the order of another JVM, and six people get twelve payments.
+A turn went through a `Set`, and had one callee make an independent call for each member. Its host was lost. The retry made the same calls in the order of another JVM, and six people got twelve payments.
 
 ## Cause
 
-With [chained keys](../chained-keys.md), a callee's keys follow from how many calls of that method of that object came before. Another order gives a member another position, and so another key. The keys of 0.3.0 did not depend on the position.
+The keys of independent calls were [chained](../chained-keys.md), so they followed from how many calls of the callee's method came before. Another order gave a member another position, and so another key.
 
-## What was considered
+## Fix
 
-These were compared on paper, and none was built.
+Independent calls have the keys of 0.3.0 again, which depend on no position. A callee [announces each call](../chained-keys.md#announced-calls) to the turns that wait for it, so that a late callee's calls are counted too.
 
-| A callee's keys follow from | Why not |
-|---|---|
-| its arguments, in place of its position | A retry that passes the callee `now()`, or changed state, applies its independent calls twice. |
-| the root's keys, as in 0.3.0 | [Two calls get one ticket](two-independent-calls-get-one-ticket.md) if a callee is late. |
-| the root's keys, and how many answers were lost | A retry with other timeouts applies independent calls twice. |
+## Cost
+
+The check before an independent call carries that call's callee and key. It takes no further message.
 
 ## Tests
 
-`TurnOutputTest.aRetryCallsACalleeInAnotherOrder_itsIndependentCallsApplyOnce_expectedToFail` asserts the four payments to two people.
+`TurnOutputTest.aRetryCallsACalleeInAnotherOrder_itsIndependentCallsApplyOnce` and `aRetryTakesAnotherWayToAnIndependentCall_itAppliesOnce`, and the model `tickets.pml`.

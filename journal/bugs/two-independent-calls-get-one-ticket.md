@@ -12,11 +12,11 @@ Like calls were counted over the whole transaction, and a callee that is late ne
 
 ## Fix
 
-[Keys are chained](../chained-keys.md): each turn has keys of its own, and counts only its own calls.
+A callee [announces each independent call](../chained-keys.md#announced-calls) to the turns that wait for it, and they count it whether or not its answer comes. The first fix gave each turn keys of its own, and [paid twice after a failover](failover-pays-a-set-of-people-twice.md).
 
 ## Cost
 
-A retry that reaches the same independent call through another callee now makes a new call.
+It holds from format 4 on. The announcement travels with the check of the locks.
 
 ## Tests
 

@@ -279,9 +279,8 @@ class TurnOutputTest {
     assertThat(notes()).hasSize(1);
   }
 
-  /** The wanted outcome is two notes. A callee's keys follow from the position of its call. */
   @Test
-  void aRetryCallsACalleeInAnotherOrder_itsIndependentCallsApplyOnce_expectedToFail() {
+  void aRetryCallsACalleeInAnotherOrder_itsIndependentCallsApplyOnce() {
     Deed payAnn = call("middle", deed("say", "ann"), NOTE);
     Deed payBob = call("middle", deed("say", "bob"), NOTE);
     Map<String, ?> script = script(deed("in the order of", "x", payAnn, payBob), GATE);
@@ -292,7 +291,42 @@ class TurnOutputTest {
     play("x", add());
 
     assertThat(bench.await("cashier/root", "play", script, "key").code()).isEqualTo(Code.OK);
-    assertThat(notes()).containsExactly("ann", "bob", "bob", "ann");
+    assertThat(notes()).containsExactly("ann", "bob");
+  }
+
+  @Test
+  void aRetryTakesAnotherWayToAnIndependentCall_itAppliesOnce() {
+    Deed throughMiddle = call("middle", TICKET, GATE);
+    Deed throughY = call("y", TICKET, GATE);
+    Map<String, ?> script = script(deed("in the order of", "x", throughMiddle, throughY));
+    holdCallsTo("gate");
+    assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
+    play("x", add());
+
+    assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
+    assertThat(notes()).containsExactly("ticket");
+  }
+
+  @Test
+  void answersAreLostAtTwoDepths_eachCallGetsItsOwnTicket() {
+    bench.cluster.network.loses =
+        it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
+    Deed deep = deed("try", "middle", TICKET, call("x", TICKET));
+
+    assertThat(play("root", deep, deed("try", "y", TICKET), TICKET)).isEqualTo("timeouttimeout4");
+  }
+
+  @Test
+  void aCalleesFirstAnswerIsLostAndItsCallIsSentAgain_itDrawsOneTicket() {
+    bench.cluster.network.loses =
+        it -> it instanceof Reply reply && reply.getProgress().getKeyedCallsCount() > 0;
+    List<Result> results = new ArrayList<>();
+    bench.send("cashier/root", "play", script(call("middle", TICKET), TICKET), "key", results::add);
+    bench.world.runFor(500);
+    holdCallsTo("nobody");
+    bench.world.runFor(10_000);
+
+    assertThat(results).extracting(it -> it.value().toStringUtf8()).containsExactly("\"12\"");
   }
 
   @Test

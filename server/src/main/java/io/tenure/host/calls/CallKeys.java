@@ -16,10 +16,9 @@ import java.util.UUID;
  * The idempotency keys of a turn's calls. They follow from the key of whatever started the turn, so
  * that every attempt at it, on any host, uses the same ones. All versions must agree on them.
  *
- * <p>From the fourth format on, keys are <em>chained</em>: each callee gets keys of its own from
- * those of its caller, and counts only its own independent calls. Before, all were derived from the
- * root's and counted together, although a callee that is late never reports its count. Work that
- * may have begun with those keys keeps them, so that a retry is still recognised.
+ * <p>From the fourth format on, the keys behind random ids are <em>chained</em>: each callee gets
+ * its own from those of its caller. Work that may have begun before keeps its keys, so that a retry
+ * draws the same ids.
  */
 final class CallKeys {
   private CallKeys() {}

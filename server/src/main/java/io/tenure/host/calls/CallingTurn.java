@@ -85,6 +85,8 @@ public final class CallingTurn {
 
   private final CalleeClocks calleeClocks = new CalleeClocks();
 
+  private final IndependentCalls announced = new IndependentCalls();
+
   /** The independent calls that the journal has answers to. */
   private final List<OutgoingCall> independentCalls = new ArrayList<>(0);
 
@@ -337,7 +339,7 @@ public final class CallingTurn {
       address(outgoing, wanted, isPart);
       Runnable send = () -> send(outgoing, id, isPart, resume);
       if (wanted.isIndependent() && mayWrite(wanted)) {
-        checkBeforeIndependentCall(() -> (isAborted ? resume : send).run());
+        checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
       } else {
         send.run();
       }
@@ -360,7 +362,7 @@ public final class CallingTurn {
   }
 
   /** The call may rest on any step so far, and on the state of any turn that waits for this one. */
-  private void checkBeforeIndependentCall(Runnable then) {
+  private void checkBeforeIndependentCall(OutgoingCall outgoing, Runnable then) {
     Map<Long, ClockReadings> readings = transaction.getProgress().getClockReadingsMap();
     List<ListedStep> held = new ArrayList<>(transaction.getCallersList());
     held.addAll(transaction.getProgress().getStepsList());
@@ -372,7 +374,10 @@ public final class CallingTurn {
     } else if (held.isEmpty()) {
       then.run();
     } else {
-      checkLocks(held, readings, then);
+      checkLocks(
+          held,
+          Signal.newBuilder().putAllClockReadings(readings).setAnnounced(outgoing.keyed()),
+          then);
     }
   }
 
@@ -398,7 +403,7 @@ public final class CallingTurn {
 
   /** The task runs when the throw may count, or when the attempt {@link #isAborted}. */
   public void checkBeforeThrow(Runnable then) {
-    checkLocks(stepsOfOwnCalls(), Map.of(), then);
+    checkLocks(stepsOfOwnCalls(), Signal.newBuilder(), then);
   }
 
   /** The others stay on the list of this turn's caller, who answers for them. */
@@ -409,13 +414,12 @@ public final class CallingTurn {
         .toList();
   }
 
-  private void checkLocks(List<ListedStep> held, Map<Long, ClockReadings> readings, Runnable then) {
+  private void checkLocks(List<ListedStep> held, Signal.Builder question, Runnable then) {
     check =
         new LockCheck(
             activation,
-            transaction.getId(),
             held,
-            readings,
+            question.setTransaction(transaction.getId()).build(),
             ballotNanos,
             areHeld -> {
               check = null;
@@ -429,9 +433,11 @@ public final class CallingTurn {
    * Answers a callee's {@link LockCheck}: whether this turn still waits for the call that it names.
    */
   public boolean confirm(Signal question) {
-    return call != null
-        && callNumber.equals(question.getStep())
-        && calleeClocks.keep(question.getClockReadingsMap());
+    boolean waits = call != null && callNumber.equals(question.getStep());
+    if (waits && question.hasAnnounced()) {
+      announced.announce(question.getAnnounced());
+    }
+    return waits && calleeClocks.keep(question.getClockReadingsMap());
   }
 
   private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
@@ -443,10 +449,8 @@ public final class CallingTurn {
     if (wanted.isIndependent()) {
       outgoing.makeIndependentOf(transaction);
       if (hasChainedKeys) {
-        outgoing.chainIndependentKeys(
+        outgoing.chainSpareKey(
             independentKeys(), independentCalls.stream().filter(outgoing::isLike).count());
-      } else {
-        outgoing.deriveKeysFromRoot(transaction);
       }
     } else if (isPart) {
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
@@ -477,7 +481,8 @@ public final class CallingTurn {
       request.noteRandomId();
     }
     call = null;
-    transaction.setProgress(outgoing.progressAfter(transaction.getProgress(), reply));
+    transaction.setProgress(
+        announced.moveInto(outgoing.progressAfter(transaction.getProgress(), reply)));
     if (reply.getStatus() == Status.ABORTED) {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
@@ -666,6 +671,7 @@ public final class CallingTurn {
     if (check != null) {
       check.cancel();
     }
+    announced.forget();
     check = null;
     transaction = null;
     call = null;

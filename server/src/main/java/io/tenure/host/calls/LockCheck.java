@@ -1,16 +1,13 @@
 package io.tenure.host.calls;
 
 import io.tenure.wire.Call;
-import io.tenure.wire.ClockReadings;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
-import io.tenure.wire.TransactionId;
 import io.tenure.wire.TransactionState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -30,22 +27,21 @@ final class LockCheck {
    * Prepares the questions.
    *
    * @param held steps, and the calls for which turns are waiting
-   * @param readings what the root is to keep, if it is among those who are asked
+   * @param question names the transaction. Only its root is told the readings of the clock
    * @param then hears once whether all are still held
    */
   LockCheck(
       CallingObject asker,
-      TransactionId id,
       List<ListedStep> held,
-      Map<Long, ClockReadings> readings,
+      Signal question,
       long timeoutNanos,
       Consumer<Boolean> then) {
     this.then = then;
     this.missingAnswers = held.size();
     for (ListedStep step : held) {
-      Signal.Builder signal = Signal.newBuilder().setTransaction(id).setStep(step.getStep());
-      if (step.getObject().equals(id.getRoot())) {
-        signal.putAllClockReadings(readings);
+      Signal.Builder signal = question.toBuilder().setStep(step.getStep());
+      if (!step.getObject().equals(question.getTransaction().getRoot())) {
+        signal.clearClockReadings();
       }
       // As with a vote, the answer then relies on no clock.
       Call.Builder call =

@@ -136,30 +136,26 @@ final class OutgoingCall {
             .distinct()
             .toList();
     origin.setIsIndependent(true).clearWaiting().addAllWaiting(waiting);
+    setKeys(IndependentCalls.nextKeys(transaction, wanted, fingerprint));
   }
 
-  /** The occurrence counts the like calls that the calling turn has made before. */
-  void chainIndependentKeys(TurnKeys own, long occurrence) {
-    setKeys(CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, occurrence));
-    // A method that only reads has no use for the call's key, and takes its ids from the spare one.
-    origin.setHasChainedKeys(true).setSpareKey(call.getKey());
+  /**
+   * An independent call that only reads is not numbered in its transaction, and takes its random
+   * ids from this key. The occurrence counts the like calls that the calling turn has made before.
+   */
+  void chainSpareKey(TurnKeys own, long occurrence) {
+    origin
+        .setHasChainedKeys(true)
+        .setSpareKey(
+            CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, occurrence)
+                .getKey());
   }
 
-  /** Gives an independent call the keys that it had before the fourth format. */
-  void deriveKeysFromRoot(Transaction.Builder transaction) {
-    long occurrence =
-        transaction.getProgress().getKeyedCallsList().stream()
-            .filter(
-                it -> it.getFingerprint() == fingerprint && it.getCallee().equals(wanted.callee()))
-            .count();
-
-    setKeys(
-        CallKeys.ofIndependentCall(
-            transaction.getRootKeys(),
-            transaction.getId().getRoot(),
-            wanted,
-            fingerprint,
-            occurrence));
+  /** Names the record that the callee may have of this call. */
+  KeyedCall.Builder keyed() {
+    KeyedCall.Builder keyed =
+        KeyedCall.newBuilder().setCallee(wanted.callee()).setKey(call.getKey());
+    return wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed;
   }
 
   private void setKeys(TurnKeys keys) {
@@ -187,12 +183,7 @@ final class OutgoingCall {
             ? reply.getIsRepeat()
             : !origin.getReadOnly() && !reply.getIsReadOnly();
     if (mayBeRecorded) {
-      KeyedCall.Builder keyed =
-          KeyedCall.newBuilder()
-              .setCallee(wanted.callee())
-              .setKey(call.getKey())
-              .setAnswerBytes(reply.getValue().size());
-      after.addKeyedCalls(wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed);
+      after.addKeyedCalls(keyed().setAnswerBytes(reply.getValue().size()));
     }
     return after;
   }
