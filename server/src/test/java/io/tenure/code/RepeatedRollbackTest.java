@@ -27,46 +27,79 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The command and a real registry, behind an edge that can fail after a deployment is stored. */
 class RepeatedRollbackTest {
   private final Registry registry = new Registry(DeployTrust.ANYBODY, () -> "");
   private final MemoryState state = new MemoryState();
-  private volatile boolean failsToSettle;
+  private final List<SignedBundle> versions = new ArrayList<>();
+  private final List<EdgeClient> clients = new ArrayList<>();
+  private HttpServer server;
+  private volatile String failingStep = "";
+  private volatile int failingStatus;
 
-  @Test
-  void aRollbackIsInterrupted_itsRepeatFinishesItAndTheNextGoesFurther(@TempDir Path folder)
-      throws Exception {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+  @BeforeEach
+  void deployThreeVersions(@TempDir Path folder) throws Exception {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/v1/admin/deploy/", this::serve);
     server.start();
-    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    try (var edge = new EdgeClient(url, new AdminCredentials(), Duration.ofMinutes(5))) {
-      var deployer = new Deployer(edge, Signer.NOBODY, _ -> false, _ -> {});
-      List<SignedBundle> versions = new ArrayList<>();
-      for (String name : List.of("First", "Second", "Third")) {
-        JarBundles.Packed jar = JarBundles.pack(List.of(Jars.compile(folder, name, "")));
-        versions.add(deployer.deploy(jar, Deployments.ALL_NAMES).deployment().getBase());
-      }
-      failsToSettle = true;
-      assertThatThrownBy(deployer::rollBack).isInstanceOf(CodeRefused.class);
-      assertThat(deployer.present().getBase()).isEqualTo(versions.get(1));
-      failsToSettle = false;
-
-      assertThat(deployer.rollBack().getBase()).isEqualTo(versions.get(1));
-      assertThat(deployer.rollBack().getBase()).isEqualTo(versions.get(0));
-    } finally {
-      server.stop(0);
+    for (String name : List.of("First", "Second", "Third")) {
+      JarBundles.Packed jar = JarBundles.pack(List.of(Jars.compile(folder, name, "")));
+      versions.add(command().deploy(jar, Deployments.ALL_NAMES).deployment().getBase());
     }
+  }
+
+  @AfterEach
+  void stop() {
+    clients.forEach(EdgeClient::close);
+    server.stop(0);
+  }
+
+  @Test
+  void aRollbackIsInterrupted_itsRepeatFinishesItAndTheNextGoesFurther() throws Exception {
+    failAfter("settle", 403);
+    assertThatThrownBy(command()::rollBack).isInstanceOf(CodeRefused.class);
+    assertThat(command().present().getBase()).isEqualTo(versions.get(1));
+    failingStep = "";
+
+    assertThat(command().rollBack().getBase()).isEqualTo(versions.get(1));
+    assertThat(command().rollBack().getBase()).isEqualTo(versions.get(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {403, 503})
+  void theAnswerToItsConfirmationIsLost_theRollbackSucceeds(int status) throws Exception {
+    failAfter(RegistryCalls.CONFIRM, status);
+
+    assertThat(commandWith(Duration.ofSeconds(10)).rollBack().getBase()).isEqualTo(versions.get(1));
+  }
+
+  private void failAfter(String step, int status) {
+    failingStatus = status;
+    failingStep = step;
+  }
+
+  private Deployer command() throws Exception {
+    return commandWith(Duration.ofMinutes(5));
+  }
+
+  private Deployer commandWith(Duration patience) throws Exception {
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    clients.add(new EdgeClient(url, new AdminCredentials(), patience));
+    return new Deployer(clients.getLast(), Signer.NOBODY, _ -> false, _ -> {});
   }
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
       String step = Path.of(exchange.getRequestURI().getPath()).getFileName().toString();
       ByteString answer = answerTo(step, ByteString.readFrom(exchange.getRequestBody()));
-      exchange.sendResponseHeaders(failsToSettle && step.equals("settle") ? 403 : 200, 0);
+      exchange.sendResponseHeaders(step.equals(failingStep) ? failingStatus : 200, 0);
       answer.writeTo(exchange.getResponseBody());
     }
   }

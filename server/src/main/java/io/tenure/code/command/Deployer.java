@@ -229,7 +229,18 @@ public final class Deployer {
       obstacle = ask("settle", request).getObstacle();
     }
     if (isRollback(deployment) && lastConfirmed().isPresent()) {
-      var _ = edge.send(RegistryCalls.CONFIRM, request.build().toByteString());
+      confirm(request.build());
+    }
+  }
+
+  /** This never fails, since the registry may have taken it, and a repeat would then go further. */
+  private void confirm(CodeRequest rollback) {
+    try {
+      var _ = edge.send(RegistryCalls.CONFIRM, rollback.toByteString());
+    } catch (EdgeClient.NoAnswer | CodeRefused e) {
+      progress.accept(
+          "The rollback is complete, but the cluster may not have noted that: %s. If it has not, the next --rollback only notes it, and says so."
+              .formatted(e.getMessage()));
     }
   }
 
