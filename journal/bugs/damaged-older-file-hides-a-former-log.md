@@ -13,7 +13,7 @@ A log counted as a [former log](damaged-tables-discard-sound-logs.md) only if al
 ## Fix
 
 A former log now begins after its last damaged or missing file (`LogSurvey`). Nothing is deleted.
-If the newest file is damaged as well, nobody can say where the log ended, and the replica counts as emptied, as before.
+If the newest file is damaged as well, nobody can say where the log ended, and the replica counts as emptied, as before. Its sound entries [are lent all the same](salvage-passes-over-sound-entries.md).
 
 ## Cost
 

@@ -2,27 +2,30 @@ package io.tenure.raft;
 
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.log.SetAsideLog;
-import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.FormerEntries;
 import io.tenure.wire.RaftMessage.FormerEntriesDeclined;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Takes entries from a peer's {@link FormerLog}. They are like a late append from the leader that
- * wrote its last entry, except that nobody is sent an acknowledgement. The lender is only told of
- * entries that were of no use.
+ * Takes entries from a {@link FormerLog}. They are like a late append from the leader that wrote
+ * its last entry, except that nobody is sent an acknowledgement. The lender is only told of entries
+ * that were of no use.
  */
 final class LentEntries {
   private LentEntries() {}
 
   /**
+   * Returns what to tell the lender.
+   *
    * @param committedIndex up to which no entry of this replica may be replaced
    */
-  static void take(Engine engine, String lender, FormerEntries lent, long committedIndex) {
+  static Optional<FormerEntriesDeclined> take(
+      Engine engine, FormerEntries lent, long committedIndex) {
     if (!engine.raft.isFollower() || engine.raft.knowsLeader() || engine.transfers.isInstalling()) {
-      return;
+      return Optional.empty();
     }
     Position own = logOf(engine);
     Position previous = Position.of(lent.getPrevious());
@@ -32,12 +35,13 @@ final class LentEntries {
             && previous.term() > 0
             && engine.raft.termAt(previous.index()) == previous.term();
     if (!meets || (append(engine, lent) && logOf(engine).equals(own))) {
-      FormerEntriesDeclined.Builder refusal =
+      return Optional.of(
           FormerEntriesDeclined.newBuilder()
               .setPreviousIndex(previous.index())
-              .setLogEnd(own.toLogEnd());
-      engine.context.send(lender, RaftMessage.newBuilder().setFormerEntriesDeclined(refusal));
+              .setLogEnd(own.toLogEnd())
+              .build());
     }
+    return Optional.empty();
   }
 
   /** Returns false if the log cannot take entries just now. */

@@ -1,6 +1,6 @@
 package io.tenure.raft;
 
-import io.tenure.raft.election.RestartGate;
+import io.tenure.wire.Terms;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,9 +31,9 @@ public record ReplicaStatus(
     long checkpointsInstalled,
     Optional<CatchUp> catchUp,
     boolean isFailing) {
-  /** See {@link RestartGate#roundedTerm}. */
+  /** See {@link Terms#rounded}. */
   public long roundedTerm() {
-    return RestartGate.roundedTerm(term);
+    return Terms.rounded(term);
   }
 
   /** The same replica, but nobody should count on it or take its catching up for progress. */

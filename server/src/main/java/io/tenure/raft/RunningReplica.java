@@ -123,7 +123,9 @@ final class RunningReplica {
       }
       case CHECKPOINT -> engine.transfers.receive(peer, message.getCheckpoint());
       case FORMER_ENTRIES ->
-          LentEntries.take(engine, peer, message.getFormerEntries(), committedIndex());
+          LentEntries.take(engine, message.getFormerEntries(), committedIndex())
+              .ifPresent(
+                  it -> context.send(peer, RaftMessage.newBuilder().setFormerEntriesDeclined(it)));
       case FORMER_ENTRIES_DECLINED ->
           engine.formerLog.declinedBy(sender, message.getFormerEntriesDeclined());
       case CONTENT_NOT_SET -> {}
@@ -335,7 +337,8 @@ final class RunningReplica {
           .setHeardCommitted(gate.hearsay().committed().toLogEnd())
           .setFloor(gate.hearsay().floor().toLogEnd());
     }
-    engine.formerLog.end().map(Position::toLogEnd).ifPresent(answer::setFormerLogEnd);
+    engine.formerLog.wholeEnd().map(Position::toLogEnd).ifPresent(answer::setFormerLogEnd);
+    engine.formerLog.soundEnd().map(Position::toLogEnd).ifPresent(answer::setLendsUpTo);
     engine.formerLog.unmetLogs().stream()
         .sorted()
         .map(Position::toLogEnd)
@@ -360,7 +363,7 @@ final class RunningReplica {
     // A peer that has restarted since this replica was let in may be waiting for its former log.
     boolean mayHoldPeerBack = voter != null && !engine.raft.knowsLeader() && !answer.getAdmitted();
     if (gate.waitsForLostLogs() || mayHoldPeerBack) {
-      engine.formerLog.lendTo(peer, testimony, context.loop().nanoTime());
+      lend(peer, testimony);
     }
     List<ReplicaId> voters = forgetfulPair.votersIn(standing(), placement.get().possibleVoters());
     forgetfulPair
@@ -372,6 +375,19 @@ final class RunningReplica {
     if (leadership != null && !message.getCannotSave()) {
       leadership.heard(peer, answer, context.loop().nanoTime());
     }
+  }
+
+  /** Offers the former log to the peer, and to this replica's own log. */
+  private void lend(ReplicaId peer, Testimony theirs) {
+    FormerLog former = engine.formerLog;
+    long nowNanos = context.loop().nanoTime();
+    former
+        .offerFor(peer, theirs, nowNanos)
+        .ifPresent(it -> context.send(peer.node(), RaftMessage.newBuilder().setFormerEntries(it)));
+    former
+        .offerFor(context.self(), testimony(), nowNanos)
+        .flatMap(it -> LentEntries.take(engine, it, committedIndex()))
+        .ifPresent(refusal -> former.declinedBy(context.self(), refusal));
   }
 
   private boolean isSearching() {
@@ -435,8 +451,10 @@ final class RunningReplica {
         committedIndex(),
         committedTerm(),
         context.incarnations().newest(),
-        engine.formerLog.end(),
-        engine.formerLog.unmetLogs());
+        engine.formerLog.wholeEnd(),
+        engine.formerLog.soundEnd(),
+        engine.formerLog.unmetLogs(),
+        Testimony.Hearsay.NONE);
   }
 
   private long committedIndex() {

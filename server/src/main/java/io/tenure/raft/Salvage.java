@@ -121,7 +121,7 @@ final class Salvage {
 
   private void setFolderAside() throws IOException {
     Path aside = makeRoomAside();
-    FormerLog.noteIn(folder, FormerLog.endIfWhole(folder, log, namedIndex));
+    FormerEnd.noteIn(folder, FormerEnd.of(folder, log, namedIndex));
     Folders.rename(folder, aside);
   }
 
@@ -134,12 +134,12 @@ final class Salvage {
     if (usable.isPresent()) {
       LogRepair.copyTo(kept, usable.get());
     }
-    Optional<Position> end = FormerLog.endIfWhole(folder, log, namedIndex);
+    Optional<FormerEnd> end = FormerEnd.of(folder, log, namedIndex);
     Path aside = makeRoomAside();
     new PrecedingTerms(folder.resolve("meta")).copyTo(aside.resolve("meta"));
-    FormerLog.noteIn(folder.resolve("meta"), Optional.empty());
-    FormerLog.noteIn(aside, end);
-    RefillMarker.markAsEmptied(folder, end);
+    FormerEnd.noteIn(folder.resolve("meta"), Optional.empty());
+    FormerEnd.noteIn(aside, end);
+    RefillMarker.markAsEmptied(folder, end.filter(FormerEnd::isWhole).map(FormerEnd::position));
     Folders.rename(folder.resolve("log"), aside.resolve("log"));
     Folders.rename(kept, folder.resolve("log"));
   }

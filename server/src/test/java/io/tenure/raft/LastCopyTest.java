@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +53,87 @@ class LastCopyTest extends GroupTestBase {
     group.start("a", "b", "c");
 
     group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  @Test
+  void logHasABadEntryAndATornTail_itsSoundEntriesAreLent_butItStillCountsAsEmptied()
+      throws IOException {
+    writeTwoLinesToAllAndThreeWithoutC();
+    group.stop("a", "b");
+    group.wipe("b");
+    damageLine("a", 0);
+    tearTail("a");
+
+    group.start("a", "b", "c");
+
+    for (String node : List.of("a", "b", "c")) {
+      group.awaitWaitingFor(node, "Waiting for the disks of a and b,");
+    }
+    group.assertNobodyLeads("a", "b", "c");
+    List.of("a", "b", "c").forEach(group::vouch);
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  @Test
+  void logHasABadEntryAndATornTail_aVouchWaitsUntilItsEntriesHaveArrived() throws IOException {
+    writeTwoLinesToAllAndThreeWithoutC();
+    group.stop("a", "b");
+    damageLine("a", 0);
+    tearTail("a");
+    group.network.tamper(
+        message ->
+            message instanceof RaftMessage raft && raft.hasFormerEntries()
+                ? raft.toBuilder().clearFormerEntries().build()
+                : message);
+    group.start("a", "c");
+
+    for (String node : List.of("a", "c")) {
+      group.awaitWaitingFor(node, "Waiting to hear from b,");
+      group.vouch(node);
+      group.awaitWaitingFor(node, "the entries that a set aside");
+    }
+    group.network.tamper(message -> message);
+
+    group.awaitAllSavedOn("c", "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneLogHasTwoBadEntries_andAnotherOneBetweenThem_togetherTheyAreWhole(boolean cKeepsItsDisk)
+      throws IOException {
+    writeTwoLinesToAllAndThreeWithoutC();
+    writeWithoutC(4);
+    group.stop("a", "b");
+    damageLine("a", 2);
+    damageLine("b", 4);
+    damageLine("a", 6);
+    if (!cKeepsItsDisk) {
+      group.wipe("c");
+    }
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  @Test
+  void whatASalvageKeptIsDamagedToo_whatItSetAsideIsStillLent() throws IOException {
+    group.write("a", 2);
+    writeTwoLinesToAllAndThreeWithoutC();
+    group.stop("a", "b");
+    damageLine("a", 2);
+    group.start("a");
+    group.awaitWaitingFor("a", "Waiting to hear from");
+    group.stop("a");
+    damageLine("a", 0);
+    group.start("a", "c");
+
+    for (String node : List.of("a", "c")) {
+      group.awaitWaitingFor(node, "Waiting to hear from b,");
+      group.vouch(node);
+    }
+
+    group.awaitAllSavedOn("c", "a");
   }
 
   @ParameterizedTest
@@ -125,7 +208,11 @@ class LastCopyTest extends GroupTestBase {
     group.write("a", 2);
     group.awaitAllSavedOn("b", "c");
     group.stop("c");
-    group.write("a", 3);
+    writeWithoutC(3);
+  }
+
+  private void writeWithoutC(int lines) {
+    group.write("a", lines);
     group.awaitAllSavedOn("b");
     awaitCommitMark();
   }
@@ -137,8 +224,20 @@ class LastCopyTest extends GroupTestBase {
   }
 
   private void damageLine(String node, int line) throws IOException {
+    for (Path file : Folders.list(group.folder(node).resolve("log"))) {
+      int offset = Files.readString(file, ISO_8859_1).indexOf(group.saved.get(line));
+      if (offset >= 0) {
+        flip(file, offset);
+        return;
+      }
+    }
+    throw new AssertionError("the log of %s lacks line %d".formatted(node, line));
+  }
+
+  /** Adds the start of a record that was never synced. */
+  private void tearTail(String node) throws IOException {
     Path file = Folders.list(group.folder(node).resolve("log")).getLast();
-    flip(file, Files.readString(file, ISO_8859_1).indexOf(group.saved.get(line)));
+    Files.write(file, new byte[] {0, 0, 0, 90, 1, 2}, StandardOpenOption.APPEND);
   }
 
   private static void flip(Path path, int offset) throws IOException {

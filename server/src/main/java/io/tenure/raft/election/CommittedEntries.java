@@ -2,6 +2,7 @@ package io.tenure.raft.election;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import io.tenure.wire.Terms;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -49,7 +50,7 @@ public final class CommittedEntries {
       LongUnaryOperator termAt, Mark saved, long appliedIndex, long termAtStart) {
     this.termAt = termAt;
     this.saved = saved;
-    this.applied = new Mark(appliedIndex, termAtStart + RestartGate.TERMS_SKIPPED_BY_VOUCH / 2);
+    this.applied = new Mark(appliedIndex, termAtStart + Terms.SKIPPED_BY_VOUCH / 2);
   }
 
   /** The highest index that the replica knew to be committed when it started. */

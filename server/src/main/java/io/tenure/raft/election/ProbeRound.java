@@ -195,7 +195,7 @@ final class ProbeRound {
 
   private boolean hasAnyVoterHad(Predicate<Position> log) {
     Predicate<Testimony> hasHad =
-        it -> log.test(it.standing().log()) || it.formerLog().filter(log).isPresent();
+        it -> log.test(it.standing().log()) || it.lendsUpTo().filter(log).isPresent();
     return voters().anyMatch(voter -> says(voter, hasHad));
   }
 

@@ -6,6 +6,7 @@ import io.tenure.raft.Placement;
 import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.Testimony.Hearsay;
 import io.tenure.wire.RaftMessage.LogEnd;
+import io.tenure.wire.Terms;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -85,12 +86,6 @@ public final class RestartGate {
   static final int LENDING_PATIENCE_PROBES = 240;
 
   /**
-   * A false word from an operator leaves terms that nobody here has heard of. Skipping at least so
-   * many keeps them from being used again, so that the two histories can be told apart.
-   */
-  static final long TERMS_SKIPPED_BY_VOUCH = 1_000_000;
-
-  /**
    * A quorum that has forgotten may have had a leader whose entries only a learner still has. Its
    * term must not be used again, or that learner would take another leader's entries for the same.
    */
@@ -162,12 +157,7 @@ public final class RestartGate {
   /** Whether the later of two terms shows the skip that an operator's word causes. */
   public static boolean wasVouchedForBetween(long earlierTerm, long laterTerm) {
     // The skip began at a term that may have been somewhat below the earlier one.
-    return laterTerm - earlierTerm > TERMS_SKIPPED_BY_VOUCH / 2;
-  }
-
-  /** A term that elections hardly ever change, but that still shows that skip. */
-  public static long roundedTerm(long term) {
-    return term - term % (TERMS_SKIPPED_BY_VOUCH / 4);
+    return laterTerm - earlierTerm > Terms.SKIPPED_BY_VOUCH / 2;
   }
 
   /** Notes what the map and this replica itself now say. */
@@ -506,7 +496,7 @@ public final class RestartGate {
     }
     if (vouched && (!admitted || highest.isBelow(floor))) {
       wasOpenedByOperator |= !admitted;
-      highestTerm += TERMS_SKIPPED_BY_VOUCH + Math.floorMod(nonce, TERMS_SKIPPED_BY_VOUCH);
+      highestTerm += Terms.SKIPPED_BY_VOUCH + Math.floorMod(nonce, Terms.SKIPPED_BY_VOUCH);
     }
     // Entries that an operator has given up must not hold back the peers that restart later.
     committedIndex = Math.min(committedIndex, highest.index);

@@ -19,7 +19,8 @@ import java.util.Set;
  * @param incarnations the newest {@linkplain Incarnations incarnation} that it knows of each
  *     replica, itself included
  * @param formerLog where the log ended that it had before it was emptied, if it knows
- * @param unmetLogs the ends of the peers' logs that have been shown not to meet that one
+ * @param lendsUpTo the last sound entry that it has set aside, though it may have had more
+ * @param unmetLogs the ends of the peers' logs that have been shown not to meet those entries
  */
 public record Testimony(
     Standing standing,
@@ -28,6 +29,7 @@ public record Testimony(
     long committedTerm,
     Map<ReplicaId, Long> incarnations,
     Optional<Position> formerLog,
+    Optional<Position> lendsUpTo,
     Set<Position> unmetLogs,
     Hearsay hearsay) {
   /**
@@ -54,6 +56,7 @@ public record Testimony(
         committedIndex,
         committedTerm,
         incarnations,
+        formerLog,
         formerLog,
         unmetLogs,
         Hearsay.NONE);
@@ -91,13 +94,16 @@ public record Testimony(
     var standing =
         new Standing(
             answer.getTerm(), log, parse(answer.getVotersList()), parse(answer.getOldVotersList()));
+    Optional<Position> formerLog =
+        Optional.of(Position.of(answer.getFormerLogEnd())).filter(_ -> answer.hasFormerLogEnd());
     return new Testimony(
         standing,
         memory(answer.getIsWitness(), answer.getIsEmptied()),
         answer.getCommittedIndex(),
         answer.getCommittedTerm(),
         Incarnations.numbersIn(message.getIncarnationsList()),
-        Optional.of(Position.of(answer.getFormerLogEnd())).filter(_ -> answer.hasFormerLogEnd()),
+        formerLog,
+        answer.hasLendsUpTo() ? Optional.of(Position.of(answer.getLendsUpTo())) : formerLog,
         answer.getUnmetLogsList().stream().map(Position::of).collect(toSet()),
         new Hearsay(Position.of(answer.getHeardCommitted()), Position.of(answer.getFloor())));
   }
@@ -120,7 +126,7 @@ public record Testimony(
 
   /** Whether it is emptied, and has set a higher log than this one aside. */
   boolean canLendTo(Position log) {
-    return formerLog.isPresent() && mayHaveLostMoreThan(log);
+    return memory == Memory.EMPTIED && lendsUpTo.filter(log::isBelow).isPresent();
   }
 
   /** Whether its former log may yet take this one further. An empty log meets none. */

@@ -31,9 +31,15 @@ public final class SetAsideLog implements Closeable {
     if (survey.isEndInDoubt() || survey.end().parts.isEmpty()) {
       throw DiskException.damaged("nothing shows where the log in " + folder + " ended");
     }
+    return open(folder, survey.end(), precedingTerms);
+  }
+
+  /** Reads one of the stretches that a survey of the folder has found. */
+  public static SetAsideLog open(Path folder, Stretch stretch, PrecedingTerms precedingTerms)
+      throws IOException {
     Segments segments = new Segments(folder, Long.MAX_VALUE);
     try {
-      segments.loadToRead(survey.end());
+      segments.loadToRead(stretch);
     } catch (IOException | RuntimeException e) {
       segments.close();
       throw e;

@@ -7,6 +7,7 @@ import io.tenure.raft.ReplicaId;
 import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony.Memory;
+import io.tenure.wire.Terms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -190,7 +191,7 @@ class RestartGateTest {
     assertThat(gate.isAdmitted()).isTrue();
     assertThat(gate.mayVote(gate.fencedTerm() + 1, new Position(3, 19))).isFalse();
     assertThat(gate.mayVote(gate.fencedTerm() + 1, new Position(3, 20))).isTrue();
-    assertThat(gate.fencedTerm()).isGreaterThan(RestartGate.TERMS_SKIPPED_BY_VOUCH);
+    assertThat(gate.fencedTerm()).isGreaterThan(Terms.SKIPPED_BY_VOUCH);
   }
 
   @Test
