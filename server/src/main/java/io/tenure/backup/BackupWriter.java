@@ -139,7 +139,8 @@ final class BackupWriter {
       progress.accept("Copied shard %d: %d objects.".formatted(group.getId(), objects));
     }
     long logIndex = snapshot.logIndexOf(group.getId());
-    return new Manifest.Source(group.getId(), isShard, group.getHome(), logIndex, objects, chunks);
+    return new Manifest.Source(
+        group.getId(), isShard, group.getHome(), logIndex, group.getRoundedTerm(), objects, chunks);
   }
 
   static long objectsIn(ExportPage page) {

@@ -12,11 +12,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -61,10 +63,18 @@ public record Manifest(
   /**
    * A shard or a directory partition, as it was at one index of its log.
    *
+   * @param roundedTerm the group's in the map, which a {@code vouch} changes. 0 in a backup by
+   *     0.3.0
    * @param objects how many objects a shard has, deleted ones included, or a partition names
    */
   public record Source(
-      int group, boolean isShard, String region, long logIndex, long objects, List<Chunk> chunks) {
+      int group,
+      boolean isShard,
+      String region,
+      long logIndex,
+      long roundedTerm,
+      long objects,
+      List<Chunk> chunks) {
     public Source {
       Objects.requireNonNull(region);
       chunks = List.copyOf(chunks);
@@ -115,23 +125,42 @@ public record Manifest(
                 Restore.Position.newBuilder()
                     .setShard(it.group())
                     .setLogIndex(it.logIndex())
+                    .setRoundedTerm(it.roundedTerm())
                     .build())
         .toList();
   }
 
   /**
    * Whether this cluster is known to have been through all that the backup holds. It then knows
-   * every idempotency key and message that has gone into the backup's states.
+   * every idempotency key and message that has gone into the backup's states. A {@code vouch} may
+   * have given some of them up.
+   *
+   * @param map as an object's host reports it, with all the shards that there have been as its
+   *     groups
    */
   boolean isInThePastOf(ClusterMap map) {
-    Restore origin = map.getRestore();
-    Map<Integer, Long> reached = new HashMap<>();
-    origin.getSourcePositionsList().forEach(it -> reached.put(it.getShard(), it.getLogIndex()));
-    return cluster.equals(map.getCluster())
-        || id.equals(origin.getBackup())
-        || (cluster.equals(origin.getSourceCluster())
-            && shards().stream()
-                .allMatch(it -> it.logIndex() <= reached.getOrDefault(it.group(), -1L)));
+    boolean isOwn = cluster.equals(map.getCluster());
+    Map<Integer, Long> termsThen = new HashMap<>();
+    if (isOwn) {
+      shards().forEach(it -> termsThen.put(it.group(), it.roundedTerm()));
+    }
+    // Every shard counts, since an object takes its keys along when it moves.
+    return (isOwn || isInThePastOf(map.getRestore()))
+        && map.getGroupsList().stream()
+            .allMatch(it -> it.getRoundedTerm() == termsThen.getOrDefault(it.getId(), 0L));
+  }
+
+  private boolean isInThePastOf(Restore origin) {
+    Predicate<Source> wasReached =
+        shard ->
+            origin.getSourcePositionsList().stream()
+                .anyMatch(
+                    it ->
+                        it.getShard() == shard.group()
+                            && it.getRoundedTerm() == shard.roundedTerm()
+                            && it.getLogIndex() >= shard.logIndex());
+    return id.equals(origin.getBackup())
+        || (cluster.equals(origin.getSourceCluster()) && shards().stream().allMatch(wasReached));
   }
 
   String summary() {
@@ -180,6 +209,11 @@ public record Manifest(
       if (JsonMapper.shared().readTree(json) instanceof ObjectNode members) {
         members.putIfAbsent("idSecret", members.stringNode(""));
         members.putIfAbsent("ancestors", members.arrayNode());
+        for (JsonNode source : members.path("sources")) {
+          if (source instanceof ObjectNode its) {
+            its.putIfAbsent("roundedTerm", its.numberNode(0));
+          }
+        }
         return JsonMapper.shared()
             .readerFor(Manifest.class)
             .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)

@@ -38,9 +38,9 @@ record ObjectRestorer(
           "this command is newer than the object's host. Upgrade all nodes, or use their release");
     } else if (!forgetsKeys && !backup.manifest.isInThePastOf(cluster)) {
       throw new BackupException(
-          "this backup may hold calls and messages that this cluster has never seen, and a repeat of"
-              + " one would apply twice. Nothing was changed. Restore the whole backup, or give"
-              + " --forget-keys if none of them can come again");
+          "this backup may hold calls and messages that this cluster has never seen, or has given"
+              + " up in a vouch, and a repeat of one would apply twice. Nothing was changed. Restore"
+              + " the whole backup, or give --forget-keys if none of them can come again");
     }
     RestoreRequest.Builder request = RestoreRequest.newBuilder();
     var object = new BackedUpObject(backup, target.object());

@@ -58,7 +58,8 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     Restore wanted = hasBegun ? begun : RestorePlan.propose(manifest, awaitShards(), renaming);
     RestorePlan.requireSame(wanted, manifest, renaming);
     if (begun.getIsComplete()) {
-      settleHold(begun, stated);
+      boolean wouldRelease = begun.getHoldsWork() && stated == Purpose.REPLACEMENT;
+      settleHold(begun, wouldRelease ? safePurposeFor(stated) : stated);
       progress.accept(
           "Nothing was changed: this cluster took this backup earlier, and has kept what was written"
               + " since. To go back to the backup, start a new cluster with --await-restore.");
@@ -109,7 +110,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     progress.accept(danger.get());
     if (stated == Purpose.REPLACEMENT) {
       throw new BackupException(
-          "nothing was restored. Give --hold in place of --replace, look at those objects, and then give --release");
+          "nothing was changed. Give --hold in place of --replace, look at those objects, and then give --release");
     }
     return Purpose.COPY;
   }

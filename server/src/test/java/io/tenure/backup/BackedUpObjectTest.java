@@ -124,7 +124,7 @@ class BackedUpObjectTest {
     return piece("t/callee", LEASE, rows);
   }
 
-  private static ObjectPiece piece(String object, Lease lease, Map<ByteString, ByteString> rows) {
+  static ObjectPiece piece(String object, Lease lease, Map<ByteString, ByteString> rows) {
     ByteBuffer start = ByteBuffer.allocate(7).put((byte) 'o').putInt((int) Hashes.of(object));
     ByteString series =
         ByteString.copyFrom(start.putShort((short) object.length()).flip())
@@ -143,7 +143,7 @@ class BackedUpObjectTest {
       int shard = shards.size() + 1;
       byte[] file = Chunks.compress(ExportPage.newBuilder().addPieces(piece).build().toByteArray());
       storage.write(Manifest.fileOf("id", shard, 0), file);
-      shards.add(new Manifest.Source(shard, true, "a", 1, 1, List.of(Chunks.describe(0, file))));
+      shards.add(new Manifest.Source(shard, true, "a", 1, 0, 1, List.of(Chunks.describe(0, file))));
     }
     storage.write(
         Manifest.FILE,

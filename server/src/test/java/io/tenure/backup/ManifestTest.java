@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Restore;
+import io.tenure.wire.Terms;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,44 @@ class ManifestTest {
   }
 
   @Test
+  void itWasWrittenWithoutTerms_itOpens() throws BackupException {
+    String json =
+        "{'id':'a','takenAt':'2026-01-01T00:00:00Z','cluster':'old','generation':0,'sources':"
+            + "[{'group':2,'isShard':true,'region':'a','logIndex':9,'objects':0,'chunks':[]}]}";
+    byte[] file = Manifest.seal(Formats.THIRD, json.replace('\'', '"').getBytes(UTF_8));
+
+    assertThat(Manifest.decode(file).sources()).isEqualTo(backup("a", "old", 9).sources());
+  }
+
+  @Test
+  void aShardWasVouchedFor_onlyBackupsSinceThenAreInThePast() {
+    ClusterMap.Builder map = ClusterMap.newBuilder().setCluster("own");
+    map.getRestoreBuilder().setBackup("origin");
+    map.addGroupsBuilder().setId(2).setRoundedTerm(Terms.SKIPPED_BY_VOUCH);
+
+    assertThat(
+            List.of(
+                backup("origin", "old", 10),
+                backup("before", "own", 20),
+                backup("after", "own", 30, Terms.SKIPPED_BY_VOUCH)))
+        .filteredOn(it -> it.isInThePastOf(map.build()))
+        .extracting(Manifest::id)
+        .containsExactly("after");
+  }
+
+  @Test
+  void aClusterWasRestoredFromAfterAVouch_aBackupFromBeforeItIsNotInItsPast() {
+    ClusterMap.Builder map = ClusterMap.newBuilder().setCluster("new");
+    map.getRestoreBuilder()
+        .setSourceCluster("old")
+        .addAllSourcePositions(backup("after", "old", 30, Terms.SKIPPED_BY_VOUCH).positions());
+
+    assertThat(backup("before", "old", 20).isInThePastOf(map.build())).isFalse();
+    assertThat(backup("between", "old", 25, Terms.SKIPPED_BY_VOUCH).isInThePastOf(map.build()))
+        .isTrue();
+  }
+
+  @Test
   void itsClusterWasRestored_theNextKnowsAllItsAncestorsOrNone() {
     String time = "2026-01-01T00:00:00Z";
     var knowing =
@@ -58,7 +97,11 @@ class ManifestTest {
   }
 
   private static Manifest backup(String id, String cluster, long logIndex) {
-    var shard = new Manifest.Source(2, true, "a", logIndex, 0, List.of());
+    return backup(id, cluster, logIndex, 0);
+  }
+
+  private static Manifest backup(String id, String cluster, long logIndex, long roundedTerm) {
+    var shard = new Manifest.Source(2, true, "a", logIndex, roundedTerm, 0, List.of());
     return new Manifest(
         Formats.NEWEST, id, "2026-01-01T00:00:00Z", cluster, 0, "", List.of(), List.of(shard));
   }

@@ -11,6 +11,7 @@ import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Formats;
+import io.tenure.wire.Group;
 import io.tenure.wire.Reply;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestoreHead.Stage;
@@ -21,6 +22,7 @@ import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Replaces an object's state with one that an operator uploads, however large that is.
@@ -66,7 +68,8 @@ record RestoreRows(Turn turn) {
   }
 
   /** Answers with the head, from which the command sees whether its piece was taken. */
-  Reply.Builder serve(ByteString arguments, Layout layout, long nowMillis) {
+  Reply.Builder serve(ByteString arguments, Tenancy tenancy, long nowMillis) {
+    Layout layout = tenancy.shared.context().layout();
     RestoreRequest request = parse(RestoreRequest.parser(), arguments).orElse(null);
     if (request == null || (request.getNumber() != 0 && !RestorePieces.isSound(request))) {
       return Replies.error(Status.BAD_REQUEST, "this is not a request of ./tenure restore");
@@ -90,19 +93,35 @@ record RestoreRows(Turn turn) {
         && head.getPieces() == request.getPieces()) {
       store(request, head.toBuilder(), nowMillis);
     }
-    return request.getNumber() == 0 ? reportOf(head(), layout) : replyWith(head().toBuilder());
+    return request.getNumber() == 0 ? reportOf(head(), tenancy) : replyWith(head().toBuilder());
   }
 
   /** The answer to a request that only asks. An edge may not show the command the whole map. */
-  static Reply.Builder reportOf(RestoreHead head, Layout layout) {
-    ClusterMap map = layout.map();
-    ClusterMap history =
+  static Reply.Builder reportOf(RestoreHead head, Tenancy tenancy) {
+    ClusterMap map = tenancy.shared.context().layout().map();
+    ClusterMap history = historyIn(map, tenancy.shard(), tenancy.roundedTerm);
+    return replyWith(head.toBuilder().setHistory(history.toByteString()));
+  }
+
+  /** The object's own shard may be in a term that the map does not show yet. */
+  static ClusterMap historyIn(ClusterMap map, int ownShard, long ownRoundedTerm) {
+    ClusterMap.Builder history =
         ClusterMap.newBuilder()
             .setCluster(map.getCluster())
             .setFormat(map.getFormat())
-            .setRestore(map.getRestore())
-            .build();
-    return replyWith(head.toBuilder().setHistory(history.toByteString()));
+            .setRestore(map.getRestore());
+    Stream.concat(map.getGroupsList().stream(), map.getRetiredShardsList().stream())
+        .filter(group -> group.getKind() == Group.Kind.SHARD)
+        .forEach(
+            shard ->
+                history
+                    .addGroupsBuilder()
+                    .setId(shard.getId())
+                    .setRoundedTerm(
+                        Math.max(
+                            shard.getRoundedTerm(),
+                            shard.getId() == ownShard ? ownRoundedTerm : 0)));
+    return history.build();
   }
 
   private static Reply.Builder replyWith(RestoreHead.Builder head) {

@@ -54,6 +54,9 @@ public final class Tenancy implements TenancyView {
   /** The runners of those that are not at rest. */
   public final IntrusiveList<TurnRunner> runners = new IntrusiveList<>();
 
+  /** That of the leader which opened it, as {@link io.tenure.wire.Terms} rounds it. */
+  final long roundedTerm;
+
   private final int shard;
   private final long id;
   private final TenancyClock clock;
@@ -75,12 +78,14 @@ public final class Tenancy implements TenancyView {
       HostContext shared,
       int shard,
       long id,
+      long roundedTerm,
       OpenTenancy terms,
       boolean followsLostOne,
       BooleanSupplier declinesClaims) {
     this.shared = shared;
     this.shard = shard;
     this.id = id;
+    this.roundedTerm = roundedTerm;
     this.claims = new Claims(this);
     long salt = shared.context().random().nextLong();
     this.activations = new Activations(salt);

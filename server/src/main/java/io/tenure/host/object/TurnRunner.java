@@ -247,7 +247,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
                 it.work instanceof Work.Restore
                     && it.call.getArguments().isEmpty()
                     && it.queuedNanos() - askedBeforeNanos < 0)
-        .forEach(it -> it.reply(RestoreRows.reportOf(durable, tenancy.shared.context().layout())));
+        .forEach(it -> it.reply(RestoreRows.reportOf(durable, tenancy)));
     resume();
   }
 

@@ -310,7 +310,7 @@ public sealed interface Work {
       var rows = new RestoreRows(turn);
       Context context = activation.tenancy.shared.context();
       Reply.Builder reply =
-          rows.serve(request.call.getArguments(), context.layout(), context.loop().wallMillis());
+          rows.serve(request.call.getArguments(), activation.tenancy, context.loop().wallMillis());
       activation.live().isBeingRestored = rows.isDecided();
       return Start.answer(reply);
     }

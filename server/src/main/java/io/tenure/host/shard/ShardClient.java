@@ -296,7 +296,13 @@ public final class ShardClient implements DeploymentFence.ShardView {
             nanoTime());
     tenancy =
         new Tenancy(
-            shared, shard, answer.getTenancy(), terms, hasLostTenancy, this::declinesClaims);
+            shared,
+            shard,
+            answer.getTenancy(),
+            answer.getRoundedTerm(),
+            terms,
+            hasLostTenancy,
+            this::declinesClaims);
     hasLostTenancy = false;
 
     lateRenewals.tenancyOpened();

@@ -26,6 +26,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Roster;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TenancyRecord;
+import io.tenure.wire.Terms;
 import io.tenure.wire.Timeouts;
 import io.tenure.wire.WakeUpResult;
 import io.tenure.wire.WhoLeads;
@@ -342,7 +343,8 @@ public final class Shard implements Machine {
           var answer =
               Answer.newBuilder()
                   .setTenancy(ledger.tenancies.open(host, command.getOpen()))
-                  .setTenancyMillis(command.getOpen().getLengthMillis());
+                  .setTenancyMillis(command.getOpen().getLengthMillis())
+                  .setRoundedTerm(Terms.rounded(leadership.term()));
           answers.add(() -> leadership.answer(Address.host(host), command.getQuestion(), answer));
         }
         case END -> {
