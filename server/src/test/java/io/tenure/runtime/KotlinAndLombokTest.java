@@ -251,30 +251,31 @@ class KotlinAndLombokTest {
       throws Exception {
     ByteString stored = stored("Bare", "{'id':'a'}");
 
-    for (String name : List.of("Renamed", "Generic", "Tidied", "Seeded")) {
+    for (String name : List.of("Renamed", "Generic", "Tidied", "Seeded", "Prefixed")) {
       assertThat(codecOf(name).decode(stored)).extracting("id", "size").containsExactly("a", 7);
     }
     assertThat(codecOf("Renamed").decode(stored)).extracting("source").isEqualTo("web");
     assertThat(codecOf("PrefixedWithNull").decode(stored))
         .extracting("id", "note")
         .containsExactly("a", null);
-    assertThatThrownBy(() -> codecOf("Prefixed").decode(stored))
-        .hasMessageContainingAll("Prefixed.size", "write a migration");
   }
 
   @Test
-  void addedPropertyWouldRestOnDefaultsThatTheValueContradicts_itIsRefused() throws Exception {
+  void addedPropertyRestsOnArgumentsThatAreStored_itIsWorkedOutFromThem() throws Exception {
+    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+
+    for (String name : List.of("Plot", "OptionalPlot", "GivenPlot", "EmptyPlot", "MeasuredPlot")) {
+      assertThat(codecOf(name).decode(stored)).as(name).extracting("area").isEqualTo(12);
+    }
+    assertThat(codecOf("GrownPlot").decode(stored)).extracting("area").isEqualTo(List.of(12));
+  }
+
+  @Test
+  void addedPropertyMayRestOnAnArgumentThatIsLost_itIsRefused() throws Exception {
     ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
 
     for (String name :
-        List.of(
-            "Plot",
-            "OptionalPlot",
-            "GivenPlot",
-            "ScaledPlot",
-            "EmptyPlot",
-            "GrownPlot",
-            "LargePlot")) {
+        List.of("ScaledPlot", "LargePlot", "ShadowedPlot", "SurveyedPlot", "HelpedPlot", "AppliedPlot", "ResizedPlot", "CappedPlot")) {
       assertThatThrownBy(() -> codecOf(name).decode(stored), "%s", name)
           .hasMessageContainingAll(name + ".area", "write a migration");
     }
@@ -293,26 +294,19 @@ class KotlinAndLombokTest {
   }
 
   @Test
-  void oneStoredMemberFitsTwoParameters_neitherIsGivenIt() throws Exception {
+  void oneStoredMemberFitsTwoParameters_onlyItsOwnIsGivenIt() throws Exception {
     ByteString stored = stored("Strip", "{'id':'a','width':3}");
 
-    assertThatThrownBy(() -> codecOf("Plot").decode(stored)).hasMessageContaining("Plot.");
+    assertThat(codecOf("Plot").decode(stored)).extracting("height", "area").containsExactly(1, 3);
   }
 
-  /** Expected to fail: see journal/bugs/kotlin-added-property-is-made-from-defaults.md. */
   @Test
-  void methodFillsInAnAddedPropertyFromDefaults_itIsRefused_expectedToFail() throws Exception {
-    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+  void lombokClassGainsFields_eachHasItsDefault() throws Exception {
+    ByteString stored = stored("Bare", "{'id':'a'}");
 
-    assertThat(codecOf("MeasuredPlot").decode(stored)).extracting("area").isEqualTo(1);
-  }
-
-  /** Expected to fail: see journal/bugs/kotlin-added-property-is-made-from-defaults.md. */
-  @Test
-  void propertyChangesTheParameterOfItsName_anAddedOneIsRefused_expectedToFail() throws Exception {
-    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
-
-    assertThat(codecOf("ShadowedPlot").decode(stored)).extracting("area").isEqualTo(36);
+    for (String name : List.of("Lomboks$Grown", "Lomboks$SuperGrown")) {
+      assertThat(codecOf(name).decode(stored)).extracting("id", "size", "note").containsExactly("a", 7, null);
+    }
   }
 
   @Test
@@ -333,9 +327,7 @@ class KotlinAndLombokTest {
 
   @Test
   void durationWasStoredWithoutItsMeaning_asByEarlierReleases_itIsRead() throws Exception {
-    var earlier = new ValueCodec(new DeclaredTypes(builds.getFirst()), Bits.class);
-
-    assertThat(codecOf("InDuration").decode(earlier.encode(new Bits(), 1)))
+    assertThat(codecOf("InDuration").decode(withoutNotes(storedByJava(10_000_000_000L))))
         .hasToString("InDuration(wait=5s)");
   }
 
@@ -343,34 +335,30 @@ class KotlinAndLombokTest {
   @Test
   void plainNumberWasStoredWithoutItsMeaning_itIsRefusedAsADuration_expectedToFail()
       throws Exception {
-    var millis = new Bits();
-    millis.wait = 5000;
-    var earlier = new ValueCodec(new DeclaredTypes(builds.getFirst()), Bits.class);
-
-    assertThat(codecOf("InDuration").decode(earlier.encode(millis, 1)))
+    assertThat(codecOf("InDuration").decode(withoutNotes(storedByJava(5000))))
         .hasToString("InDuration(wait=2.5us)");
   }
 
-  /** Expected to fail: see journal/bugs/kotlin-added-property-loses-its-default.md. */
   @Test
-  void javaClassHasOnlyConstructorsWithParameters_anAddedFieldIsInitialized_expectedToFail()
-      throws Exception {
-    var later = new ValueCodec(new DeclaredTypes(builds.getFirst()), Sized.class);
-
-    assertThat(((Sized) later.decode(stored("Bare", "{'id':'a'}"))).size).isZero();
+  void javaClassHasStoredANumber_itIsRefusedAsADuration() {
+    assertThatThrownBy(() -> codecOf("InDuration").decode(storedByJava(5000)))
+        .hasMessageContaining("does not fit a Duration");
   }
 
-  static final class Sized {
-    final String id;
-    int size = 7;
+  private static ByteString storedByJava(long wait) {
+    var bits = new Bits();
+    bits.wait = wait;
+    return new ValueCodec(new DeclaredTypes(builds.getFirst()), Bits.class).encode(bits, 1);
+  }
 
-    Sized(String id) {
-      this.id = id;
-    }
+  /** As 0.3.0 stored it, with an empty list in place of the note that all numbers are plain. */
+  private static ByteString withoutNotes(ByteString stored) {
+    assertThat(stored.toByteArray()).endsWith(1, 0, 0);
+    return stored.substring(0, stored.size() - 3).concat(ByteString.copyFrom(new byte[1]));
   }
 
   static final class Bits {
-    long wait = 10_000_000_000L;
+    long wait;
   }
 
   @Test

@@ -125,6 +125,12 @@ class EmptyPlot(val id: String, w: Int = 0, h: Int = 0) { val width = w; val hei
 class GrownPlot(val id: String, w: Int = 1, h: Int = 1) { val width = w; val height = h; val area = ArrayList<Int>(); init { area.add(w * h) } }
 class LargePlot(val id: String, w: Int = 1, h: Int = 1) { var width = w; val height = h; var area = 0; init { if (w > 2) { width = 3; area = 12 } } }
 class MeasuredPlot(val id: String, w: Int = 1, h: Int = 1) { val width = w; val height = h; var area = 0; init { measure() }; fun measure() { area = width * height } }
+class SurveyedPlot(val id: String, w: Int = 1, val height: Int = 1) { val width = w + 1; var area = 0; init { measure(w) }; fun measure(w: Int) { area = w * height } }
+class HelpedPlot(val id: String, w: Int = 1, val height: Int = 1) { val width = w + 1; var area = 0; init { survey(this) } }
+fun survey(plot: HelpedPlot) { plot.area = plot.width * plot.height }
+class AppliedPlot(val id: String, w: Int = 1, val height: Int = 1) { val width = w + 1; val area = ArrayList<Int>().apply { repeat(w) { add(1) } } }
+class ResizedPlot(val id: String, w: Int = 1, val height: Int = 1) { var width = w; val area = w }
+class CappedPlot(val id: String, w: Int, val height: Int) { val width = minOf(w, 3); val area = w * height }
 class TaxedPlot(val id: String, w: Int = 1, h: Int = 1, val tax: Int = 7) { val width = w; val height = h; val uses = listOf("hay") }
 class SeededPlot(val id: String, seed: Int = 6) { var width = 0; var height = 1; val tax = seed + 1 }
 

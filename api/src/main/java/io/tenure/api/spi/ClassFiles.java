@@ -78,15 +78,12 @@ public final class ClassFiles {
                         && code.get(at - 3) instanceof NewObjectInstruction);
   }
 
-  /** Whether a constructor of the field's own class assigns to it. */
-  public static boolean isSetByAConstructor(Field field) {
-    return Arrays.stream(field.getDeclaringClass().getDeclaredConstructors())
-        .flatMap(constructor -> instructionsOf(constructor).stream())
-        .anyMatch(
-            each ->
-                each instanceof FieldInstruction put
-                    && put.opcode() == Opcode.PUTFIELD
-                    && put.name().equalsString(field.getName()));
+  /** Whether the instruction is a literal null, zero or false. */
+  static boolean isZero(Instruction instruction) {
+    return switch (instruction.opcode()) {
+      case ACONST_NULL, ICONST_0, LCONST_0, FCONST_0, DCONST_0 -> true;
+      default -> false;
+    };
   }
 
   /** Whether a static field is initialised with the value of another one. */

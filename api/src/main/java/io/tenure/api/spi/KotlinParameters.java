@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.type.TypeBindings;
 import tools.jackson.databind.type.TypeFactory;
@@ -31,9 +30,6 @@ import tools.jackson.databind.util.ClassUtil;
 public final class KotlinParameters {
   private static final String NULLABLE = "Lorg/jetbrains/annotations/Nullable;";
   private static final String NOT_NULL = "Lorg/jetbrains/annotations/NotNull;";
-  private static final Set<Opcode> ZEROS =
-      Set.of(
-          Opcode.ACONST_NULL, Opcode.ICONST_0, Opcode.LCONST_0, Opcode.FCONST_0, Opcode.DCONST_0);
 
   private final Executable function;
   private final List<String> names;
@@ -97,7 +93,7 @@ public final class KotlinParameters {
     return defaultedFromOthers.get(index);
   }
 
-  Executable function() {
+  public Executable function() {
     return function;
   }
 
@@ -249,7 +245,7 @@ public final class KotlinParameters {
         defaultedFromOthers.set(index, loads > 1);
         start = at;
         boolean followsTheMask = code.get(at - 2).opcode() == Opcode.IFEQ;
-        defaultedToZero.set(index, followsTheMask && ZEROS.contains(code.get(at - 1).opcode()));
+        defaultedToZero.set(index, followsTheMask && ClassFiles.isZero(code.get(at - 1)));
       }
     }
   }

@@ -16,10 +16,13 @@ import java.util.TreeMap;
  * the same value if it were absent, so that an older jar erases nothing by dropping it.
  *
  * <p>Among the singletons, a number in a Kotlin class has the name of what it stands for, such as a
- * Duration. An empty name at offset 0, where no part starts, says that all such numbers are named.
+ * Duration. An empty name at offset 0, where no part starts, says that every other number
+ * means itself.
  * Releases up to 0.3.0 named none, and pass over both kinds of entry.
  */
 final class Notes {
+  private static final Map<Integer, String> ONLY_PLAIN_NUMBERS = Map.of(0, "");
+
   private Map<Integer, String> singletons = Map.of();
   private final BitSet unset = new BitSet();
 
@@ -57,12 +60,16 @@ final class Notes {
   }
 
   void addSingleton(int offset, String name) {
-    singletons = singletons.isEmpty() ? new TreeMap<>() : singletons;
+    singletons = singletons instanceof TreeMap ? singletons : new TreeMap<>(singletons);
     singletons.put(offset, name);
   }
 
   void addMeaning(int offset, String meaning) {
-    addSingleton(0, "");
+    if (singletons.isEmpty()) {
+      singletons = ONLY_PLAIN_NUMBERS;
+    } else if (!singletons.containsKey(0)) {
+      addSingleton(0, "");
+    }
     if (!meaning.isEmpty()) {
       addSingleton(offset, meaning);
     }

@@ -57,7 +57,7 @@ final class Struct implements ClassLayout {
       this.name = name;
       this.nameBytes = name.getBytes(UTF_8);
       this.field = field;
-      this.zero = Array.get(Array.newInstance(field.getType(), 1), 0);
+      this.zero = zeroOf(field.getType());
       this.ifAbsent = field.getType() == Optional.class ? Optional.empty() : zero;
       this.isLock = !field.getDeclaringClass().isRecord() && ClassFiles.holdsOwnObject(field);
       field.setAccessible(true);
@@ -95,11 +95,14 @@ final class Struct implements ClassLayout {
 
   final PartialCopies partialCopies = new PartialCopies();
 
-  /** Null unless this is a Kotlin class that its primary constructor can restore. */
+  /** Null unless the class has lazy properties, and its primary constructor can restore it. */
   private final KotlinConstruction kotlin;
 
-  /** Null unless this is any other Kotlin class. */
-  private final KotlinDefaults kotlinDefaults;
+  /** Whether absent members are left to {@link AddedMembers}. */
+  private final boolean needsArguments;
+
+  /** Null until needed. */
+  private volatile AddedMembers addedMembers;
 
   private final List<LazyProperty> lazyProperties;
 
@@ -119,7 +122,7 @@ final class Struct implements ClassLayout {
             .toList();
     List<Field> eager =
         fields.stream().filter(field -> !KotlinClasses.isLazyProperty(field)).toList();
-    this.kotlin = isRecord ? null : KotlinConstruction.of(type, eager);
+    this.kotlin = isRecord || eager.equals(fields) ? null : KotlinConstruction.of(type, eager);
     this.constructor = isRecord ? canonicalConstructor(type) : constructorWithoutParameters(type);
     List<Field> stored = kotlin != null || constructor != null ? eager : fields;
     this.lazyProperties =
@@ -129,10 +132,8 @@ final class Struct implements ClassLayout {
         stored.stream()
             .map(field -> new Member(nameAmong(stored, field), field))
             .toArray(Member[]::new);
-    this.kotlinDefaults =
-        !isRecord && kotlin == null && KotlinClasses.includes(type)
-            ? new KotlinDefaults(type, stored)
-            : null;
+    this.needsArguments =
+        !isRecord && (constructor == null || KotlinClasses.primaryConstructorOf(type).isPresent());
     this.runsUserCode = !isRecord || !RecordConstructors.onlyAssignsFields(constructor, fields);
   }
 
@@ -148,9 +149,18 @@ final class Struct implements ClassLayout {
 
   /** Whether a plain class's instance is made from these members by code that could change them. */
   boolean passesMembersToConstructor(Object[] values) {
-    return kotlin != null
-        ? kotlin.isNeededFor(values)
-        : kotlinDefaults != null && Arrays.asList(values).contains(ABSENT);
+    return kotlin != null || needsAddedMembers(values);
+  }
+
+  private boolean needsAddedMembers(Object[] values) {
+    return needsArguments && Arrays.asList(values).contains(ABSENT);
+  }
+
+  private AddedMembers addedMembers() {
+    if (addedMembers == null) {
+      addedMembers = new AddedMembers(this);
+    }
+    return addedMembers;
   }
 
   /** Throws {@link UnfitValue} if a {@link LazyProperty} holds something that a copy would lack. */
@@ -161,8 +171,13 @@ final class Struct implements ClassLayout {
   }
 
   /** Makes a plain class's instance. A member that is absent keeps what the constructor gave it. */
-  Object newPlainObject(Object[] values) {
-    Object object = passesMembersToConstructor(values) ? newKotlinObject(values) : newInstance();
+  Object newPlainObject(Object[] stored) {
+    Object[] values = needsAddedMembers(stored) ? addedMembers().addTo(stored) : stored;
+    return fill(kotlin != null ? kotlin.newInstance(this, values) : newInstance(), values);
+  }
+
+  /** Sets the members that are not absent, and returns the object. */
+  Object fill(Object object, Object[] values) {
     for (int i = 0; i < values.length; i++) {
       if (!ABSENT.equals(values[i])) {
         members[i].set(object, values[i]);
@@ -171,17 +186,17 @@ final class Struct implements ClassLayout {
     return object;
   }
 
-  private Object newKotlinObject(Object[] values) {
-    if (kotlin != null) {
-      return kotlin.newInstance(this, values);
+  /** Whether two values of a member are equal, or would be stored alike. */
+  boolean areAlike(Object one, Object other) {
+    if (Objects.deepEquals(one, other)) {
+      return true;
     }
-    Optional<Object> made = kotlinDefaults.newInstance(this, values);
-    if (made.isPresent() || (constructor == null && kotlinDefaults.areNeededFor(values))) {
-      return made.orElseThrow(() -> kotlinDefaults.refusalOf(values));
+    DeclaredType any = new DeclaredTypes(type.getClassLoader()).of(Object.class);
+    try {
+      return Arrays.equals(ValueWriter.contentsOf(one, any), ValueWriter.contentsOf(other, any));
+    } catch (UnfitValue _) {
+      return false;
     }
-    Object withoutArguments = newInstance();
-    kotlinDefaults.requireDefaultsFit(this, values, withoutArguments);
-    return withoutArguments;
   }
 
   /**
@@ -194,10 +209,8 @@ final class Struct implements ClassLayout {
       return Objects.equals(member.ifAbsent, value);
     } else if (!isEmpty(value)) {
       return false;
-    } else if (kotlinDefaults != null && (constructor == null || kotlinDefaults.haveParameters())) {
-      return Objects.equals(member.zero, value) && kotlinDefaults.leaveZero(index);
-    } else if (kotlin != null || constructor == null) {
-      return Objects.equals(member.zero, value) && (kotlin == null || kotlin.leavesZero(index));
+    } else if (needsArguments) {
+      return Objects.equals(member.zero, value) && addedMembers().leaveZero(index);
     }
     if (fresh == null) {
       fresh = newInstance();
@@ -227,9 +240,15 @@ final class Struct implements ClassLayout {
 
   /** Calls the constructor. A class that has no suitable one is made with every field zero. */
   Object newInstance(Object... arguments) {
-    if (constructor != null) {
-      return construct(constructor, arguments);
-    }
+    return constructor != null ? construct(constructor, arguments) : allocate();
+  }
+
+  static Object zeroOf(Class<?> type) {
+    return Array.get(Array.newInstance(type, 1), 0);
+  }
+
+  /** Makes an instance with every field zero, by no constructor. */
+  Object allocate() {
     if (allocator == null) {
       allocator = new ObjenesisStd(/* useCache= */ false).getInstantiatorOf(type);
     }

@@ -246,6 +246,14 @@ final class ValueReader {
               + struct.members[Arrays.asList(values).indexOf(Struct.ABSENT)].name;
       refuseIfRenamed();
       noteAbsentMembers(struct, values);
+      // A constant has its added members already, even those that no copy could be given.
+      String name = struct.singletons == null ? null : notes().singletonAt(offset);
+      if (name != null) {
+        Object constant = constantFor(struct, struct.fill(struct.allocate(), values), name);
+        if (struct.singletons.nameOf(constant) != null) {
+          return constant;
+        }
+      }
     }
     Object value =
         struct.isRecord ? newRecord(struct, types, values) : newPlainObject(struct, types, values);

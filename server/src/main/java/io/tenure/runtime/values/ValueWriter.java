@@ -259,8 +259,8 @@ final class ValueWriter {
         if (isStoring && struct.isUnset(i, part)) {
           notes().addUnset(out.size());
         }
-        if (isStoring && member.meaning != null && part instanceof Number) {
-          notes().addMeaning(out.size(), member.meaning);
+        if (isStoring && part instanceof Number) {
+          notes().addMeaning(out.size(), member.meaning == null ? "" : member.meaning);
         }
         if (member.isLock) {
           lastLock = part;

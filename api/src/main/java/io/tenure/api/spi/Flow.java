@@ -1,0 +1,45 @@
+package io.tenure.api.spi;
+
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A value, a variable or a field in code that is read and not run, and all that flows into it. */
+final class Flow {
+  private final Set<Flow> inputs = new HashSet<>();
+
+  /** Whether code that gets hold of it can change its contents. */
+  final boolean isMutable;
+
+  Flow(boolean isMutable) {
+    this.isMutable = isMutable;
+  }
+
+  static Flow ofType(ClassDesc type) {
+    return new Flow(!type.isPrimitive() && !type.equals(ConstantDescs.CD_String));
+  }
+
+  void dependOn(Collection<Flow> others) {
+    inputs.addAll(others);
+  }
+
+  /** Whatever made this of the others may also have changed them, or have kept them in this. */
+  Flow madeOf(Collection<Flow> others) {
+    dependOn(others);
+    others.stream().filter(each -> each.isMutable).forEach(each -> each.inputs.add(this));
+    return this;
+  }
+
+  /** This and all that it may depend on. */
+  Set<Flow> origins() {
+    Set<Flow> found = new HashSet<>(List.of(this));
+    for (var open = new ArrayDeque<>(found); !open.isEmpty(); ) {
+      open.remove().inputs.stream().filter(found::add).forEach(open::add);
+    }
+    return found;
+  }
+}
