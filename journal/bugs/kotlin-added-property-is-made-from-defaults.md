@@ -6,5 +6,4 @@
 - **Fix:** The value is refused if a stored member that is made from parameters differs from what the defaults give, and an absent member may depend on a parameter. `Initializers` reads both from the constructor's code. A member that fits two parameters is given to neither.
 - **Not chosen:** To refuse at any difference is simpler, but would also refuse an added `val tax = 7`, which is read rightly.
 - **Cost:** Such a value needs a migration. The check does not tell one parameter from another, so it may refuse a value that could be read, such as one whose `var` began as a parameter and has changed since.
-- **What is open:** Only the constructors' own code is read. An added property that is filled in by a method which `init` calls counts as independent of the arguments. A class whose parameters all have the names and types of its fields is not checked, so with `val width = width * 3` an added property is worked out from a width that was tripled twice.
-- **Tests:** `KotlinAndLombokTest.addedPropertyWouldRestOnDefaultsThatTheValueContradicts_itIsRefused` and `oneStoredMemberFitsTwoParameters_neitherIsGivenIt`. `methodFillsInAnAddedPropertyFromDefaults_itIsRefused_expectedToFail` and `propertyChangesTheParameterOfItsName_anAddedOneIsRefused_expectedToFail` show what is open.
+- **What that left open:** A method that `init` calls was not read, and `val width = width * 3` was tripled twice. `KotlinDefaults` has therefore been [replaced](added-field-is-read-as-zero.md), and the tests are named there.

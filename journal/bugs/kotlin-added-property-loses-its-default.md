@@ -5,5 +5,5 @@
 - **Cause:** The constructor ran only if each of its parameters was a field of the same name and type. Any other class was made without one.
 - **Fix:** `KotlinDefaults` gives each parameter the stored member of its name, or the only one of its type, and checks that the constructor gives that member the same value. If that fails and a default is needed, the value is refused.
 - **Cost:** A value that used to be read with a wrong zero may now be refused, and needs a migration.
-- **What is open:** A Java class whose constructors all have parameters is still made without one, so an added field is zero whatever its initializer. Java has no primary constructor to call.
+- **Later:** Java classes had [the same fault](added-field-is-read-as-zero.md), whose fix replaced `KotlinDefaults`.
 - **Test:** `KotlinAndLombokTest.constructorHasParametersThatAreNoProperties_anAddedPropertyGetsItsDefault`

@@ -18,7 +18,7 @@ Failing for every missing module would be wrong: moment tries locales that do no
 
 ## Cost
 
-The list takes room in the bundle. A hidden `require` of another package still fails as if that were not installed.
+The list takes room in the bundle. A hidden `require` of another package was [fixed later](hidden-require-misses-another-package.md).
 
 ## Tests
 

@@ -1,5 +1,5 @@
 import { spawnSync } from "node:child_process";
-import { closeSync, openSync, writeFileSync } from "node:fs";
+import { closeSync, openSync, rmSync, writeFileSync } from "node:fs";
 import { devNull } from "node:os";
 import path from "node:path";
 import { unzipSync } from "fflate";
@@ -9,6 +9,8 @@ import { buildFrom, typeWith } from "./project.js";
 /** What a worker says once it has loaded the project. It then finds its pipe empty, and ends. */
 async function load(...project: Parameters<typeof buildFrom>): Promise<string> {
   const { bytes, folder } = await buildFrom(...project);
+  // A host has only the bundle.
+  rmSync(path.join(folder, "node_modules"), { recursive: true, force: true });
   const file = path.join(folder, "objects.cjs");
   writeFileSync(file, unzipSync(bytes)["META-INF/tenure/objects.js"]!);
   const nothing = openSync(devNull, "r");
@@ -138,3 +140,38 @@ test.for([
     ).toContain(said);
   },
 );
+
+test.for([
+  ["", "", 'put require("@big/long") into one of your modules'],
+  ['"use strict";', "", 'put require("@big/long") into one of your modules'],
+  ["", 'require("@big/long");', "missing,exact"],
+  ['"use strict";', 'require("@big/long");', "missing,exact"],
+] as const)(
+  "%s %s a hidden require finds another package, or nothing loads",
+  async ([mode, own, said]) => {
+    const source = `import { found } from "old"; declare function require(name: string): unknown;
+    ${own} ${typeWith("")} throw found.join();`;
+
+    expect(
+      await load(source, {
+        "node_modules/@big/long/index.js": "module.exports = 'exact';",
+        "node_modules/old/index.d.ts": "export const found: string[];",
+        "node_modules/old/index.js": `${mode}
+        var load = require;
+        exports.found = ["absent", "@big/long"].map(function (name) {
+          try { return load(name) } catch { return "missing" }
+        });`,
+      }),
+    ).toContain(said);
+  },
+);
+
+test("a require that is hidden in eval() is noticed too", async () => {
+  expect(
+    await load(`import "old"; ${typeWith("")}`, {
+      "node_modules/long/index.js": "",
+      "node_modules/old/index.d.ts": "",
+      "node_modules/old/index.js": `try { eval("quire".replace(/^/, "re"))("long") } catch {}`,
+    }),
+  ).toContain('put require("long")');
+});

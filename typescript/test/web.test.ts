@@ -1,8 +1,17 @@
 import { expect, test } from "vitest";
-import { requestIn } from "../dist/worker/web.js";
+import { fieldsOfResponse, requestIn } from "../dist/worker/web.js";
 
-function posting(text: string, encoding: BufferEncoding): Request {
-  const headers = [["content-type", "application/x-www-form-urlencoded"]];
+const asBytes = (text: string) => Buffer.from(text).toString("latin1");
+
+function posting(
+  text: string,
+  encoding: BufferEncoding,
+  type = "application/x-www-form-urlencoded",
+): Request {
+  const headers = [
+    ["content-type", type],
+    ["x-name", asBytes("Zoë 日本")],
+  ];
   const body = Buffer.from(text, encoding).toString("base64");
   return requestIn(JSON.stringify({ method: "POST", path: "/", query: "", headers, body }));
 }
@@ -22,4 +31,72 @@ test("a body in UTF-8 arrives whole", async () => {
   expect(await posting("Zoë\ufffd", "utf8").text()).toBe("Zoë\ufffd");
   expect(await posting('\ufeff"Zoë"', "utf8").json()).toBe("Zoë");
   expect((await posting("a=Zo%C3%AB+1", "utf8").formData()).get("a")).toBe("Zoë 1");
+});
+
+test("json() keeps every digit of a whole number", async () => {
+  const body = '{"id":9007199254740993,"more":[9007199254740993.0,7,0.5]}';
+
+  expect(await posting(body, "utf8").json()).toEqual({
+    id: 9007199254740993n,
+    more: [9007199254740993n, 7, 0.5],
+  });
+});
+
+function multipart(disposition: string, content: string): Promise<FormData> {
+  const body = `--b\r\nContent-Disposition: form-data; ${disposition}\r\n\r\n${content}\r\n--b--\r\n`;
+  return posting(body, "latin1", "multipart/form-data; boundary=b").formData();
+}
+
+test.for([
+  ['name="a"', "Zoë"],
+  ['name="a"', `${asBytes("\ufffd")}ë`],
+  ['name="Zoë"', "a"],
+  ['name="a"; filename="Zoë"', "a"],
+] as const)(
+  "a multipart form with %s and %s in Latin-1 is refused",
+  async ([disposition, content]) => {
+    await expect(multipart(disposition, content)).rejects.toMatchObject({ code: "bad_body" });
+  },
+);
+
+test("a multipart form keeps its text in UTF-8, and any bytes of a file", async () => {
+  const file = (await multipart(asBytes('name="a"; filename="Zoë"'), "\xff")).get("a") as File;
+
+  expect([file.name, ...new Uint8Array(await file.arrayBuffer())]).toEqual(["Zoë", 255]);
+  expect((await multipart('name="a"', asBytes("Zoë\ufffd"))).get("a")).toBe("Zoë\ufffd");
+});
+
+test("a header is text, however it is read or copied", () => {
+  const request = posting("", "utf8");
+
+  for (const { headers } of [
+    request,
+    request.clone(),
+    new Request(request),
+    new Request(request, { method: "PUT" }),
+    new Request("http://a", request),
+  ]) {
+    expect(headers.get("x-name")).toBe("Zoë 日本");
+    expect([...new Headers(headers).values()]).toContain("Zoë 日本");
+  }
+});
+
+test.for(["Zoë", "日本"])("a response's header %s is sent as UTF-8", async (text) => {
+  posting("", "utf8");
+  const options = { status: 201, headers: { a: text } };
+  const changed = new Response(null, { status: 201 });
+  changed.headers.set("a", text);
+
+  for (const response of [
+    new Response("", options),
+    Response.json(1, options),
+    changed,
+    new Response("", changed),
+  ]) {
+    expect(await fieldsOfResponse(response)).toEqual([
+      201,
+      expect.arrayContaining([asBytes(text)]),
+      expect.any(String),
+    ]);
+  }
 });

@@ -7,7 +7,7 @@ import type { Manifest } from "../manifest.js";
 import { ENDINGS } from "../worker/missing-files.js";
 import { BuildProblem } from "./problem.js";
 import { sloppyModules } from "./sloppy-modules.js";
-import { unseenFiles } from "./unseen-files.js";
+import { requiredPackages, unseenFiles } from "./unseen-files.js";
 
 const ourFile = (name: string) => fileURLToPath(new URL(`../${name}`, import.meta.url));
 
@@ -40,6 +40,23 @@ function withNodesEndings(script: string): string {
   );
 }
 
+/** A module that offers the bundle's packages to a `require` that esbuild cannot follow. */
+function offers(project: string, inputs: esbuild.Metafile["inputs"]): esbuild.Plugin {
+  const lines = requiredPackages(inputs).map(([name, file]) => {
+    const load = file && `() => require(${JSON.stringify(path.join(project, file))})`;
+    return `offer(${JSON.stringify(name)}, ${load});`;
+  });
+  const contents = `import { offer } from ${JSON.stringify(ourFile("worker/missing-files.js"))};
+    ${lines.join("\n")}`;
+  return {
+    name: "offers",
+    setup(build) {
+      build.onResolve({ filter: /^tenure:offers$/ }, () => ({ path: "all", namespace: "offers" }));
+      build.onLoad({ filter: /./, namespace: "offers" }, () => ({ contents, resolveDir: project }));
+    },
+  };
+}
+
 /** One script with the project's code, its packages, the worker and a source map. */
 export async function bundle(folder: string, entry: string, manifest: Manifest): Promise<string> {
   const start = `
@@ -70,13 +87,18 @@ export async function bundle(folder: string, entry: string, manifest: Manifest):
     } satisfies esbuild.BuildOptions;
     const { metafile } = await esbuild.build({ ...options, sourcemap: false, metafile: true });
     const project = realpathSync(folder);
-    const plugins = [...options.plugins, sloppyModules(project, metafile.inputs)];
+    const plugins = [
+      ...options.plugins,
+      sloppyModules(project, metafile.inputs),
+      offers(project, metafile.inputs),
+    ];
+    const stdin = { ...options.stdin, contents: `import "tenure:offers";${start}` };
     const theirs = Object.keys(metafile.inputs).filter(
       (name) => !path.join(project, name).startsWith(ourFile("")),
     );
     const unseen = JSON.stringify(unseenFiles(project, theirs));
     const define = { ...options.define, TENURE_UNSEEN_FILES: unseen };
-    const { outputFiles, warnings } = await esbuild.build({ ...options, plugins, define });
+    const { outputFiles, warnings } = await esbuild.build({ ...options, stdin, plugins, define });
     for (const warning of await esbuild.formatMessages(warnings, { kind: "warning" })) {
       console.warn(warning);
     }

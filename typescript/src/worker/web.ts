@@ -2,8 +2,11 @@
 
 import { isUtf8 } from "node:buffer";
 import { Rejected, Violation } from "../errors.js";
+import { parseArguments } from "../values/decode.js";
+import { Misfit, Schemas } from "../values/schema.js";
 import { Mismatch } from "./arguments.js";
 import type { Field } from "./frames.js";
+import { bytesOf, keepTextInHeaders, textOf } from "./text-headers.js";
 
 interface SentRequest {
   method: string;
@@ -27,21 +30,22 @@ export function requestIn(json: string): Request {
     throw new Mismatch(`a handler in TypeScript cannot take a ${method}`);
   }
   const url = `http://object${path}${query && "?"}${query}`;
+  keepTextInHeaders();
   const request = new Request(url, {
     method,
-    headers,
+    headers: headers.map(([name, bytes]) => [name, textOf(bytes)]),
     body: body === "" || method === "GET" ? null : Buffer.from(body, "base64"),
   });
   // A Request escapes some characters, which would break a signature over the query as it was sent.
   return Object.defineProperty(withStrictText(request), "url", { value: url });
 }
 
-/** A plain Request would put U+FFFD in place of the bytes that are not UTF-8. */
+/** A plain Request would put U+FFFD in place of the bytes that are not UTF-8, and round large integers. */
 function withStrictText(request: Request): Request {
   const text = async () => utf8In(Buffer.from(await request.arrayBuffer()));
   return Object.assign(request, {
     text,
-    json: async (): Promise<unknown> => JSON.parse(await text()),
+    json: async (): Promise<unknown> => jsonIn(await text()),
     clone: () => withStrictText(Request.prototype.clone.call(request)),
     async formData() {
       if (/^application\/x-www-form-urlencoded/i.test(request.headers.get("content-type") ?? "")) {
@@ -49,9 +53,40 @@ function withStrictText(request: Request): Request {
           utf8In(Buffer.from(escapes.replaceAll("%", ""), "hex"));
         }
       }
-      return Request.prototype.formData.call(request);
+      return formIn(Buffer.from(await request.arrayBuffer()), request.headers);
     },
   });
+}
+
+/** As an argument of type `Json` is read. */
+function jsonIn(text: string): unknown {
+  try {
+    return new Schemas({}).readResult({}, parseArguments(text));
+  } catch (error) {
+    throw error instanceof Misfit
+      ? new Rejected("bad_body", error.describe("the body", "member"))
+      : error;
+  }
+}
+
+/** A file may hold any bytes, so only the parsed form shows whether its texts were UTF-8. */
+async function formIn(body: Buffer, headers: Headers): Promise<FormData> {
+  const parse = (bytes: Buffer) => new Response(bytes, { headers }).formData();
+  const hasReplacement = (form: FormData) =>
+    [...form]
+      .flat()
+      .some((part) => (typeof part === "string" ? part : part.name).includes("\ufffd"));
+  const form = await parse(body);
+  if (hasReplacement(form)) {
+    const withoutSentOnes = body
+      .toString("latin1")
+      .replaceAll(bytesOf("\ufffd"), "?")
+      .replace(/%EF%BF%BD/gi, "?");
+    if (hasReplacement(await parse(Buffer.from(withoutSentOnes, "latin1")))) {
+      throw new Rejected("bad_body", "a text in the form is not UTF-8");
+    }
+  }
+  return form;
 }
 
 function utf8In(bytes: Buffer): string {
@@ -66,5 +101,5 @@ export async function fieldsOfResponse(response: unknown): Promise<Field[]> {
     throw new Violation("onRequest must return a Response");
   }
   const body = Buffer.from(await response.arrayBuffer());
-  return [response.status, [...response.headers].flat(), body.toString("base64")];
+  return [response.status, [...response.headers].flat().map(bytesOf), body.toString("base64")];
 }
