@@ -186,7 +186,15 @@ class AddedFieldsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {Branching.class, Choosing.class, Looping.class, Catching.class, Ambiguous.class, Demanding.class})
+  @ValueSource(
+      classes = {
+        Branching.class,
+        Choosing.class,
+        Looping.class,
+        Catching.class,
+        Ambiguous.class,
+        Demanding.class
+      })
   void itsValueCannotBeKnown_theStoredValueIsRefused(Class<?> type) {
     assertThatThrownBy(() -> readAs(type))
         .hasMessageContainingAll(type.getSimpleName() + ".size", "write a migration");
@@ -196,7 +204,8 @@ class AddedFieldsTest {
   void fieldWithADefaultIsZero_anOlderJarDoesNotDropIt() {
     var overloaded = new Overloaded("a", 4, 0);
 
-    assertThatThrownBy(() -> codecOf(Earlier.class).decode(codecOf(Overloaded.class).encode(overloaded, 1)))
+    assertThatThrownBy(
+            () -> codecOf(Earlier.class).decode(codecOf(Overloaded.class).encode(overloaded, 1)))
         .hasMessageContaining("Earlier.size");
   }
 

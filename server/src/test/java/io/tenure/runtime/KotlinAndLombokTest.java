@@ -275,7 +275,15 @@ class KotlinAndLombokTest {
     ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
 
     for (String name :
-        List.of("ScaledPlot", "LargePlot", "ShadowedPlot", "SurveyedPlot", "HelpedPlot", "AppliedPlot", "ResizedPlot", "CappedPlot")) {
+        List.of(
+            "ScaledPlot",
+            "LargePlot",
+            "ShadowedPlot",
+            "SurveyedPlot",
+            "HelpedPlot",
+            "AppliedPlot",
+            "ResizedPlot",
+            "CappedPlot")) {
       assertThatThrownBy(() -> codecOf(name).decode(stored), "%s", name)
           .hasMessageContainingAll(name + ".area", "write a migration");
     }
@@ -305,7 +313,9 @@ class KotlinAndLombokTest {
     ByteString stored = stored("Bare", "{'id':'a'}");
 
     for (String name : List.of("Lomboks$Grown", "Lomboks$SuperGrown")) {
-      assertThat(codecOf(name).decode(stored)).extracting("id", "size", "note").containsExactly("a", 7, null);
+      assertThat(codecOf(name).decode(stored))
+          .extracting("id", "size", "note")
+          .containsExactly("a", 7, null);
     }
   }
 

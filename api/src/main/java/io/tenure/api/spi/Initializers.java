@@ -149,7 +149,11 @@ public final class Initializers {
     }
     return find(call, lineageFrom(call.owner().asSymbol()))
         .filter(it -> call.opcode() == Opcode.INVOKESPECIAL || it.flags().has(AccessFlag.PRIVATE))
-        .or(() -> call.opcode() == Opcode.INVOKESPECIAL ? Optional.empty() : find(call, lineage.stream()))
+        .or(
+            () ->
+                call.opcode() == Opcode.INVOKESPECIAL
+                    ? Optional.empty()
+                    : find(call, lineage.stream()))
         .flatMap(MethodModel::code);
   }
 
@@ -166,7 +170,8 @@ public final class Initializers {
   }
 
   private Stream<Class<?>> lineageFrom(ClassDesc first) {
-    return lineage.stream().dropWhile(it -> !it.descriptorString().equals(first.descriptorString()));
+    return lineage.stream()
+        .dropWhile(it -> !it.descriptorString().equals(first.descriptorString()));
   }
 
   private static Flow flowOf(Class<?> type) {

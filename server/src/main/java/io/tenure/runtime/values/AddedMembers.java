@@ -26,7 +26,10 @@ final class AddedMembers {
   private final Struct struct;
   private final List<Reconstruction> constructors;
 
-  /** For each member, the method to which Lombok's {@code Builder.Default} has moved its initializer. */
+  /**
+   * For each member, the method to which Lombok's {@code Builder.Default} has moved its
+   * initializer.
+   */
   private final List<Optional<Method>> movedInitializers;
 
   private final BitSet zero = new BitSet();
@@ -70,7 +73,8 @@ final class AddedMembers {
     for (int i : absent) {
       Struct.Member member = struct.members[i];
       values[i] = member.get(instances.getFirst());
-      if (!member.isLock && !instances.stream().allMatch(each -> struct.areAlike(values[i], member.get(each)))) {
+      if (!member.isLock
+          && !instances.stream().allMatch(each -> struct.areAlike(values[i], member.get(each)))) {
         throw refusalOf(i, "the constructors give it different values", null);
       }
     }
@@ -89,9 +93,13 @@ final class AddedMembers {
           failure = e;
           continue;
         }
-        int doubtful = constructor.doubtfulMembersOf(instances.getLast(), values).findFirst().orElse(-1);
+        int doubtful =
+            constructor.doubtfulMembersOf(instances.getLast(), values).findFirst().orElse(-1);
         if (doubtful >= 0) {
-          throw refusalOf(doubtful, "it may depend on a constructor's argument that is not stored either", null);
+          throw refusalOf(
+              doubtful,
+              "it may depend on a constructor's argument that is not stored either",
+              null);
         }
       }
       if (!instances.isEmpty()) {
@@ -100,8 +108,10 @@ final class AddedMembers {
         return instances;
       }
     }
-    int member = Arrays.stream(absentIn(values)).filter(i -> !zero.get(i)).findFirst().orElseThrow();
-    throw refusalOf(member, "no constructor gives it a value (" + failure.getMessage() + ")", failure);
+    int member =
+        Arrays.stream(absentIn(values)).filter(i -> !zero.get(i)).findFirst().orElseThrow();
+    throw refusalOf(
+        member, "no constructor gives it a value (" + failure.getMessage() + ")", failure);
   }
 
   private Collection<List<Reconstruction>> byFitness(Object[] values) {

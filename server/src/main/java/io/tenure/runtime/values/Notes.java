@@ -16,9 +16,8 @@ import java.util.TreeMap;
  * the same value if it were absent, so that an older jar erases nothing by dropping it.
  *
  * <p>Among the singletons, a number in a Kotlin class has the name of what it stands for, such as a
- * Duration. An empty name at offset 0, where no part starts, says that every other number
- * means itself.
- * Releases up to 0.3.0 named none, and pass over both kinds of entry.
+ * Duration. An empty name at offset 0, where no part starts, says that every other number means
+ * itself. Releases up to 0.3.0 named none, and pass over both kinds of entry.
  */
 final class Notes {
   private static final Map<Integer, String> ONLY_PLAIN_NUMBERS = Map.of(0, "");

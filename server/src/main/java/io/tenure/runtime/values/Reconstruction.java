@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
  * Works out what one constructor would have given the members that a stored value lacks.
  *
  * <p>A parameter stands for the member of its name, or else for a final member that keeps it
- * unchanged. It is given that member if it is stored, and otherwise its default or zero. The argument of
- * any other parameter is lost. The constructor then gets a stand-in, and no absent member may
- * depend on that.
+ * unchanged. It is given that member if it is stored, and otherwise its default or zero. The
+ * argument of any other parameter is lost. The constructor then gets a stand-in, and no absent
+ * member may depend on that.
  */
 final class Reconstruction {
   /**
@@ -51,10 +51,12 @@ final class Reconstruction {
     this.sources =
         Arrays.stream(struct.members)
             .map(member -> member.field)
-            .map(it -> new Source(code.givesNoValueTo(it), code.parameterIn(it), code.parametersBehind(it)))
+            .map(
+                it ->
+                    new Source(
+                        code.givesNoValueTo(it), code.parameterIn(it), code.parametersBehind(it)))
             .toList();
-    this.candidates =
-        parameters().mapToObj(i -> candidatesFor(i, names.get(i))).toList();
+    this.candidates = parameters().mapToObj(i -> candidatesFor(i, names.get(i))).toList();
     constructor.setAccessible(true);
   }
 
@@ -95,7 +97,8 @@ final class Reconstruction {
       } else if (hasDefault(i)) {
         defaulted.set(i);
       } else if (absent >= 0 && refusesNull(i)) {
-        throw new UnfitValue(struct.members[absent].name + " may not be null, so give it a default");
+        throw new UnfitValue(
+            struct.members[absent].name + " may not be null, so give it a default");
       } else {
         arguments[i] = absent >= 0 ? zeroFor(i) : standInFor(i, values);
       }
@@ -134,7 +137,10 @@ final class Reconstruction {
   private int storedMemberFor(int parameter, Object[] values) {
     return candidates.get(parameter).stream()
         .filter(i -> isStored(i, values) && fits(parameter, values[i]))
-        .filter(i -> isNamesake(parameter, i) || Modifier.isFinal(struct.members[i].field.getModifiers()))
+        .filter(
+            i ->
+                isNamesake(parameter, i)
+                    || Modifier.isFinal(struct.members[i].field.getModifiers()))
         .findFirst()
         .orElse(-1);
   }
@@ -143,12 +149,15 @@ final class Reconstruction {
   private int absentMemberFor(int parameter, Object[] values) {
     return candidates.get(parameter).stream()
         .filter(i -> !isStored(i, values))
-        .filter(i -> isNamesake(parameter, i) || storedBehind(parameter, values).findAny().isEmpty())
+        .filter(
+            i -> isNamesake(parameter, i) || storedBehind(parameter, values).findAny().isEmpty())
         .findFirst()
         .orElse(-1);
   }
 
-  /** In a class that was compiled without names, a parameter is named by the member that keeps it. */
+  /**
+   * In a class that was compiled without names, a parameter is named by the member that keeps it.
+   */
   private boolean isNamesake(int parameter, int member) {
     String name = names.get(parameter);
     return name == null
@@ -186,7 +195,8 @@ final class Reconstruction {
 
   /** The stored members that may depend on the parameter. */
   private IntStream storedBehind(int parameter, Object[] values) {
-    return members().filter(i -> isStored(i, values) && sources.get(i).inputs().contains(parameter));
+    return members()
+        .filter(i -> isStored(i, values) && sources.get(i).inputs().contains(parameter));
   }
 
   /** The absent members that only the constructor can give their values. */
