@@ -3,6 +3,7 @@ import type { ArgumentsOf, EventOf, MethodName, ResultOf } from "../types.js";
 import { parseJson, parseJsonOrBytes } from "../values/decode.js";
 import { toSent } from "../values/encode.js";
 import { Schemas } from "../values/schema.js";
+import { bytesOf, textOf } from "../worker/text-headers.js";
 import type { TestHost } from "./host.js";
 
 /** What exists only once the test file's host has started. */
@@ -67,7 +68,7 @@ export class TestObject<Methods> {
   async fetch(target: string, init: RequestInit & { anonymous?: boolean } = {}): Promise<Response> {
     const request = new Request("http://object", init);
     const [path, ...query] = target.split("?");
-    const { body, ...head } = await this.#order<{
+    const { status, headers, body } = await this.#order<{
       status: number;
       headers: [string, string][];
       body: string;
@@ -76,11 +77,14 @@ export class TestObject<Methods> {
       method: request.method,
       path,
       query: query.join("?"),
-      headers: Object.fromEntries(request.headers),
+      headers: Object.fromEntries([...request.headers].map((pair) => pair.map(textOf))),
       body: Buffer.from(await request.arrayBuffer()).toString("base64"),
       anonymous: init.anonymous ?? false,
     });
-    return new Response(body === "" ? null : Buffer.from(body, "base64"), head);
+    return new Response(body === "" ? null : Buffer.from(body, "base64"), {
+      status,
+      headers: headers.map((pair) => pair.map(bytesOf)),
+    });
   }
 
   /** Ends the object's owner between two calls. The next one has only the durable state. */
@@ -109,7 +113,10 @@ export class TestObject<Methods> {
   }
 
   async #call<Result>(method: string, args: unknown, how: object): Promise<Result> {
-    const order = { do: "call", method, arguments: membersAsJson(args ?? {}), ...how };
+    const bytes = Object.entries(args ?? {}).flatMap(([name, value]) =>
+      value instanceof Uint8Array ? name : [],
+    );
+    const order = { do: "call", method, arguments: membersAsJson(args ?? {}), bytes, ...how };
     const result = parseJson(await this.#order(order));
     const { types, definitions } = this.#started().manifest;
     const schema = types[this.#typeName()]?.methods[method]?.result ?? {};

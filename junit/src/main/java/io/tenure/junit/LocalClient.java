@@ -1,10 +1,13 @@
 package io.tenure.junit;
 
 import com.google.protobuf.ByteString;
+import io.tenure.api.Caller;
 import io.tenure.api.Connection;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.Turn;
+import io.tenure.payload.WebAnswer;
+import io.tenure.payload.WebCall;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
@@ -16,9 +19,11 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.SocketIds;
 import io.tenure.wire.Status;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -33,6 +38,7 @@ final class LocalClient {
   private final String object;
   private final List<String> sockets = new ArrayList<>();
   private final List<DirectMessage> received = new ArrayList<>();
+  private final Map<Long, Optional<Caller>> callers = new HashMap<>();
   private long socketCount;
 
   /** 0 until a socket needs one from the present owner. */
@@ -48,6 +54,7 @@ final class LocalClient {
   private Turn waking;
 
   LocalClient(TenureExtension test, ObjectType type, String object) {
+    EdgeChecks.checkName(object.substring(object.indexOf('/') + 1));
     this.test = test;
     this.type = type;
     this.object = object;
@@ -65,18 +72,50 @@ final class LocalClient {
             "'%s' is @Internal, so a client cannot call it; see TestObject.callFrom"
                 .formatted(method));
       }
-      return run(method, jsonOf(arguments));
+      ByteString json = jsonOf(arguments);
+      EdgeChecks.checkSize(callingObject.isEmpty() ? sentSizeOf(arguments, json) : json.size());
+      return run(method, json);
     }
   }
 
-  Reply run(String method, ByteString json) {
+  /** A client may send one argument of bytes as the body, which spares it base64. */
+  private static int sentSizeOf(Map<String, ?> arguments, ByteString json) {
+    return arguments.values().stream()
+        .mapToInt(value -> value instanceof byte[] bytes ? bytes.length : 0)
+        .filter(length -> length > json.size() / 2)
+        .findAny()
+        .orElse(json.size());
+  }
+
+  /** Sends a request to the object's handler. It sees a HEAD as a GET. */
+  Reply request(WebCall.Builder request) {
+    boolean isHead = request.getMethod().equals("HEAD");
+    WebCall call = (isHead ? request.setMethod("GET") : request).build();
+    EdgeChecks.check(call);
+    Reply reply =
+        run(call.getMethod().equals("GET") ? WebCalls.READ : WebCalls.WRITE, call.toByteString());
+    if (!isHead || reply.getStatus() != Status.OK) {
+      return reply;
+    }
+    WebAnswer answer = WebCalls.answerIn(reply.getValue()).orElseThrow();
+    return reply.toBuilder()
+        .setValue(answer.toBuilder().clearBody().build().toByteString())
+        .build();
+  }
+
+  /** A socket keeps the caller who opened it. */
+  private Optional<Caller> caller() {
+    return callingSocket == 0 ? test.caller() : callers.get(callingSocket);
+  }
+
+  private Reply run(String method, ByteString json) {
     synchronized (test) {
       if (waking != null) {
         type.newInstance(object)
             .run(
                 method,
                 new Arguments(
-                    json, /* fromQuery= */ false, test::caller, callingSocket, callingObject),
+                    json, /* fromQuery= */ false, this::caller, callingSocket, callingObject),
                 waking);
         waking = null;
       }
@@ -93,7 +132,7 @@ final class LocalClient {
       call.getOriginBuilder().setObject(callingObject).setIsIndependent(true);
       return test.cluster().call(call);
     }
-    test.caller()
+    caller()
         .filter(_ -> !WebCalls.isMethod(method) || WebCalls.requestIn(json).getIsAuthorized())
         .ifPresent(
             it ->
@@ -131,6 +170,7 @@ final class LocalClient {
         }
       }
       sockets.add(id);
+      callers.put(socket, test.caller());
       report(PresenceReport.newBuilder().addJoined(id));
       test.dropClosedSockets();
       return Replies.ok().setValue(ByteString.copyFromUtf8(id)).build();
@@ -254,6 +294,7 @@ final class LocalClient {
   void forgetEverything() {
     subscription = 0;
     sockets.clear();
+    callers.clear();
     received.clear();
   }
 }

@@ -131,8 +131,12 @@ final class ScriptTestHost {
   }
 
   private static Reply call(JsonNode order, LocalClient client) {
-    Supplier<Reply> call =
-        () -> client.call(text(order, "method"), members(order.get("arguments"), Json::parse));
+    Map<String, Object> arguments =
+        new LinkedHashMap<>(members(order.get("arguments"), Json::parse));
+    for (JsonNode name : order.path("bytes")) {
+      arguments.compute(name.asString(), (_, base64) -> ((Json) base64).as(byte[].class));
+    }
+    Supplier<Reply> call = () -> client.call(text(order, "method"), arguments);
     if (order.has("socket")) {
       return client.callOn(text(order, "socket"), call);
     } else if (order.has("from")) {
@@ -151,8 +155,7 @@ final class ScriptTestHost {
             .setIsAuthorized(!order.get("anonymous").asBoolean());
     members(order.get("headers"), text -> text)
         .forEach((name, value) -> call.addHeadersBuilder().setName(name).setValue(value));
-    String method = call.getMethod().equals("GET") ? WebCalls.READ : WebCalls.WRITE;
-    Reply reply = client.run(method, call.build().toByteString());
+    Reply reply = client.request(call);
     if (reply.getStatus() != Status.OK) {
       return reply;
     }

@@ -14,10 +14,9 @@ final class WebExchange {
   private WebExchange() {}
 
   static Reply send(LocalClient client, WebRequest request, boolean isAuthorized) {
-    boolean isRead = request.method().equals("GET") || request.method().equals("HEAD");
     WebCall.Builder call =
         WebCall.newBuilder()
-            .setMethod(isRead ? "GET" : request.method())
+            .setMethod(request.method())
             .setPath(request.path())
             .setQuery(request.query())
             .setBody(ByteString.copyFrom(request.body()))
@@ -25,7 +24,7 @@ final class WebExchange {
     request.headers().stream()
         .filter(it -> !WebCalls.isWithheld(it.getKey()))
         .forEach(it -> call.addHeadersBuilder().setName(it.getKey()).setValue(it.getValue()));
-    return client.run(isRead ? WebCalls.READ : WebCalls.WRITE, call.build().toByteString());
+    return client.request(call);
   }
 
   static WebResponse responseIn(ByteString result) {

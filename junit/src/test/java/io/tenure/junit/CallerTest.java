@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.api.Caller;
 import io.tenure.api.DurableObject;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -36,6 +37,20 @@ class CallerTest {
     tenure.callAs("ann", Map.of("level", 3));
 
     assertThat(greeter.call(Greeter::greet)).isEqualTo("ann at level 3");
+  }
+
+  @Test
+  void aCallOnASocket_runsAsTheCallerWhoOpenedIt() {
+    TestObject<Greeter> greeter = tenure.object(Greeter.class, "x");
+    String nobodys = greeter.connect();
+    tenure.callAs("ann", Map.of());
+    String anns = greeter.connect();
+    tenure.callAs("bob", Map.of());
+    Supplier<String> greet = () -> greeter.call(Greeter::greet);
+
+    assertThat(greeter.callOn(anns, greet)).isEqualTo("ann at level 0");
+    assertThat(greeter.callOn(nobodys, greet)).isEqualTo("nobody");
+    assertThat(greet.get()).isEqualTo("bob at level 0");
   }
 
   @Test

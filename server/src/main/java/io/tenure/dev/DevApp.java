@@ -2,6 +2,7 @@ package io.tenure.dev;
 
 import io.tenure.code.local.JarBundles;
 import io.tenure.code.local.ScriptProject;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,13 +45,11 @@ final class DevApp {
   }
 
   /** Each application has its own, or its counter would find the state of another's counter. */
-  Path defaultFolder(Path root) {
+  DevFolder defaultFolder(Path root) throws IOException {
     if (!isUsersOwn()) {
-      return root.resolve(".tenure/dev");
+      return new DevFolder(root.resolve(".tenure/dev"));
     }
-    String name =
-        String.valueOf(distinctPaths().getFirst().getFileName()).replaceFirst("\\.jar$", "");
-    return root.resolve(".tenure/apps").resolve(name);
+    return DevFolder.forApplication(distinctPaths().getFirst(), root.resolve(".tenure/apps"));
   }
 
   List<Path> distinctJars() {

@@ -139,7 +139,7 @@ public final class DevCommand implements Callable<Integer> {
     return 1;
   }
 
-  private NodeCommands plan(Layout layout) throws CannotStart {
+  private NodeCommands plan(Layout layout) throws CannotStart, IOException {
     Path root = Path.of(System.getProperty("tenure.root", "")).toAbsolutePath().normalize();
     List<DevNode> nodes =
         layout.nodes(port).stream().map(node -> isSecure ? node.secured() : node).toList();
@@ -153,7 +153,7 @@ public final class DevCommand implements Callable<Integer> {
       demo = DemoServer.bind(port + 2 * nodes.size(), root.resolve("examples/quillroom/web"));
       demo.ifPresent(page -> flags.add("--allow-origin=" + String.join(",", page.origins())));
     }
-    var folder = new DevFolder(data == null ? app.defaultFolder(root) : data);
+    DevFolder folder = data == null ? app.defaultFolder(root) : new DevFolder(data);
     return new NodeCommands(
         root, folder, nodes, RoundTrips.parse(rtt), app.hostFlags(root, folder), jvmOptions, flags);
   }

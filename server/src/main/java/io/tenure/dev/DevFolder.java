@@ -19,14 +19,37 @@ import java.util.Set;
 
 /** The folder that {@code --data} names: each node's data and log, and {@code cluster.json}. */
 final class DevFolder {
+  private static final String OWNER_FILE = "dev.app";
+
   private final Path path;
+
+  /** Null if the user has named the folder, which any application may then use. */
+  private final Path application;
+
   private final List<Path> madeByFirstStart = new ArrayList<>();
 
   /** Locked until this process ends, however it ends. */
   private FileChannel lock;
 
   DevFolder(Path path) {
+    this(path, null);
+  }
+
+  private DevFolder(Path path, Path application) {
     this.path = path.toAbsolutePath().normalize();
+    this.application = application;
+  }
+
+  /**
+   * Has the application's name. If another application has taken that, a hash of its path follows.
+   */
+  static DevFolder forApplication(Path application, Path parent) throws IOException {
+    String name = String.valueOf(application.getFileName()).replaceFirst("\\.jar$", "");
+    Path hashed = parent.resolve("%s-%08x".formatted(name, application.toString().hashCode()));
+    Path owner = parent.resolve(name).resolve(OWNER_FILE);
+    boolean isTaken = Files.exists(owner) && !Files.readString(owner).equals(application + "\n");
+    return new DevFolder(
+        isTaken || Files.exists(hashed) ? hashed : parent.resolve(name), application);
   }
 
   Path path() {
@@ -85,6 +108,9 @@ final class DevFolder {
     lock();
     Files.deleteIfExists(clusterFile());
     emptyScratch();
+    if (application != null) {
+      writeAtomically(path.resolve(OWNER_FILE), application.toString());
+    }
     if (Files.notExists(layoutFile())) {
       nodes.stream().map(this::dataOf).filter(Files::notExists).forEach(madeByFirstStart::add);
       madeByFirstStart.add(layoutFile());

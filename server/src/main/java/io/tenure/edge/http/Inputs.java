@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads and checks the parts of a request. */
 public final class Inputs {
-  static final int MAX_BODY_BYTES = 1 << 20;
+  public static final int MAX_BODY_BYTES = 1 << 20;
 
   private static final int MAX_NAME_BYTES = 256;
   private static final int MAX_KEY_LENGTH = 128;
@@ -36,12 +36,23 @@ public final class Inputs {
 
   /** "type/name", from two segments of a path. */
   static String object(String rawType, String rawName) throws Refusal {
-    String type = type(rawType);
-    String name = decode(rawName);
+    return type(rawType) + "/" + name(decode(rawName));
+  }
+
+  public static String name(String name) throws Refusal {
     if (name.isEmpty() || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
       throw Refusal.badRequest("a name is 1 to " + MAX_NAME_BYTES + " bytes of UTF-8");
     }
-    return type + "/" + name;
+    return name;
+  }
+
+  /** A handler that resolved dots could be led from a public path to a private one. */
+  public static void checkHandlersPath(String rawPath) throws Refusal {
+    for (String segment : decode(rawPath).split("/", -1)) {
+      if (segment.equals(".") || segment.equals("..")) {
+        throw Refusal.badRequest("no segment of the path may be '.' or '..'");
+      }
+    }
   }
 
   static String type(String rawType) throws Refusal {

@@ -112,13 +112,8 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
     edge.call(client.share, invocation, client.expectAnswer(result -> answer(result, refusal)));
   }
 
-  /** A handler that resolved dots could be led from a public path to a private one. */
   private static String ownPath(String rest) throws Refusal {
-    for (String segment : Inputs.decode(rest).split("/", -1)) {
-      if (segment.equals(".") || segment.equals("..")) {
-        throw Refusal.badRequest("no segment of the path may be '.' or '..'");
-      }
-    }
+    Inputs.checkHandlersPath(rest);
     return "/" + asUtf8(rest, "the path");
   }
 
