@@ -176,12 +176,9 @@ final class FlowReader {
       case GETFIELD -> push(kind, object.read(pop(1).getFirst(), use));
       default -> {
         List<Flow> operands = pop(1 + kind.slotSize());
-        Flow value = operands.getLast();
-        object
-            .fieldOf(use)
-            .filter(_ -> operands.getFirst().equals(object.self))
-            .ifPresentOrElse(
-                field -> object.assign(field, value, conditions()), () -> mix(operands));
+        // Any other owner may be the new object too, by way of a variable.
+        Flow value = operands.getFirst().equals(object.self) ? operands.getLast() : mix(operands);
+        object.fieldOf(use).ifPresent(field -> object.assign(field, value, conditions()));
       }
     }
   }
