@@ -58,7 +58,10 @@ public interface TurnState {
     return Long.MAX_VALUE;
   }
 
-  /** Whether every node can read a change that follows a staged page of a database. */
+  /**
+   * Whether every node knows what format 4 adds to a database, such as a change that follows a
+   * staged page.
+   */
   boolean mayExtendStagedPages();
 
   /** Deletes every key, and the events of earlier turns. Event numbers go on. */

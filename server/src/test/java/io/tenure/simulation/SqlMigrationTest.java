@@ -52,6 +52,10 @@ class SqlMigrationTest {
       return sql().query(Object.class, statement);
     }
 
+    public void execute(String statement) {
+      sql().execute(statement);
+    }
+
     public List<Object> check() {
       return read("PRAGMA quick_check");
     }
@@ -142,6 +146,62 @@ class SqlMigrationTest {
     assertThat(read(TOTAL)).contains("breaking migration 3");
     deploy(FIRST, "ALTER TABLE goods ADD COLUMN size", "!" + DOUBLE);
     assertThat(read(TOTAL)).contains("migration 2 is not the one that this database has had");
+  }
+
+  @Test
+  void whiteSpaceChangesWhatAMigrationMeans_itIsRefused() {
+    String script = "ALTER TABLE goods /* it's new */ ADD label TEXT DEFAULT 'a b'";
+    deploy(FIRST, script);
+    fill(1);
+
+    deploy(FIRST.replace(", ", ","), script.replace(" TEXT ", "\tTEXT  ").replace(" */", "*/"));
+    assertThat(read(TOTAL)).isEqualTo("[1]");
+    for (String other : List.of(script.replace("a b", "ab"), script.replace("l T", "lT"))) {
+      deploy(FIRST, other);
+      assertThat(read(TOTAL)).contains("migration 2 is not the one");
+    }
+  }
+
+  @Test
+  void aMigrationRanBeforeFormat4_itKeepsTheChecksumThatOlderHostsKnow() {
+    String label = "ALTER TABLE goods ADD label DEFAULT 'a b'";
+    String note = "ALTER TABLE goods ADD note DEFAULT 'a b'";
+    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
+    deploy(FIRST, label);
+    fill(1);
+    bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
+    deploy(FIRST, label, note);
+    fill(1);
+
+    deploy(FIRST, label.replace("a b", "ab"), note);
+    assertThat(read(TOTAL)).isEqualTo("[2]");
+    deploy(FIRST, label, note.replace("a b", "ab"));
+    assertThat(read(TOTAL)).contains("migration 3 is not the one");
+  }
+
+  @Test
+  void aMigrationHasLeftATextInDoubleQuotes_aTurnCanStillRenameAndDrop() {
+    deploy(FIRST, "CREATE TABLE other (a, b AS (a || \"!\"), CHECK (a <> \"no\"))");
+    fill(1);
+
+    for (String statement :
+        List.of(
+            "ALTER TABLE goods RENAME price TO cents",
+            "/* unused */ alter table goods DROP text",
+            "ALTER TABLE goods ADD colour",
+            "ALTER TABLE goods RENAME TO wares; INSERT INTO other VALUES ('a')")) {
+      assertThat(execute(statement)).as(statement).isEqualTo("null");
+    }
+
+    assertThat(read("SELECT cents || b FROM wares, other")).isEqualTo("[\"1a!\"]");
+    assertThat(
+            execute(
+                "ALTER TABLE wares RENAME cents TO price; DELETE FROM wares WHERE \"cents\" <> 1"))
+        .contains("no such column");
+    assertThat(
+            execute("CREATE VIEW v AS SELECT \"colour\" FROM wares; ALTER TABLE wares DROP colour"))
+        .contains("no such column");
+    assertThat(execute("ALTER TABLE wares ADD twice AS (2 * \"typo\")")).contains("no such column");
   }
 
   @Test
@@ -298,6 +358,10 @@ class SqlMigrationTest {
 
   private String read(String statement) {
     return bench.insist(OBJECT, "read", Map.of("statement", statement)).value().toStringUtf8();
+  }
+
+  private String execute(String statement) {
+    return bench.insist(OBJECT, "execute", Map.of("statement", statement)).value().toStringUtf8();
   }
 
   private String readAsOperator(String statement) {

@@ -134,11 +134,19 @@ final class Connection {
   }
 
   private SqlResult runBare(Statement statement, Object[] values, int mostRows) {
+    // Such a statement makes SQLite check the whole schema, with what migrations have put there.
+    boolean checksSchema = !isForMigration && statement.renamesOrDropsColumn;
     isRunningStatement = true;
     try {
+      if (checksSchema) {
+        ConnectionSetup.allowQuotedTexts(handle, true);
+      }
       return statement.run(values, mostRows);
     } finally {
       isRunningStatement = false;
+      if (checksSchema) {
+        ConnectionSetup.allowQuotedTexts(handle, false);
+      }
     }
   }
 

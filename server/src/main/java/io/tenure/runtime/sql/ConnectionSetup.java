@@ -87,13 +87,16 @@ final class ConnectionSetup {
     Sqlite.LIMIT.call(handle, LIMIT_TRIGGER_DEPTH, 1000);
   }
 
+  static void allowQuotedTexts(long handle, boolean areAllowed) {
+    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DQS_DML, areAllowed ? 1 : 0, 0);
+    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DQS_DDL, areAllowed ? 1 : 0, 0);
+  }
+
   static void restrict(long handle, boolean isForMigration) {
     setLimits(handle);
     // SQLite can take an unknown name in double quotes for a text. Only migrations keep that, since
     // one that relies on it can never be changed, and every new object runs it.
-    int quotedTexts = isForMigration ? 1 : 0;
-    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DQS_DML, quotedTexts, 0);
-    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DQS_DDL, quotedTexts, 0);
+    allowQuotedTexts(handle, isForMigration);
     Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DEFENSIVE, 1, 0);
     Sqlite.PROGRESS_HANDLER.call(handle, STEPS_PER_STOP_CHECK, STOP_CHECK, 0);
     Sqlite.SET_AUTHORIZER.call(handle, Authorizer.CALLBACK, 0);

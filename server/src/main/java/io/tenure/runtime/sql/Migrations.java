@@ -1,36 +1,35 @@
 package io.tenure.runtime.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import io.tenure.api.SqlException;
 import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
-import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
 
 /** The numbered scripts that some code wants its databases to have had. Any thread may use it. */
 public final class Migrations {
   private final List<String> scripts;
   private final ByteString checksums;
+  private final ByteString earlierChecksums;
   private final int leastVersion;
 
   /** The last result of {@link #then}. Objects that declare the same scripts thus share them. */
   private volatile Migrations next;
 
-  private Migrations(List<String> scripts, ByteString checksums, int leastVersion) {
+  private Migrations(
+      List<String> scripts, ByteString checksums, ByteString earlierChecksums, int leastVersion) {
     this.scripts = scripts;
     this.checksums = checksums;
+    this.earlierChecksums = earlierChecksums;
     this.leastVersion = leastVersion;
   }
 
   public static Migrations none() {
-    return new Migrations(List.of(), ByteString.EMPTY, 0);
+    return new Migrations(List.of(), ByteString.EMPTY, ByteString.EMPTY, 0);
   }
 
   /**
@@ -48,27 +47,26 @@ public final class Migrations {
     Migrations known = next;
     if (known == null || known.leastVersion != least || !known.scripts.getLast().equals(script)) {
       List<String> longer = Stream.concat(scripts.stream(), Stream.of(script)).toList();
-      known = new Migrations(longer, checksums.concat(checksumOf(script)), least);
+      known =
+          new Migrations(
+              longer,
+              checksums.concat(Checksums.ofTokens(script)),
+              earlierChecksums.concat(Checksums.ofLetters(script)),
+              least);
       next = known;
     }
     return known;
   }
 
-  /** White space does not count, so that a formatter cannot make a script look changed. */
-  private static ByteString checksumOf(String script) {
-    var crc = new CRC32();
-    crc.update(script.replaceAll("[\\s\\uFEFF]", "").getBytes(UTF_8));
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).flip());
-  }
-
   /** Whether the database lacks some of these. Throws if this code may not use it at all. */
   boolean arePendingIn(Schema schema) {
-    if (schema.checksums().equals(checksums)) {
+    if (schema.checksums().equals(checksums) || schema.checksums().equals(earlierChecksums)) {
       return false;
     }
-    for (int i = 0; i < Math.min(checksums.size(), schema.checksums().size()); i++) {
-      if (checksums.byteAt(i) != schema.checksums().byteAt(i)) {
+    for (int i = 0; i < Math.min(checksums.size(), schema.checksums().size()); i += Integer.BYTES) {
+      ByteString stored = schema.checksums().substring(i, i + Integer.BYTES);
+      if (!checksums.substring(i).startsWith(stored)
+          && !earlierChecksums.substring(i).startsWith(stored)) {
         throw Violation.jarMismatch(
             "SQL migration %d is not the one that this database has had. Restore it, and add a new one"
                 .formatted(i / Integer.BYTES + 1),
@@ -85,11 +83,11 @@ public final class Migrations {
   }
 
   /** Migrates a stored database, in a transaction of its own and of any size. */
-  void applyAsUpkeep(TurnState state, InstantSource clock) {
+  void applyAsUpkeep(TurnState state, InstantSource clock, boolean hasFourthFormat) {
     var database = new Database(state);
     database.allowStaging(scripts.size());
     try {
-      database.save(applyTo(database, clock));
+      database.save(applyTo(database, clock, hasFourthFormat));
     } catch (Violation | HostFault e) {
       database.dropStagedPages();
       throw e;
@@ -97,7 +95,7 @@ public final class Migrations {
   }
 
   /** Runs all that are pending, or throws. Returns by how many the unused pages have grown. */
-  int applyTo(Database database, InstantSource clock) {
+  int applyTo(Database database, InstantSource clock, boolean hasFourthFormat) {
     var connection = new Connection(/* isForMigration= */ true);
     connection.attach(database, clock);
     int version = database.schema().version();
@@ -112,11 +110,12 @@ public final class Migrations {
       requireSoundForeignKeys(connection);
       int freedPages = connection.commit();
       Schema schema = database.schema();
+      ByteString readable = hasFourthFormat ? checksums : earlierChecksums;
       database.setSchema(
           new Schema(
               schema.fingerprint(),
               Math.max(leastVersion, schema.leastVersion()),
-              checksums,
+              schema.checksums().concat(readable.substring(schema.checksums().size())),
               schema.attempts()));
       return freedPages;
     } catch (SqlException | Violation e) {

@@ -89,7 +89,7 @@ public final class SqlTurn implements AutoCloseable {
         throw demandMigration();
       }
       // A new database is part of the turn, so that a read or a failed call creates no object.
-      migrations.applyTo(database, migrationClock);
+      migrations.applyTo(database, migrationClock, state.mayExtendStagedPages());
       migratedPages = database.pages();
     }
     connection = IdleConnections.OF_PROCESS.take(database);
@@ -97,7 +97,10 @@ public final class SqlTurn implements AutoCloseable {
   }
 
   private Error demandMigration() {
-    return state.demandUpkeep(own -> migrations.applyAsUpkeep(own, migrationClock));
+    // The upkeep's own state does not know the cluster's format.
+    boolean hasFourthFormat = state.mayExtendStagedPages();
+    return state.demandUpkeep(
+        own -> migrations.applyAsUpkeep(own, migrationClock, hasFourthFormat));
   }
 
   /**

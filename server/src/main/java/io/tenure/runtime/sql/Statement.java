@@ -26,6 +26,9 @@ final class Statement {
 
   final boolean isReadOnly;
 
+  /** Whether it is an {@code ALTER TABLE} that adds nothing. */
+  final boolean renamesOrDropsColumn;
+
   private final Connection connection;
   private final long handle;
   private final String text;
@@ -43,6 +46,13 @@ final class Statement {
     this.handle = handle;
     this.text = text;
     this.isReadOnly = (int) Sqlite.STMT_READONLY.call(handle) != 0;
+    this.renamesOrDropsColumn =
+        !isReadOnly
+            && Tokens.of(text)
+                .filter(token -> !Tokens.isComment(token) && !token.equals(";"))
+                .limit(1)
+                .anyMatch("ALTER"::equalsIgnoreCase)
+            && Tokens.of(text).noneMatch("ADD"::equalsIgnoreCase);
     this.parameters = (int) Sqlite.BIND_PARAMETER_COUNT.call(handle);
   }
 
