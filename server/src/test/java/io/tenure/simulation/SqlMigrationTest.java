@@ -199,8 +199,10 @@ class SqlMigrationTest {
                 "ALTER TABLE wares RENAME cents TO price; DELETE FROM wares WHERE \"cents\" <> 1"))
         .contains("no such column");
     assertThat(
-            execute("CREATE VIEW v AS SELECT \"colour\" FROM wares; ALTER TABLE wares DROP colour"))
+            execute("CREATE INDEX i ON wares (\"colour\"); ALTER TABLE wares DROP colour"))
         .contains("no such column");
+    execute("CREATE VIEW v AS SELECT \"colour\" FROM wares; ALTER TABLE wares DROP colour");
+    assertThat(read("SELECT * FROM v")).contains("no such column");
     assertThat(execute("ALTER TABLE wares ADD twice AS (2 * \"typo\")")).contains("no such column");
   }
 
