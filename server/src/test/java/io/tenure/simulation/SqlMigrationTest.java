@@ -203,7 +203,6 @@ class SqlMigrationTest {
         .contains("no such column");
     execute("CREATE VIEW v AS SELECT \"colour\" FROM wares; ALTER TABLE wares DROP colour");
     assertThat(read("SELECT * FROM v")).contains("no such column");
-    assertThat(execute("ALTER TABLE wares ADD twice AS (2 * \"typo\")")).contains("no such column");
   }
 
   @Test

@@ -135,7 +135,7 @@ final class Connection {
 
   private SqlResult runBare(Statement statement, Object[] values, int mostRows) {
     // Such a statement makes SQLite check the whole schema, with what migrations have put there.
-    boolean checksSchema = !isForMigration && statement.renamesOrDropsColumn;
+    boolean checksSchema = !isForMigration && statement.altersTable;
     isRunningStatement = true;
     try {
       if (checksSchema) {

@@ -25,9 +25,7 @@ final class Statement {
   private static final int VALUE_OVERHEAD_BYTES = 24;
 
   final boolean isReadOnly;
-
-  /** Whether it is an {@code ALTER TABLE} that adds nothing. */
-  final boolean renamesOrDropsColumn;
+  final boolean altersTable;
 
   private final Connection connection;
   private final long handle;
@@ -46,13 +44,12 @@ final class Statement {
     this.handle = handle;
     this.text = text;
     this.isReadOnly = (int) Sqlite.STMT_READONLY.call(handle) != 0;
-    this.renamesOrDropsColumn =
+    this.altersTable =
         !isReadOnly
             && Tokens.of(text)
                 .filter(token -> !Tokens.isComment(token) && !token.equals(";"))
                 .limit(1)
-                .anyMatch("ALTER"::equalsIgnoreCase)
-            && Tokens.of(text).noneMatch("ADD"::equalsIgnoreCase);
+                .anyMatch("ALTER"::equalsIgnoreCase);
     this.parameters = (int) Sqlite.BIND_PARAMETER_COUNT.call(handle);
   }
 
