@@ -1,7 +1,7 @@
 package io.tenure.admin;
 
-import io.tenure.api.spi.TextFiles;
 import io.tenure.security.certificates.TrustedAuthorities;
+import io.tenure.security.tokens.SecretFiles;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -41,8 +41,13 @@ public final class AdminCredentials {
   }
 
   public Optional<String> token() throws IOException {
-    return tokenFile == null
-        ? Optional.ofNullable(System.getenv("TENURE_ADMIN_TOKEN"))
-        : Optional.of(TextFiles.read(tokenFile).strip().split("\\s", 2)[0]);
+    if (tokenFile == null) {
+      return Optional.ofNullable(System.getenv("TENURE_ADMIN_TOKEN"));
+    }
+    List<String> tokens = SecretFiles.linesOf(tokenFile);
+    if (tokens.isEmpty()) {
+      throw new IOException(tokenFile + " has no token");
+    }
+    return Optional.of(tokens.getFirst().split("\\s", 2)[0]);
   }
 }

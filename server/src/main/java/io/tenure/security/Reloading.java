@@ -47,10 +47,13 @@ public final class Reloading<T> implements Supplier<T> {
     T of(T former) throws IOException;
   }
 
+  /** A missing file, an unreadable one and an empty one all differ. */
+  private record Contents(ByteBuffer bytes, String failure) {}
+
   private final String description;
   private final List<Path> files;
   private final Loader<T> loader;
-  private List<ByteBuffer> loadedContents;
+  private List<Contents> loadedContents;
   private volatile String lastFailure = "";
   private volatile T value;
 
@@ -60,7 +63,7 @@ public final class Reloading<T> implements Supplier<T> {
   private Remainder<T> remainder = _ -> whenEmptied;
 
   /** The unusable contents to which the value was last cut down, or null. */
-  private List<ByteBuffer> prunedFor;
+  private List<Contents> prunedFor;
 
   private int failedChecks;
 
@@ -109,7 +112,7 @@ public final class Reloading<T> implements Supplier<T> {
 
   public synchronized void reloadIfChanged() {
     try {
-      List<ByteBuffer> contents = contents();
+      List<Contents> contents = contents();
       if (!contents.equals(loadedContents)) {
         value = loader.load();
         loadedContents = contents;
@@ -136,7 +139,7 @@ public final class Reloading<T> implements Supplier<T> {
   }
 
   private void prune() {
-    List<ByteBuffer> contents = contents();
+    List<Contents> contents = contents();
     if (!contents.equals(prunedFor)) {
       prunedFor = contents;
       loadedContents = List.of();
@@ -148,16 +151,16 @@ public final class Reloading<T> implements Supplier<T> {
     }
   }
 
-  private List<ByteBuffer> contents() {
+  private List<Contents> contents() {
     return files.stream().map(Reloading::contentsOf).toList();
   }
 
-  private static ByteBuffer contentsOf(Path file) {
+  private static Contents contentsOf(Path file) {
     try {
-      return ByteBuffer.wrap(Files.readAllBytes(file));
-    } catch (IOException _) {
+      return new Contents(ByteBuffer.wrap(Files.readAllBytes(file)), "");
+    } catch (IOException e) {
       // The loader reports this, unless it can do without the file.
-      return ByteBuffer.allocate(0);
+      return new Contents(ByteBuffer.allocate(0), reasonOf(e));
     }
   }
 

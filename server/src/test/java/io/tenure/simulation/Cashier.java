@@ -69,6 +69,7 @@ public final class Cashier extends DurableObject {
           planned.set(deed.script());
           setAlarm("play", now());
         }
+        case "set again" -> setAlarm("play", alarmTime("play").orElseThrow());
         case "hook" -> {
           planned.set(deed.script());
           startEffect(new Errand());

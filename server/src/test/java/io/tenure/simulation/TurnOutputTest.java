@@ -330,6 +330,32 @@ class TurnOutputTest {
   }
 
   @Test
+  void aHalfDoneAlarmIsSetToItsOwnTime_itsIndependentCallAppliesOnce() {
+    holdCallsTo("gate");
+    play("root", deed("alarm", TICKET, GATE));
+    bench.world.runFor(2000);
+    play("root", deed("set again"));
+    holdCallsTo("nobody");
+    bench.world.runFor(30_000);
+
+    assertThat(play("gate", TOTAL)).isEqualTo("1");
+    assertThat(notes()).hasSize(1);
+  }
+
+  @Test
+  void anAlarmThatThrowsIsSetToItsOwnTime_eachAttemptMakesANewCall() {
+    play("root", deed("alarm", TICKET, deed("reject")));
+    bench.world.runFor(200_000);
+
+    for (int i = 0; i < 3; i++) {
+      int before = notes().size();
+      play("root", deed("set again"));
+      bench.world.runFor(600);
+      assertThat(notes()).hasSize(before + 1);
+    }
+  }
+
+  @Test
   void aQuarantineComesBetweenTwoAttemptsAtAnAlarm_itsIndependentCallAppliesOnce() {
     holdCallsTo("gate");
     play("root", deed("alarm", TICKET, GATE));

@@ -8,6 +8,8 @@ import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One turn for whichever of an object's alarms is due first when that turn starts.
@@ -17,8 +19,10 @@ import java.util.function.Predicate;
  * gets, finds nothing due.
  */
 public final class AlarmAttempt {
-  /** In a stored key, this is followed by the number of the last attempt that threw. */
+  /** In a stored key, this is followed by a number that rises with each attempt that throws. */
   private static final String AFTER_THROW = "#";
+
+  private static final Pattern THROW_NUMBER = Pattern.compile(AFTER_THROW + "(\\d{1,18})$");
 
   /** A stored key begins with this if the calls of the alarm's turn get chained keys. */
   private static final String CHAINED = "+";
@@ -134,8 +138,15 @@ public final class AlarmAttempt {
   public void postponeIn(TurnState turn, double jitter, boolean renewsKey) {
     alarm = alarm.retried(nowMillis.getAsLong(), jitter);
     if (renewsKey && runsCode && !callKey().isEmpty()) {
-      setKey(callKey() + AFTER_THROW + alarm.failures(), hasChainedKeys());
+      // Setting the alarm again keeps its key, but counts its failures afresh.
+      long number = Math.max(alarm.failures(), lastThrowNumber() + 1);
+      setKey(callKey() + AFTER_THROW + number, hasChainedKeys());
     }
     table.with(alarm).writeTo(turn);
+  }
+
+  private long lastThrowNumber() {
+    Matcher number = THROW_NUMBER.matcher(alarm.callKey());
+    return number.find() ? Long.parseLong(number.group(1)) : 0;
   }
 }

@@ -167,7 +167,10 @@ public final class AlarmTable {
     Instant bounded = time.isBefore(EARLIEST) ? EARLIEST : time.isAfter(LATEST) ? LATEST : time;
     // Rounded up, so that it never rings early.
     long millis = bounded.plusMillis(1).minusNanos(1).toEpochMilli();
-    return with(new Entry(millis, millis, 0, name, ""));
+    // Its turn may be half done, and the next attempt must find the same independent calls.
+    String callKey =
+        find(name).filter(it -> it.setForMillis == millis).map(Entry::callKey).orElse("");
+    return with(new Entry(millis, millis, 0, name, callKey));
   }
 
   /** Replaces any alarm of the same name. Those set for the same time stay in the order set. */

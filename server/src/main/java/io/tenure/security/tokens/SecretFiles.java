@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.text.Normalizer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -30,7 +31,7 @@ public final class SecretFiles {
   private SecretFiles() {}
 
   /** Without blank lines and whatever may be a comment, whose text anybody may know. */
-  static List<String> linesOf(Path file) throws IOException {
+  public static List<String> linesOf(Path file) throws IOException {
     return secretsAmong(TextFiles.lines(file));
   }
 
@@ -38,7 +39,7 @@ public final class SecretFiles {
   static List<String> checkedLinesOf(Path file) throws IOException, GeneralSecurityException {
     List<String> lines = TextFiles.lines(file);
     for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i).strip();
+      String line = asItLooks(lines.get(i));
       if (DOUBTFUL.matcher(line).lookingAt() && !COMMENT.matcher(line).lookingAt()) {
         throw new GeneralSecurityException(
             "line %d may be a comment or a secret; put '#' before a comment, or replace the secret"
@@ -50,9 +51,18 @@ public final class SecretFiles {
 
   private static List<String> secretsAmong(List<String> lines) {
     return lines.stream()
+        .filter(line -> !mayBeComment(asItLooks(line)))
         .map(String::strip)
-        .filter(line -> !COMMENT.matcher(line).lookingAt() && !DOUBTFUL.matcher(line).lookingAt())
         .toList();
+  }
+
+  private static boolean mayBeComment(String line) {
+    return COMMENT.matcher(line).lookingAt() || DOUBTFUL.matcher(line).lookingAt();
+  }
+
+  /** Pasted text may have other kinds of spaces, wide signs, and marks that cannot be seen. */
+  private static String asItLooks(String line) {
+    return Normalizer.normalize(line, Normalizer.Form.NFKC).replaceAll("\\p{Cf}", "").strip();
   }
 
   /**

@@ -14,6 +14,7 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
+import io.tenure.admin.AdminCredentials;
 import io.tenure.security.Reloading;
 import io.tenure.security.tokens.Scopes.Access;
 import java.net.InetAddress;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 /** Withdrawing the last key or token of a list. */
 class WithdrawalTest {
@@ -98,6 +100,34 @@ class WithdrawalTest {
 
     assertThat(SigningKeys.secretsIn(file)).containsExactly(SECRET.getBytes(UTF_8));
     assertThat(AdminTokens.in(file).accessOf(comment)).isEqualTo(Access.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# ", "\u00a0# ", "\u200b#", " \ufeff# ", "\uff03 ", "--\u00a0"})
+  void aCommentWasPasted_neitherANodeNorACommandTakesItForASecret(String mark) throws Exception {
+    String comment = mark + "the-secret-of-production-since-last-winter";
+    Path file = Files.writeString(folder.resolve("secret"), comment + "\n" + SECRET);
+    var credentials =
+        CommandLine.populateCommand(new AdminCredentials(), "--admin-token-file", file.toString());
+
+    assertThat(SigningKeys.secretsIn(file)).containsExactly(SECRET.getBytes(UTF_8));
+    assertThat(credentials.token()).contains(SECRET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOptionalFileAppearsEmptyOrUnreadable_thatIsReported(boolean isEmpty) throws Exception {
+    Path file = folder.resolve("optional");
+    var number =
+        new Reloading<>(
+            "the number",
+            List.of(file),
+            () -> Files.exists(file) ? Integer.parseInt(Files.readString(file)) : 0);
+
+    var _ = isEmpty ? Files.createFile(file) : Files.createDirectory(file);
+    number.reloadIfChanged();
+
+    assertThat(number.trouble()).get().asString().startsWith("cannot use the number");
   }
 
   @Test
