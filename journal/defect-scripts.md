@@ -14,7 +14,10 @@ So `./tenure test` ran only the eight that were expected to fail, which took two
 The cost is that most of these tests hold one rule, where the script held the whole outcome. For example, `SocketMemoryTest` demands that bytes are counted, and its script demanded that a real edge survived a flood.
 Torture, `SmallHeapTest` and the [check from outside](../checks/outside/README.md) still try such outcomes, but not every one. No passing check now puts real nodes behind a real packet filter, or suspends a real node's clock.
 
-Other journal files still name the deleted scripts. To get one back, with its libraries, check out `checks/defects` from commit 6775bf8a.
+## The scripts came back
+
+A review sampled 17 of the deleted scripts, and for 6 of them the tests covered only a part. So all are back from commit 6775bf8a, except the seven whose verdict below is "gone". The tests stay too.
+Three things had to change. A restore now needs `--replace`. The peer in `lib/secured.js` must send a start time, or the node refuses its link and a script passes for the wrong reason. And the scripts were older than the lint check.
 
 ## Method
 
@@ -195,7 +198,7 @@ The names in those files were not enough. Several name tests that have since bee
 | `shape-older-jar-erases-data` | covered | `RollbackTest.addedMemberSaysSomething_theValueIsReadButNeitherReplacedNorPassedOn` |
 | `shedding-slow-sockets-leaves-some-deaf` | covered | `SheddingTest.eachStalledConnectionAsksForRoomAsItCloses_theyAreShedOneAfterTheOther` |
 | `shell-call-without-a-locale-reaches-another-object` | covered | `ClientsTest.localeIsAscii_aCommandsArgumentsArriveAsTypedOrAreRefused` |
-| `size-of-a-map-forbids-calls` | covered | `CallAfterReadingTest.turnAsksForTheSizeOfAMapThatKeptNoCount_itMayCall` |
+| `size-of-a-map-forbids-calls` | covered | None any more, since a turn may now call after a write |
 | `size-of-a-map-revives-an-object` | covered | `StateTest.sizeOfAMapInAnObjectThatDoesNotExist_storesNothing` |
 | `slow-commits-outlast-every-tenancy` | covered | `SlowCommitsTest.homeIsLostWhileCommitsAreSlow_aStandbyGetsToServe` |
 | `slow-disk-blocks-elections` | covered | `SlowVoteTest.everyVoteTakesLongerThanTheElectionTimeOut_aLeaderIsElected`<br>`SchedulesTest.aGroupWithASlowDiskServesWithinTenSecondsOfItsLeadersCrash` |

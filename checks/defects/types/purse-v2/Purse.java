@@ -1,0 +1,31 @@
+import io.tenure.api.*;
+
+public final class Purse extends DurableObject {
+  public sealed interface Entry {}
+
+  public record Credit(long amount) implements Entry {}
+
+  public record Withdrawal(long amount) implements Entry {}
+
+  private final Cell<Long> balance = cell("balance", 100L);
+
+  public void pay(String to, long amount) {
+    balance.update(sum -> sum - amount);
+    object(Purse.class, to).send(Purse::receive, new Credit(amount));
+  }
+
+  public void receive(Credit entry) {
+    java.util.concurrent.locks.LockSupport.parkNanos(200_000_000);
+    throw new Rejected("closed", "this purse is closed");
+  }
+
+  @Override
+  protected void onUndelivered(Undelivered payment) {
+    balance.update(sum -> sum + payment.argument("entry", Credit.class).amount());
+  }
+
+  @ReadOnly
+  public long balance() {
+    return balance.get();
+  }
+}
