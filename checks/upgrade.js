@@ -6,6 +6,7 @@
 //   node checks/upgrade.js OLD_TREE restore    this build restores a backup that the old one made
 //
 // Some turns have paid on the old build, and finish only while builds are mixed, after the format is raised, or in a cluster that this build has restored.
+// Beside nodes of 0af4bc01, a new host must give up every other turn at its first writing call.
 // From 0.2.0 on, a call is saved only together with its turn, so those releases leave no such turns.
 // d105f5d5 takes only `stop` and `restore`, since this build refuses its nodes.
 // 0476bc1 has no alarms, messages, calls or backups, so it takes only `stop`, which checks its state, events and keys.
@@ -14,8 +15,8 @@ const assert = require('assert'), fs = require('fs'), path = require('path'), { 
 const { check, defect, tmp, say, sleep, until, together, Cluster, THREE_NODES, jar, write, read, must, newKey, show } = require('./defects/lib');
 const { restore, urlOf } = require('./defects/lib/backups');
 const { certificate } = require('./defects/lib/secured');
-const { Relays, HalfDoneTurns } = require('./upgrade/calls');
-const { tenure, requireRaised, requireOldReleaseRefused } = require('./upgrade/format');
+const { Relays, WaitingTurns, HalfDoneTurns } = require('./upgrade/calls');
+const { tenure, requireStatusOfWaitingCalls, requireRaised, requireOldReleaseRefused } = require('./upgrade/format');
 const { store, requireOldEvents } = require('./upgrade/stored');
 
 const [oldTree, way] = process.argv.slice(2), SHOPS = 6, FLOOD = 100, label = { text: 'é😀', weight: 1.5, tags: [null, true] };
@@ -23,8 +24,10 @@ const oldTreeHas = file => fs.existsSync(`${oldTree}/${file}`), hasSavedWork = o
 const hasCallLogs = oldTreeHas('server/src/main/java/io/tenure/host/calls/CallLogs.java');
 const hasAtomicCalls = oldTreeHas('server/src/main/java/io/tenure/host/calls/Participant.java');
 const flags = build => ['--partitions', '1', '--checkpoint-bytes', '8192', ...hasSavedWork ? ['--config', `build=${build}`] : []];
+// Half-done turns keep it waiting for up to 100 s at each of three gates.
+const LIMIT_S = 600;
 const orders = [];
-let longestMs = 0, relays, halfDone;
+let longestMs = 0, relays, halfDone, waiting;
 
 const send = (node, { shop, id, waitsForUpgrade, key }, seconds) => write(node, `orders/shop${shop}/place`, { id, waitsForUpgrade, label }, { key, seconds });
 
@@ -63,6 +66,7 @@ async function oneAtATime(cluster, whileDown) {
     if (!await node.start().settled()) defect(`${node.id} ended on this build: ${node.lastWords}`);
     say(`${node.id} runs this build`);
     await Promise.all([sleep(6000), node === cluster.a && halfDone.finish('mixed')]);
+    if (node === cluster.a && hasCallLogs) [waiting] = await Promise.all([WaitingTurns.create(cluster, 'mixed'), requireStatusOfWaitingCalls(cluster)]);
   }
 }
 
@@ -140,9 +144,10 @@ check(async () => {
   await must(write(cluster.a, 'orders/sender/flood', { messages: FLOOD }));
   say('the old build has work waiting');
   await ways[way](cluster);
-  if (mixesBuilds) assert(relays.directions.has('old to new') && relays.directions.has('new to old'), 'old and new hosts did not call each other');
+  if (hasCallLogs && relays.directions.has('new to old')) defect('a new host made a writing call at format 1');
+  if (mixesBuilds) assert(relays.directions.has('old to new') && (hasCallLogs || relays.directions.has('new to old')), 'old and new hosts did not call each other');
   await requireRaised(cluster);
-  await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('raised'), way !== 'restore' && requireOldEvents(cluster)]);
+  await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('raised'), waiting?.finish(), way !== 'restore' && requireOldEvents(cluster)]);
 
   const later = path.join(tmp, 'later-backup'), backup = await tenure('.', 'backup', later, '--url', urlOf(cluster.a));
   if (backup.hasFailed) defect(`a backup of the upgraded cluster failed: ${backup.output}`);
@@ -150,4 +155,4 @@ check(async () => {
   await restore(cluster, later).catch(error => defect(`the restore of the upgraded cluster failed: ${error.message}`));
   await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('restored')]);
   return `all ${orders.length} orders, and their alarms, messages and effects, were applied once, and no half-done turn paid twice`;
-});
+}, LIMIT_S);

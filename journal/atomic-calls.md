@@ -61,4 +61,6 @@ a client writes, and both objects keep the amount. `TallyStormTest` at the first
 
 Three ways out were considered, and none was built. Writing call logs only at the first format takes an estimated 70 lines, but the barrier would have to come back too.
 Holding back alarms, hooks and messages that make writing calls until the format rises is safe for those, but stops them for the whole upgrade. Atomic calls between
-new hosts alone are unsafe, since an old host may take over a prepared callee. Stopping all nodes for the upgrade shortens the window to a few seconds, so the changelog advises that.
+new hosts alone are unsafe, since an old host may take over a prepared callee. Stopping all nodes for the upgrade shortens the window to a few seconds, so the changelog advised that.
+
+That was so up to 0.3.0. Such turns are now [held back](bugs/rolling-upgrade-pays-twice.md).

@@ -16,6 +16,13 @@ async function requireRaised(cluster) {
   say('the format is raised');
 }
 
+/** Only node a runs this build. */
+async function requireStatusOfWaitingCalls(cluster) {
+  let last;
+  const isTold = await until(20, async () => (last = await status(cluster)).output.replace(/\s+/g, ' ').includes('writing methods wait until you have upgraded or removed b, c.'));
+  if (!isTold) defect(`calls wait for b and c, and status says: ${last.output}`);
+}
+
 async function requireRefusal(what, command, words) {
   const { hasFailed, output } = await command;
   if (!hasFailed || !words.test(output)) defect(`${what} was not clearly refused: ${output}`);
@@ -44,4 +51,4 @@ async function requireOldReleaseRefused(cluster, oldTree, backup) {
   say('the old release is refused on a raised folder, on an empty one, as backup and as restore');
 }
 
-module.exports = { tenure, requireRaised, requireOldReleaseRefused };
+module.exports = { tenure, requireStatusOfWaitingCalls, requireRaised, requireOldReleaseRefused };

@@ -21,5 +21,5 @@ None.
 
 ## Tests
 
-`CallAfterReadingTest` fails without the fix. `checks/defects/size-of-a-map-forbids-calls.js` showed the bug, and now passes.
+`checks/defects/size-of-a-map-forbids-calls.js` showed the bug, and now passes. Its test, `CallAfterReadingTest`, went with [the rule that a turn may not call after a write](rolling-upgrade-pays-twice.md).
 A second tester passed `size()` to two callees from an alarm that was retried through the loss of a node, and every count was right. But the stored count still puts a deleted or unwritten object in the listing, which `checks/defects/size-of-a-map-revives-an-object.js` shows.

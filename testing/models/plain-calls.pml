@@ -1,6 +1,6 @@
 /*
  * An alarm's call that is saved at once: CallRecords and KeptAnswers. Independent calls are such calls,
- * and so are all calls until the format is raised. Only a callee on 0af4bc01 refuses one as a cycle.
+ * and so are the calls of 0af4bc01. Only a callee on 0af4bc01 refuses one as a cycle.
  *
  * The alarm saves a random key, and every attempt at it asks the callee under that key. The caller's
  * owner may be replaced at any time. A copy of a request that was ever sent may arrive at any later

@@ -20,14 +20,22 @@ final class UnfinishedUpgrade {
     if (newest == format) {
       return Optional.empty();
     }
-    List<String> older =
-        nodes.stream().filter(it -> it.getNewestFormat() < newest).map(NodeInfo::getId).toList();
-    String advice =
-        older.isEmpty()
-            ? "every node has reported. Start or remove any that is silent"
-            : "you have upgraded or removed " + Words.some(older);
-    return Optional.of(
+    String warning =
         "An upgrade is unfinished. The cluster stays at format %d, without the features of format %d, until %s."
-            .formatted(format, newest, advice));
+            .formatted(format, newest, conditionFor(newest, nodes));
+    if (format == Formats.FIRST) {
+      warning +=
+          " On upgraded hosts, calls of other objects' writing methods wait until %s."
+              .formatted(conditionFor(Formats.SECOND, nodes));
+    }
+    return Optional.of(warning);
+  }
+
+  private static String conditionFor(int format, List<NodeInfo> nodes) {
+    List<String> older =
+        nodes.stream().filter(it -> it.getNewestFormat() < format).map(NodeInfo::getId).toList();
+    return older.isEmpty()
+        ? "every node has reported. Start or remove any that is silent"
+        : "you have upgraded or removed " + Words.some(older);
   }
 }

@@ -31,6 +31,17 @@ import org.junit.jupiter.params.provider.ValueSource;
  * recorded.
  */
 class HalfDoneWorkTest {
+  /** These ways make a writing call that their log does not list as applied. */
+  private static final Set<String> NEED_A_NEW_CALL =
+      Set.of(
+          "each",
+          "each that is open",
+          "fallback",
+          "finally",
+          "looks up in between",
+          "notes failures",
+          "one more");
+
   private final Workbench bench =
       new Workbench(1, Chooser.class, Checkout.class, Payroll.class, Tally.class);
   private final SimNetwork network = bench.cluster.network;
@@ -42,7 +53,7 @@ class HalfDoneWorkTest {
    * The way, whose values have changed since, the charges of two accounts, and whether the turn
    * finishes.
    */
-  static Stream<Arguments> atEitherFormat() {
+  private static Stream<Arguments> withOldCallsFirst() {
     return Stream.concat(
         RepeatedInputsTest.forEach(
             RepeatedInputsTest.TURNS,
@@ -64,12 +75,12 @@ class HalfDoneWorkTest {
   }
 
   /**
-   * These may have to try a new call before they repeat an old one, which only a rollback makes
-   * safe.
+   * The further ones may have to try a new call before they repeat an old one, which only a
+   * rollback makes safe.
    */
-  static Stream<Arguments> onceCallsAreAtomic() {
+  static Stream<Arguments> scenarios() {
     return Stream.of(
-            atEitherFormat(),
+            withOldCallsFirst(),
             RepeatedInputsTest.forEach(
                 RepeatedInputsTest.TURNS,
                 "each||1 1|1",
@@ -93,32 +104,63 @@ class HalfDoneWorkTest {
   }
 
   @ParameterizedTest
-  @MethodSource("atEitherFormat")
+  @MethodSource("scenarios")
   void newHostTakesOverDuringTheUpgrade(
       String turn, String way, String changed, String charges, long finished) throws IOException {
-    bench.cluster.setFormat(Formats.FIRST, network.nodes.values());
-    newHostTakesOverAfterTheUpgrade(turn, way, changed, charges, finished);
+    FirstFormat.enter(bench);
+    takeOverAndChange(turn, way, changed);
+    String chargedByOldHosts = charges();
+    if (turn.equals("client")) {
+      Result retry = bench.await("chooser/payer", "bill", Map.of(), "key");
+      assertThat(retry.mayHaveApplied()).isTrue();
+      if (NEED_A_NEW_CALL.contains(way)) {
+        assertThat(retry.code().isRetryable()).isTrue();
+        assertThat(retry.explanation().detail()).isEqualTo(FirstFormat.REFUSAL);
+      }
+    }
+    mendTheMailerAndWait();
+    assertThat(count("payer", "finished")).isEqualTo(NEED_A_NEW_CALL.contains(way) ? 0 : finished);
+    if (NEED_A_NEW_CALL.contains(way)) {
+      assertThat(charges()).isEqualTo(chargedByOldHosts);
+    }
+
+    FirstFormat.leave(bench);
+
+    assertEndsWith(turn, charges, finished);
   }
 
   @ParameterizedTest
-  @MethodSource("onceCallsAreAtomic")
+  @MethodSource("scenarios")
   void newHostTakesOverAfterTheUpgrade(
       String turn, String way, String changed, String charges, long finished) throws IOException {
+    takeOverAndChange(turn, way, changed);
+
+    assertEndsWith(turn, charges, finished);
+  }
+
+  private void takeOverAndChange(String turn, String way, String changed) throws IOException {
     RepeatedInputsTest.isAnotherProcess = true;
     takeOver(turn + ", " + way, "setValue", Map.of("value", 0));
     Stream.of(changed.split(" ", -1)).filter(it -> !it.isEmpty()).forEach(it -> setValue(it, 1));
     network.loses = _ -> false;
+  }
+
+  private void mendTheMailerAndWait() {
+    // A turn that threw on the old hosts throws a few more times on the new ones.
+    bench.world.runFor(10_000);
+    setValue("mailer", 0);
+    bench.world.runFor(40_000);
+  }
+
+  private void assertEndsWith(String turn, String charges, long finished) {
     if (turn.equals("client")) {
       Result retry = bench.await("chooser/payer", "bill", Map.of(), "key");
       assertThat(retry.code() == Code.OK).as("%s", retry.code()).isEqualTo(finished == 1);
       assertThat(retry.mayHaveApplied()).isTrue();
     }
-    // A turn that threw on the old hosts throws a few more times on the new ones.
-    bench.world.runFor(10_000);
-    setValue("mailer", 0);
-    bench.world.runFor(40_000);
+    mendTheMailerAndWait();
 
-    assertThat(count("first", "charges") + " " + count("second", "charges")).isEqualTo(charges);
+    assertThat(charges()).isEqualTo(charges);
     assertThat(count("payer", "finished")).isEqualTo(finished);
     if (finished == 1) {
       assertThat(logRows).isEmpty();
@@ -235,6 +277,8 @@ class HalfDoneWorkTest {
     Stream.of(objects).forEach(it -> bench.call(it, "setReady", Map.of("to", true)));
     network.loses = _ -> false;
     bench.world.runFor(60_000);
+    FirstFormat.leave(bench);
+    bench.world.runFor(10_000);
   }
 
   private long read(String object, String method) {
@@ -288,6 +332,10 @@ class HalfDoneWorkTest {
 
   private void setValue(String name, long value) {
     bench.call("chooser/" + name, "setValue", Map.of("value", value));
+  }
+
+  private String charges() {
+    return count("first", "charges") + " " + count("second", "charges");
   }
 
   private long count(String name, String what) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Reply;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -155,7 +154,6 @@ class ObjectCallsTest {
 
   @Test
   void clientUsesTheKeyOfAnObjectsCall_itIsNotGivenTheAnswerThatTheObjectGot() {
-    bench.cluster.setFormat(Formats.FIRST, bench.cluster.network.nodes.values());
     List<String> keys = new ArrayList<>();
     bench.cluster.network.tap =
         message -> {
@@ -163,7 +161,8 @@ class ObjectCallsTest {
             keys.add(call.getKey());
           }
         };
-    bench.await(A, "addOnce", Map.of("to", "b", "by", 5), "key");
+    FirstFormat.withOlderCallers(
+        bench, () -> bench.await(A, "addOnce", Map.of("to", "b", "by", 5), "key"));
 
     Result replay = bench.await("dialer/b", "add", Map.of("by", 5), keys.getLast());
 

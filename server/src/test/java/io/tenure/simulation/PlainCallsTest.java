@@ -17,10 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Calls that are saved at once: independent ones, and all that are made before the format is
- * raised.
- */
+/** Calls that are saved at once: independent ones, and those of older hosts. */
 class PlainCallsTest {
   private final Stage stage = new Stage();
 
@@ -162,11 +159,23 @@ class PlainCallsTest {
   @ValueSource(strings = {"a-host", "c-host", "host"})
   void turnBeganBeforeTheRaise_itsRetryPaysOnceWhicheverHostsHaveHeard(String informed) {
     Deed[] script = {call("d", add()), call("b", call("c", add()), add()), add()};
-    setFormat(Formats.FIRST, "");
     stage.loseAnswersOf("c", "play");
-    assertThat(stage.await("a", "key", script).code()).isEqualTo(Code.TIMEOUT);
+    FirstFormat.withOlderCallers(
+        stage.bench,
+        () -> {
+          assertThat(stage.await("a", "key", script).code()).isEqualTo(Code.TIMEOUT);
+          stage.world.runFor(10_000);
+        });
     stage.mend();
+    assertThat(stage.totals()).isEqualTo("0 0 1 1");
+    setFormat(Formats.FIRST, "");
     setFormat(Formats.SECOND, informed);
+    if (informed.equals("c-host")) {
+      assertThat(stage.await("a", "key", script).explanation().detail())
+          .isEqualTo(FirstFormat.REFUSAL);
+      assertThat(stage.totals()).isEqualTo("0 0 1 1");
+      setFormat(Formats.SECOND, "a-host");
+    }
 
     assertThat(stage.await("a", "key", script).code()).isEqualTo(Code.OK);
     assertThat(stage.totals()).isEqualTo("1 1 1 1");
@@ -175,11 +184,11 @@ class PlainCallsTest {
   @Test
   void plainCallArrivesAfterItsAtomicRetry_evenAHostWhoseMapLagsRefusesIt() {
     setFormat(Formats.FIRST, "");
+    setFormat(Formats.SECOND, "a-host");
     stage.network.loses = it -> it instanceof Call call && call.hasOrigin();
     assertThat(stage.await("a", "key", call("b", add())).code()).isEqualTo(Code.TIMEOUT);
-    Call delayed = stage.lastCalls.get("play").toBuilder().setShard(3).build();
+    Call delayed = FirstFormat.asPlain(stage.lastCalls.get("play")).toBuilder().setShard(3).build();
     stage.mend();
-    setFormat(Formats.SECOND, "a-host");
     assertThat(stage.await("a", "key", call("b", add())).code()).isEqualTo(Code.OK);
     SimNode callee = stage.hostOf("b");
     stage.crash(callee);

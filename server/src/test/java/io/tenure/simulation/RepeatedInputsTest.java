@@ -140,22 +140,19 @@ class RepeatedInputsTest {
   @ParameterizedTest
   @ValueSource(ints = {Formats.FIRST, Formats.SECOND})
   void firstCallCameFromAnOlderHost_aRepeatInTheSameOrderStillMatchesIt(int formatOfTheRepeat) {
-    bench.cluster.setFormat(Formats.FIRST, network.nodes.values());
-    network.forger =
-        (_, _, message) ->
-            message instanceof Call call && call.hasOrigin()
-                ? call.toBuilder()
-                    .setOrigin(call.getOrigin().toBuilder().clearUnorderedFingerprint())
-                    .build()
-                : message;
     loseAnswersOf("first");
-    beginAndWait("alarm", "set");
+    FirstFormat.withOlderCallers(
+        bench, (_, it) -> it.clearUnorderedFingerprint(), () -> beginAndWait("message", "set"));
     assertThat(charges()).isEqualTo("1 0 0");
-    network.forger = (_, _, message) -> message;
     // The call times out first, so that the repeat belongs to another attempt.
     bench.cluster.setFormat(formatOfTheRepeat, network.nodes.values());
+    network.loses = it -> it instanceof Call call && call.getOrigin().hasTransaction();
     bench.world.runFor(5000);
-    mendAndRetry("alarm", 30_000);
+    mendAndRetry("message", 30_000);
+    assertThat(charges()).isEqualTo("1 0 0");
+    assertThat(count("payer", "finished")).isEqualTo(formatOfTheRepeat == Formats.FIRST ? 0 : 1);
+    FirstFormat.leave(bench);
+    bench.world.runFor(30_000);
 
     assertFinishedWithCharges("1 0 0");
   }

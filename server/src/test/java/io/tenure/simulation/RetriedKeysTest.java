@@ -348,10 +348,13 @@ class RetriedKeysTest {
     bench.cluster.network.loses = message -> commitsIn(message).anyMatch(X::equals);
     SimNode edge = bench.cluster.edges.getFirst();
     Lane doomed = bench.cluster.laneOf(edge);
-    doomed.call(new Client(), forward(caller), _ -> {});
-    bench.world.runFor(900);
+    FirstFormat.withOlderCallers(
+        bench,
+        () -> {
+          doomed.call(new Client(), forward(caller), _ -> {});
+          bench.world.runFor(900);
+        });
     edge.kill();
-    bench.cluster.setFormat(Formats.SECOND, bench.cluster.network.nodes.values());
     restartHosts();
     bench.cluster.network.loses = _ -> false;
     bench.world.runFor(10_000);

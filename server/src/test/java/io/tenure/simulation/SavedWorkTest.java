@@ -8,12 +8,17 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
 import io.tenure.wire.Formats;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Question;
 import io.tenure.wire.SnapshotOrder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +60,11 @@ class SavedWorkTest {
   void messagePassesTheTimeAndIsPutOffAgainAndAgain_itIsNeverFailedForGood() {
     var billing = new BillingBench(HOUR, format);
     billing.setMood("payer", "times out");
-    billing.begin("message", "dated");
+    if (format == Formats.FIRST) {
+      billing.beginOnOlderHosts("message", "dated", passingOnTheClock());
+    } else {
+      billing.begin("message", "dated");
+    }
     billing.world.runFor(10_000);
     billing.bench.cluster.setFormat(Formats.SECOND, billing.network.nodes.values());
     billing.world.runFor(10_000);
@@ -95,12 +104,11 @@ class SavedWorkTest {
     assertThat(billing.bill("one", "key").code()).isEqualTo(Code.TIMEOUT);
     billing.mendNetwork();
 
-    String winner = isAtomic() ? "another" : "one";
     for (String style : List.of("another", "one")) {
       assertThat(billing.bill(style, "key").code())
-          .isEqualTo(style.equals(winner) ? Code.OK : Code.KEY_REUSED);
+          .isEqualTo(style.equals("another") ? Code.OK : Code.KEY_REUSED);
     }
-    assertThat(billing.notesOf("account")).containsExactly(winner);
+    assertThat(billing.notesOf("account")).containsExactly("another");
   }
 
   @ParameterizedTest
@@ -114,9 +122,8 @@ class SavedWorkTest {
     billing.setMood("payer", "calm");
     billing.world.runFor(20_000);
 
-    assertThat(billing.notesOf("payer")).isEqualTo(isAtomic() ? List.of("mood calm") : List.of());
-    assertThat(billing.notesOf("account"))
-        .containsExactly(isAtomic() ? "mood calm" : "mood throws");
+    assertThat(billing.notesOf("payer")).containsExactly("mood calm");
+    assertThat(billing.notesOf("account")).containsExactly("mood calm");
   }
 
   @ParameterizedTest
@@ -178,8 +185,8 @@ class SavedWorkTest {
     billing.world.runFor(60_000);
 
     assertThat(billing.notesOf("payer")).hasSize(1);
-    assertThat(billing.notesOf(isAtomic() ? "account" : "fallback")).hasSize(1);
-    assertThat(billing.notesOf(isAtomic() ? "fallback" : "account")).isEmpty();
+    assertThat(billing.notesOf("account")).hasSize(1);
+    assertThat(billing.notesOf("fallback")).isEmpty();
   }
 
   @Test
@@ -198,7 +205,7 @@ class SavedWorkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"through broker, 2", "large, 3"})
+  @CsvSource({"plain, 1", "through broker, 1", "large, 3"})
   void turnHasTakenEffect_itsCalleesKeepNoAnswerOfIt(String style, int rows) {
     var billing = new BillingBench(HOUR, format);
     Set<Object> kept = new HashSet<>();
@@ -212,34 +219,30 @@ class SavedWorkTest {
                 .forEach(row -> (row.hasValue() ? kept : dropped).add(row.getKey()));
           }
         };
-    billing.begin("alarm", style);
+    if (format == Formats.FIRST) {
+      List.of("payer", "broker").forEach(it -> billing.setMood(it, "times out"));
+      billing.beginOnOlderHosts("message", style, (_, _) -> {});
+      List.of("payer", "broker").forEach(it -> billing.setMood(it, ""));
+      FirstFormat.leave(billing.bench);
+    } else {
+      billing.begin("alarm", style);
+    }
     billing.world.runFor(5000);
 
     assertThat(billing.notesOf("account")).hasSize(1);
-    assertThat(dropped).hasSize(isAtomic() ? 0 : rows).isEqualTo(kept);
+    assertThat(dropped).hasSize(format == Formats.FIRST ? rows : 0).isEqualTo(kept);
   }
 
   @Test
   void olderHostFinishesACallThatIsRepeatedAfterTheWindow_itAppliesOnce() {
     var billing = new BillingBench(SHORT_WINDOW, Formats.FIRST);
     billing.setMood("payer", "throws");
-    billing.network.loses = it -> it instanceof Call call && call.getObject().endsWith("checker");
-    billing.begin("alarm", "with check");
-    billing.world.runFor(2000);
     // An older host neither sends nor reads this field.
-    billing.network.forger =
-        (_, _, message) ->
-            message instanceof Call call && call.hasOrigin()
-                ? call.toBuilder()
-                    .setOrigin(call.getOrigin().toBuilder().clearIsSavedWork())
-                    .build()
-                : message;
+    billing.beginOnOlderHosts("undelivered", "with check", (_, it) -> it.clearIsSavedWork());
     billing.bench.cluster.hosts.forEach(SimNode::kill);
     billing.bench.cluster.hosts.forEach(SimNode::start);
-    billing.mendNetwork();
     billing.world.runFor(40_000);
     assertThat(billing.notesOf("account")).hasSize(1);
-    billing.network.forger = (_, _, message) -> message;
     billing.bench.cluster.setFormat(format, billing.network.nodes.values());
     billing.world.runFor(90_000);
 
@@ -269,8 +272,14 @@ class SavedWorkTest {
     assertThat(billing.notesOf("payer")).containsExactly("plain");
   }
 
-  private boolean isAtomic() {
-    return format >= Formats.SECOND;
+  /** An older host's call lists the turn's readings of the clock, and each charge names one. */
+  private static BiConsumer<Call, ObjectOrigin.Builder> passingOnTheClock() {
+    Map<String, Long> readings = new LinkedHashMap<>();
+    return (call, origin) -> {
+      Instant time = Instant.parse(call.getArguments().toStringUtf8().split("\"", -1)[3]);
+      readings.putIfAbsent(call.getKey(), Duration.between(Instant.EPOCH, time).toNanos());
+      origin.addAllClockReadings(readings.values());
+    };
   }
 
   private static boolean isKeptAnswer(Entry row) {

@@ -42,40 +42,42 @@ class TrueAnswersTest {
   private static final String ACCOUNT = "biller/account";
 
   private final int format;
-  private final boolean isAtomic;
   private final BillingBench billing;
 
   TrueAnswersTest(int format) {
     this.format = format;
-    this.isAtomic = format >= Formats.SECOND;
     this.billing = new BillingBench(Duration.ofHours(1), format);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "plain, payer, rejects, true",
-    "plain, payer, throws, true",
-    "through broker, broker, rejects, true",
-    "through broker, broker, throws, true",
-    "plain, account, rejects, false",
-    "through broker, account, throws, false",
-    "only read, account, calm, false"
+    "plain, payer, rejects",
+    "plain, payer, throws",
+    "through broker, broker, rejects",
+    "through broker, broker, throws",
+    "plain, account, rejects",
+    "through broker, account, throws",
+    "only read, account, calm"
   })
-  void turnFailsAfterACall_itsClientAndARepeatAreToldWhetherAnyObjectChanged(
-      String style, String failing, String mood, boolean hasCharged) {
-    boolean hasChanged = hasCharged && !isAtomic;
+  void turnFailsAfterACall_itsClientAndARepeatAreToldThatNoObjectChanged(
+      String style, String failing, String mood) {
     billing.setMood(failing, mood);
+    if (style.equals("only read")) {
+      assertThat(billing.bench.await(PAYER, "bill", Map.of("style", style), "key").code())
+          .isEqualTo(Code.REJECTED);
+      billing.finishUpgradeAfterRefusalOf("plain", "another key");
+    }
 
     for (int attempt = 0; attempt < 2; attempt++) {
       Result result = billing.bill(style, "key");
       assertThat(result.code()).isIn(Code.REJECTED, Code.OBJECT_FAILED);
-      assertThat(result.mayHaveApplied()).isEqualTo(hasChanged);
+      assertThat(result.mayHaveApplied()).isFalse();
     }
-    assertThat(billing.notesOf("account")).hasSize(hasChanged ? 1 : 0);
+    assertThat(billing.notesOf("account")).isEmpty();
   }
 
   @Test
-  void earlierAttemptMadeACallThatThisOneLeavesOut_theRejectionSaysWhetherItStays() {
+  void earlierAttemptMadeACallThatThisOneLeavesOut_theRejectionSaysThatNothingStays() {
     billing.loseAnswersFromCharge(1);
     assertThat(billing.bill("unless calm", "key").code()).isEqualTo(Code.TIMEOUT);
     billing.mendNetwork();
@@ -85,13 +87,14 @@ class TrueAnswersTest {
 
     Result result = billing.bill("unless calm", "key");
 
-    assertThat(billing.notesOf("account")).hasSize(isAtomic ? 0 : 1);
+    assertThat(billing.notesOf("account")).isEmpty();
     assertThat(result.code()).isEqualTo(Code.REJECTED);
-    assertThat(result.mayHaveApplied()).isEqualTo(!isAtomic);
+    assertThat(result.mayHaveApplied()).isFalse();
   }
 
   @Test
   void keyedTurnsCallTimesOutAtTheOutputGate_itNeverLeavesAndTheRetryAppliesOnce() {
+    billing.finishUpgradeAfterRefusalOf("plain", "key");
     SimNode owner = billing.ownerOf("payer");
     long epoch = billing.bench.await(PAYER, "notes", Map.of(), "").epoch();
     billing.bench.cluster.stores.forEach(SimNode::freeze);
@@ -116,6 +119,7 @@ class TrueAnswersTest {
 
   @Test
   void keyedTurnsCallTimesOutAtTheOutputGate_andNoResendIsLost_itAppliesOnce() {
+    billing.finishUpgradeAfterRefusalOf("plain", "key");
     var calls = new CallWatch(billing.network);
     long epoch = billing.bench.await(PAYER, "notes", Map.of(), "").epoch();
     billing.bench.cluster.stores.forEach(SimNode::freeze);
@@ -136,14 +140,19 @@ class TrueAnswersTest {
   void turnLeavesOutItsCallWhenItRunsAgain_itFails() {
     var bench = new Workbench(1, Fickle.class, Dialer.class);
     bench.cluster.setFormat(format, bench.cluster.network.nodes.values());
+    if (format == Formats.FIRST) {
+      Fickle.CALLS.set(true);
+      FirstFormat.assertRefused(bench.await("fickle/x", "draw", Map.of(), ""));
+      FirstFormat.leave(bench);
+    }
     Fickle.CALLS.set(true);
 
     Result result = bench.await("fickle/x", "draw", Map.of(), "");
 
     assertThat(result.code()).isEqualTo(Code.OBJECT_FAILED);
     assertThat(result.explanation().detail()).contains("left out its call to add of dialer/bank");
-    assertThat(result.mayHaveApplied()).isEqualTo(!isAtomic);
-    assertThat(bench.call("dialer/bank", "get", Map.of()).asLong()).isEqualTo(isAtomic ? 0 : 1);
+    assertThat(result.mayHaveApplied()).isFalse();
+    assertThat(bench.call("dialer/bank", "get", Map.of()).asLong()).isZero();
   }
 
   @Test

@@ -58,6 +58,15 @@ public final class CallingTurn {
 
   private static final long REPLY_NANOS = Duration.ofMillis(500).toNanos();
 
+  /**
+   * How a turn ends at a call that should be atomic, while the cluster has the first format. Saved
+   * at once, that call would stay applied if a retry of the turn went another way.
+   */
+  public static final Outcome AWAITS_UPGRADE =
+      Outcome.notRun(
+          "calls of other objects' writing methods wait until the cluster's upgrade from format 1 is"
+              + " finished. See ./tenure status");
+
   private static final Outcome TOO_MANY_CALLS =
       new Outcome.Failed(
           "a turn and its callees may make %d calls of methods that write"
@@ -95,6 +104,7 @@ public final class CallingTurn {
 
   private boolean isAtomic;
   private boolean isAborted;
+  private boolean awaitsUpgrade;
   private long deadlineNanos;
   private long ballotNanos;
 
@@ -184,6 +194,11 @@ public final class CallingTurn {
     return isAborted;
   }
 
+  /** Whether the turn has to end with {@link #AWAITS_UPGRADE}, and not run again. */
+  public boolean awaitsUpgrade() {
+    return awaitsUpgrade;
+  }
+
   /** One that is gathering votes waits for no lock, so nobody needs to abort it. */
   public boolean mayBeWounded() {
     return isOpen() && isAtomic && ballot == null;
@@ -219,9 +234,7 @@ public final class CallingTurn {
     }
     ObjectCall wanted = journal.wanted();
     callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
-    boolean isOfFirstFormat =
-        !wanted.isIndependent() && wantsPlainWrite() && !isReadOnlyHere(wanted);
-    return isOfFirstFormat ? earlier.refusalOfPlainCall(EarlierAttempts.idOfWanted(journal)) : null;
+    return null;
   }
 
   private void open() {
@@ -255,13 +268,16 @@ public final class CallingTurn {
         : Optional.empty();
   }
 
-  /**
-   * A plain call must not store news of a write that may be rolled back, unless the code asks for
-   * that.
-   */
+  /** Until calls are atomic, only one that is independent or in a call log may write. */
   private boolean mayWrite(ObjectCall wanted) {
     return wanted.mayWrite()
-        && (wanted.isIndependent() ? !isTakenForARead(wanted) : isAtomic || !wanted.followsWrite());
+        && (wanted.isIndependent()
+            ? !isTakenForARead(wanted)
+            : isAtomic || earlier.mayRepeatPlainly(EarlierAttempts.idOfWanted(journal)));
+  }
+
+  private boolean mayOnlyReadUntilUpgrade(ObjectCall wanted) {
+    return wanted.mayWrite() && !wanted.isIndependent() && !mayWrite(wanted);
   }
 
   /**
@@ -280,17 +296,22 @@ public final class CallingTurn {
     return messaging.typeOf(wanted.callee()).readOnlyMethods().contains(wanted.method());
   }
 
+  private boolean writesHere(ObjectCall wanted) {
+    return messaging.typeOf(wanted.callee()).methods().contains(wanted.method())
+        && !isReadOnlyHere(wanted);
+  }
+
   private boolean wantsPlainWrite() {
     return mayWrite(journal.wanted()) && (journal.wanted().isIndependent() || !isAtomic);
   }
 
   /**
-   * Returns true once, before the first plain call that may write. The root must then save a
+   * Returns true once, before the first independent call that may write. The root must then save a
    * notice, so that any later attempt uses the same keys, and knows that other objects may have
    * changed.
    */
   public boolean takeNeedForNotice() {
-    boolean isNeeded = isRoot() && !hasSavedNotice && (callsIndependently || wantsPlainWrite());
+    boolean isNeeded = isRoot() && !hasSavedNotice && callsIndependently;
     hasSavedNotice |= isNeeded;
     return isNeeded;
   }
@@ -328,6 +349,9 @@ public final class CallingTurn {
     messaging.calls.increment();
     if (ownAnswer != null) {
       journal.answer(ownAnswer);
+      resume.run();
+    } else if (mayOnlyReadUntilUpgrade(wanted) && writesHere(wanted)) {
+      awaitsUpgrade = true;
       resume.run();
     } else if (wanted.isIndependent() && mayWrite(wanted) && !transaction.hasRootKeys()) {
       transaction.getProgressBuilder().setWantsRootKeys(true);
@@ -455,8 +479,8 @@ public final class CallingTurn {
       } else if (own.getKey().isEmpty()) {
         outgoing.passOnSpareKey(orSpare(own), journal);
       }
-    } else {
-      outgoing.makePlain(orSpare(own), journal);
+    } else if (mayWrite(wanted)) {
+      outgoing.makePlain(own, journal);
     }
   }
 
@@ -482,6 +506,9 @@ public final class CallingTurn {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
+    } else if (reply.getStatus() == Status.NOT_READ_ONLY
+        && mayOnlyReadUntilUpgrade(journal.wanted())) {
+      awaitsUpgrade = true;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
         && journal.wanted().isIndependent()
         && journal.wanted().mayWrite()

@@ -51,11 +51,6 @@ public final class EarlierAttempts {
   private static final ByteString UNFINISHED_TURN =
       ByteString.copyFrom(new byte[] {StateKeys.UNFINISHED_TURN});
 
-  private static final Outcome AWAITS_UPGRADE =
-      new Outcome.Unavailable(
-          "this turn was left half done, and goes on once every node is upgraded",
-          /* hasCalledOut= */ true);
-
   private static final Outcome WOULD_PAY_TWICE =
       new Outcome.Failed(
           "an attempt at this turn before the upgrade made a call that may have been applied. This one left that call out and made another, and so was rolled back");
@@ -94,9 +89,6 @@ public final class EarlierAttempts {
   /** The ids of the calls that a run has to repeat if it makes a new one. */
   private final Set<Long> owed = new HashSet<>(0);
 
-  /** The ids of calls that earlier attempts have made, also to no effect. */
-  private final Set<Long> madeBefore = new HashSet<>(0);
-
   private final Set<Long> haveSetTheClock = new HashSet<>(0);
   private Inputs inputs = Inputs.AS_BEFORE;
   private List<Long> clockReadings;
@@ -122,7 +114,6 @@ public final class EarlierAttempts {
     this.rows = rows;
     this.clockReadings = log.getClockReadingsList();
     log.getAppliedList().forEach(it -> applied.put(it.getId(), it));
-    log.getHarmlessList().forEach(it -> madeBefore.add(it.getId()));
     // Code that has thrown knew that its calls stayed done, and was free to go another way.
     log.getAppliedList().stream()
         .filter(it -> !it.getPrecedesThrow() && !it.getIsOptional())
@@ -222,18 +213,11 @@ public final class EarlierAttempts {
   }
 
   /**
-   * How the turn ends rather than make this call, if that could not be rolled back and may be
-   * taking the place of an applied one, or building on one that was undone. Otherwise null.
+   * Whether the call may be sent although it cannot be rolled back. That is so if every later
+   * attempt reckons with it anyway.
    */
-  Outcome refusalOfPlainCall(long id) {
-    boolean isSafe =
-        reliesOnUndoneCall()
-            ? madeBefore.contains(id) && !asksAfresh(/* canRollBack= */ false)
-            : madeBefore.contains(id) || made.containsAll(owed);
-    if (!hasStrayed && (applied.containsKey(id) || isSafe)) {
-      return null;
-    }
-    return firstFailure != null ? firstFailure : AWAITS_UPGRADE;
+  boolean mayRepeatPlainly(long id) {
+    return !hasStrayed && applied.containsKey(id);
   }
 
   /**
@@ -271,7 +255,6 @@ public final class EarlierAttempts {
     }
     if (inputs == Inputs.AS_BEFORE) {
       firstFailure = failure;
-      madeBefore.addAll(made);
       for (long id : repeated) {
         // A call between a failure and its rethrow is no fallback for it, and may be left out.
         if (fatalCall >= 0

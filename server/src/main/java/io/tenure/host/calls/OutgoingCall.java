@@ -120,7 +120,7 @@ final class OutgoingCall {
             .getKey());
   }
 
-  /** Makes it a call of the first format. */
+  /** Makes it the repeat of a call that 0af4bc01 has logged. */
   void makePlain(TurnKeys turnKeys, CallJournal journal) {
     origin.addAllClockReadings(TurnClock.listOf(journal.clockReadings()));
     setKeys(

@@ -543,7 +543,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       var _ = committer().save(request, notice, calls.writeNotice(notice));
     }
     phase = Phase.CALLING;
-    calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
+    Runnable giveUpIfNeeded =
+        () -> {
+          if (calls.awaitsUpgrade()) {
+            commit(live.newTurn(), CallingTurn.AWAITS_UPGRADE);
+          }
+        };
+    calls.callOut(() -> resumeAfterCalls(calls, giveUpIfNeeded));
   }
 
   /** Concludes the turn, unless it is to be repeated. */

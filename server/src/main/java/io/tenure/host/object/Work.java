@@ -3,6 +3,7 @@ package io.tenure.host.object;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.outbox.DeadLetterWork;
 import io.tenure.host.outbox.IncomingMessage;
@@ -133,9 +134,13 @@ public sealed interface Work {
   /** The first change of presence makes an object forget things, so no code may overtake it. */
   private static Start runAfterFirstPresence(Activation activation) {
     PresenceHook hook = activation.presenceHook();
-    return hook != null && hook.isFirstOverdue()
-        ? new Start.End(Outcome.notRun("the object's onPresence has to run first"))
-        : Start.RUN_CODE;
+    if (hook == null || !hook.isFirstOverdue()) {
+      return Start.RUN_CODE;
+    }
+    return new Start.End(
+        hook.awaitsUpgrade()
+            ? CallingTurn.AWAITS_UPGRADE
+            : Outcome.notRun("the object's onPresence has to run first"));
   }
 
   /** A method that a client or a plain call asks for, or a hook for sockets. */
@@ -218,6 +223,7 @@ public sealed interface Work {
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
       hook.setRefused(
           outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && !hasCalledOut);
+      hook.setAwaitsUpgrade(outcome.equals(CallingTurn.AWAITS_UPGRADE));
     }
   }
 
@@ -455,6 +461,8 @@ public sealed interface Work {
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
       if (!(outcome instanceof Outcome.Unavailable)) {
         plan.record(turn, outcome, reply);
+      } else if (!outcome.isAttempt()) {
+        plan.heldBack();
       }
     }
 

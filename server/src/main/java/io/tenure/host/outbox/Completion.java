@@ -134,6 +134,11 @@ final class Completion implements TurnPlan {
   }
 
   @Override
+  public void heldBack() {
+    backoff.reset();
+  }
+
+  @Override
   public Arguments arguments() {
     return new Arguments(report);
   }

@@ -30,7 +30,7 @@ public final class PresenceHook {
   private static final int MOST_PER_TURN = 1000;
 
   private static final Duration PAUSE = Duration.ofMillis(20);
-  private static final Duration PAUSE_IN_QUARANTINE = Duration.ofSeconds(1);
+  private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
 
   private final RoomOwner activation;
 
@@ -50,8 +50,9 @@ public final class PresenceHook {
   /** The host had no room for the change, or would not run it, so it has to be told again. */
   private boolean isRefused;
 
+  private boolean awaitsUpgrade;
   private boolean isQueued;
-  private boolean awaitsQuarantine;
+  private boolean isInLongPause;
   private int count;
 
   /** The first change is due at once: whatever the object has stored of its sockets is stale. */
@@ -121,6 +122,15 @@ public final class PresenceHook {
     this.isRefused = isRefused;
   }
 
+  /** Whether its last turn was given up at a call that has to wait for the cluster's upgrade. */
+  public boolean awaitsUpgrade() {
+    return awaitsUpgrade;
+  }
+
+  public void setAwaitsUpgrade(boolean awaitsUpgrade) {
+    this.awaitsUpgrade = awaitsUpgrade;
+  }
+
   private void ended(Reply.Builder reply) {
     isQueued = false;
     // A reply without an epoch comes from no turn: the change was turned away before that.
@@ -129,22 +139,22 @@ public final class PresenceHook {
       change = null;
       isTellingFirst = false;
     }
-    if (reply.getStatus() == Status.POSTPONED) {
-      tellAfterQuarantine();
+    if (reply.getStatus() == Status.POSTPONED || awaitsUpgrade) {
+      tellAfterLongPause();
     } else {
       pacer.request();
     }
   }
 
-  private void tellAfterQuarantine() {
-    if (!awaitsQuarantine) {
-      awaitsQuarantine = true;
+  private void tellAfterLongPause() {
+    if (!isInLongPause) {
+      isInLongPause = true;
       Runnable again =
           () -> {
-            awaitsQuarantine = false;
+            isInLongPause = false;
             tell();
           };
-      activation.tenancy().context().loop().after(PAUSE_IN_QUARANTINE.toNanos(), again);
+      activation.tenancy().context().loop().after(LONG_PAUSE.toNanos(), again);
     }
   }
 

@@ -100,10 +100,7 @@ public final class Messaging {
     return pendingItemBytes < objectBytes.getAsLong() / 4;
   }
 
-  /**
-   * Until every node knows {@link Formats#SECOND}, a call that writes is saved at once, under a
-   * key.
-   */
+  /** Until every node knows {@link Formats#SECOND}, a turn is given up at a call that writes. */
   public boolean areCallsAtomic() {
     return hasSeenAtomicCalls || context.layout().hasFormat(Formats.SECOND);
   }

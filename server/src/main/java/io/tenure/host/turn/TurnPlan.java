@@ -41,4 +41,7 @@ public interface TurnPlan {
   default boolean hasChainedKeys() {
     throw new UnsupportedOperationException("this turn runs no code");
   }
+
+  /** Its code had no fair run, so the turn does not count as a failure. */
+  default void heldBack() {}
 }

@@ -32,7 +32,6 @@ public final class GuardedState implements TurnState {
 
   private boolean writable;
   private String whoMayNotWrite = "a constructor or a @ReadOnly method";
-  private boolean hasWritten;
   private long writtenBytes;
   private boolean hasWrittenSinceDeletion;
 
@@ -79,11 +78,6 @@ public final class GuardedState implements TurnState {
     return declared.add(field);
   }
 
-  /** For a write that reaches the state only when the turn ends. */
-  public void noteWrite() {
-    hasWritten = true;
-  }
-
   @Override
   public Error demandUpkeep(Consumer<TurnState> work) {
     return remember(state.demandUpkeep(work));
@@ -102,14 +96,9 @@ public final class GuardedState implements TurnState {
     return writable;
   }
 
-  /** Whether the object's code has written, emitted or sent anything. */
-  public boolean hasWritten() {
-    return hasWritten;
-  }
-
-  /** Like {@link #hasWritten}, but a deletion of the object and what came before do not count. */
+  /** Whether the code has written, emitted or sent anything since it last deleted the object. */
   public boolean hasWrittenSinceDeletion() {
-    return hasWritten && hasWrittenSinceDeletion;
+    return hasWrittenSinceDeletion;
   }
 
   /** Null if nothing went wrong. */
@@ -184,9 +173,9 @@ public final class GuardedState implements TurnState {
 
   /** Stores what merely follows from the state, so the turn has written no more than before. */
   void putDerived(ByteString key, ByteString value) {
-    boolean hadWritten = hasWritten;
+    boolean hadWritten = hasWrittenSinceDeletion;
     put(key, value);
-    hasWritten = hadWritten;
+    hasWrittenSinceDeletion = hadWritten;
   }
 
   /** For an object that may not exist. Any stored key would bring it into being. */
@@ -346,7 +335,6 @@ public final class GuardedState implements TurnState {
     if (!writable) {
       throw remember(new Violation(whoMayNotWrite + " may not write or emit"));
     }
-    hasWritten = true;
     hasWrittenSinceDeletion = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
     if (writtenBytes > Limits.WRITTEN_BYTES) {

@@ -239,7 +239,6 @@ public final class Invocations {
         arguments,
         MarkedSets.encode(invocation.arguments(), arguments),
         state.isWritable(),
-        state.hasWritten(),
         isIndependent,
         timeout);
   }

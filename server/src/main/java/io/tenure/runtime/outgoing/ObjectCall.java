@@ -9,7 +9,6 @@ import java.time.Duration;
  * @param callee "type/name"
  * @param markedArguments the arguments as {@link MarkedSets} writes them
  * @param mayWrite false if only a read-only method may answer it
- * @param followsWrite the turn has already written, emitted or sent something
  * @param isIndependent it is to be saved at once, and not with the turn
  */
 public record ObjectCall(
@@ -18,7 +17,6 @@ public record ObjectCall(
     ByteString arguments,
     ByteString markedArguments,
     boolean mayWrite,
-    boolean followsWrite,
     boolean isIndependent,
     Duration timeout) {
 

@@ -90,11 +90,7 @@ public final class ObjectSql implements Sql {
     }
     try {
       turn = turn != null ? turn : new SqlTurn(state, migrations, object::now, clock);
-      SqlResult result = turn.run(statement, converted, mostRows, state.isWritable());
-      if (turn.hasWritten()) {
-        state.noteWrite();
-      }
-      return result;
+      return turn.run(statement, converted, mostRows, state.isWritable());
     } catch (SqlException e) {
       throw e;
     } catch (RuntimeException e) {
