@@ -13,7 +13,7 @@ At format 1 a new host made plain calls, which are saved at once. But it kept no
 ## Fix
 
 At format 1 a new host gives up the turn at such a call, with an outcome that counts as "never ran" (`CallingTurn.AWAITS_UPGRADE`). Any call that it does send is marked as one that may only read, so a callee with another jar cannot write either.
-The one exception is a call that a log of 0af4bc01 lists as perhaps applied. Every later attempt reckons with that call anyway, so it is repeated under its key, and most half-done work still finishes among mixed releases.
+The one exception is a call that a log of 0af4bc01 lists as perhaps applied, with the same arguments. Every later attempt reckons with that call anyway, so it is repeated under its key, and most half-done work still finishes among mixed releases.
 
 `status` names the nodes that calls wait for. A hook that never ran no longer lengthens its pause, and a waiting `onPresence` is tried once a second instead of fifty times.
 The rule that a turn which has written may only call methods that read is gone, with the flags that served it.
@@ -22,6 +22,8 @@ The rule that a turn which has written may only call methods that read is gone, 
 
 - Sending every call as a read, with its key, so that the callee's record would answer a repeat and no exception were needed. No release looks up the key of such a call.
 - Repeating the calls that a log lists as harmless. One that was refused as a cycle would run afresh, and no log would say so.
+- Repeating a logged call with fresh inputs after its failure. `HalfDoneWorkTest` showed that it was then applied with arguments that no later attempt could know.
+- Repeating no call once the inputs are fresh. Sixteen more of its recorded turns then waited without need.
 
 ## Cost
 

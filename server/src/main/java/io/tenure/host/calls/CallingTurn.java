@@ -273,7 +273,7 @@ public final class CallingTurn {
     return wanted.mayWrite()
         && (wanted.isIndependent()
             ? !isTakenForARead(wanted)
-            : isAtomic || earlier.mayRepeatPlainly(EarlierAttempts.idOfWanted(journal)));
+            : isAtomic || earlier.hasLoggedWanted(journal));
   }
 
   private boolean mayOnlyReadUntilUpgrade(ObjectCall wanted) {

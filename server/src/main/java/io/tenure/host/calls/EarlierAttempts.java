@@ -3,6 +3,7 @@ package io.tenure.host.calls;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -213,11 +214,14 @@ public final class EarlierAttempts {
   }
 
   /**
-   * Whether the call may be sent although it cannot be rolled back. That is so if every later
-   * attempt reckons with it anyway.
+   * Whether the log lists the journal's wanted call as perhaps applied, with the same arguments.
+   * Every later attempt reckons with such a call, so it is safe without a rollback.
    */
-  boolean mayRepeatPlainly(long id) {
-    return !hasStrayed && applied.containsKey(id);
+  boolean hasLoggedWanted(CallJournal journal) {
+    long id = idOfWanted(journal);
+    return log.getAppliedList().stream()
+        .filter(it -> it.getId() == id)
+        .anyMatch(it -> it.getFingerprint() == Fingerprints.unorderedOf(journal.wanted()));
   }
 
   /**

@@ -5,7 +5,6 @@ import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
-import io.tenure.runtime.outgoing.TurnClock;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallProgress;
 import io.tenure.wire.KeyedCall;
@@ -122,7 +121,6 @@ final class OutgoingCall {
 
   /** Makes it the repeat of a call that 0af4bc01 has logged. */
   void makePlain(TurnKeys turnKeys, CallJournal journal) {
-    origin.addAllClockReadings(TurnClock.listOf(journal.clockReadings()));
     setKeys(
         CallKeys.ofCall(
             turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));

@@ -46,17 +46,6 @@ public final class TurnClock {
         .toList();
   }
 
-  /** The first readings one by one, as calls of the first format carry them. */
-  public static List<Long> listOf(List<Stretch> readings) {
-    List<Long> nanos = new ArrayList<>();
-    for (Stretch stretch : readings) {
-      while (nanos.size() < Math.min(stretch.end, EXACT_READINGS)) {
-        nanos.add(stretch.nanos);
-      }
-    }
-    return nanos;
-  }
-
   /** Whether a turn that has taken all the readings has taken those of the start first. */
   public static boolean startsWith(List<Stretch> all, List<Stretch> start) {
     return firstOf(all, new TurnClock(start).settled).equals(start);
