@@ -54,4 +54,4 @@ That backup had exactly as many objects as the cluster. After a restore, a tenth
 - The target takes the higher of the two key horizons. If its key clock lags the source's, as after the cluster was stopped for a long time, its own results expire early by that lag. A repeat is then refused with `key_expired`, and never applied twice.
 - Forwarding records from before format 3 do not say which move made them. If an object left two shards of one region, and a move back to the first was aborted, their merge may keep the older record, and forwards then lead in a circle.
 - A freeze is given up after 1.5 s and a few round trips, so a turn that runs for longer aborts the transfer.
-- The counts of dead letters include both copies from a transfer's start until its sweep has ended.
+- The counts of dead letters included both copies from a transfer's start until its sweep had ended. That has [been fixed](bugs/dead-letters-are-counted-twice-in-a-transfer.md).

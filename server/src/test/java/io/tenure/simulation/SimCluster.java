@@ -207,6 +207,13 @@ final class SimCluster {
         .toList();
   }
 
+  List<Shard> leadingShards() {
+    return oracles.keySet().stream()
+        .filter(id -> groups.get(id - 1).leader() != null)
+        .map(id -> (Shard) unwrapped.get(Address.replica(groups.get(id - 1).leader().id(), id)))
+        .toList();
+  }
+
   Lane laneOf(SimNode edge) {
     int lane = lanesPerEdge == 1 ? 0 : world.random.nextInt(lanesPerEdge);
     return (Lane) edge.mailboxes.get(Address.edgeLane(edge.id(), lane).mailbox());

@@ -65,16 +65,22 @@ final class DeadLetterIndex {
     change(object, lease, -1);
   }
 
+  /** Adds the letters that the lease names, or takes them away if the sign is -1. */
+  static void add(DeadLetterCount.Builder sum, LeaseOrBuilder lease, long sign) {
+    if (lease.getDeadLetters() > 0) {
+      sum.setLetters(sum.getLetters() + sign * lease.getDeadLetters())
+          .setObjects(sum.getObjects() + sign)
+          .setFullObjects(sum.getFullObjects() + (lease.getAreDeadLettersFull() ? sign : 0));
+    }
+  }
+
   private void change(String object, LeaseOrBuilder lease, long sign) {
     if (lease.getDeadLetters() <= 0) {
       return;
     }
-    count =
-        count.toBuilder()
-            .setLetters(count.getLetters() + sign * lease.getDeadLetters())
-            .setObjects(count.getObjects() + sign)
-            .setFullObjects(count.getFullObjects() + (lease.getAreDeadLettersFull() ? sign : 0))
-            .build();
+    DeadLetterCount.Builder changed = count.toBuilder();
+    add(changed, lease, sign);
+    count = changed.build();
     table.put(Rows.deadLetterCount(), count.toByteArray());
     table.putIn(Rows.deadLetters(), object.getBytes(UTF_8), sign > 0 ? NO_VALUE : null);
   }

@@ -42,6 +42,7 @@ final class Ledger {
   final TransferRules transfers;
   final TappedTable tap;
   private final Table table;
+  final ServedDeadLetters servedDeadLetters;
   final Leases leases;
   final Heirs heirs;
 
@@ -61,6 +62,7 @@ final class Ledger {
     this.importer = new ObjectImporter(table, leases, keys, alarms, names, deadLetters);
     this.moves = new MoveRules(table, this, leases, heirs);
     this.transfers = new TransferRules(table, this);
+    this.servedDeadLetters = new ServedDeadLetters(table, this);
     alarms.hide(transfers::hiddenFromScan);
   }
 

@@ -122,7 +122,7 @@ public final class Shard implements Machine {
 
   /** Gives the count as this replica has it. Any thread may use the result. */
   public Supplier<DeadLetterCount> deadLetterCounter() {
-    return ledger.deadLetters::count;
+    return ledger.servedDeadLetters;
   }
 
   /** For a store whose shards share its heap. */

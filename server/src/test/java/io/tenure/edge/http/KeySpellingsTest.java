@@ -70,6 +70,15 @@ class KeySpellingsTest {
     }
   }
 
+  /** See journal/bugs/old-key-in-another-spelling-applies-again.md. The right answer is 1. */
+  @Test
+  void aQuotedKeyWasUsedAtTheFirstFormat_aBareRetryIsNotApplied_expectedToFail() {
+    add(quoted("order-1"));
+    raiseFormat();
+
+    assertThat(add("order-1")).endsWith("\n2");
+  }
+
   @Test
   void keysAreNotUuids_theirCaseMattersAndTheirQuotesDoNot() {
     raiseFormat();
