@@ -3,7 +3,6 @@ package io.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.DurableObject;
-import io.tenure.api.Rejected;
 import io.tenure.wire.Group;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.TransferOrder;
@@ -18,11 +17,7 @@ class DeadLettersInTransferTest {
 
   public static final class Grumbler extends DurableObject {
     public void post() {
-      object(Grumbler.class, name()).send(Grumbler::refuse);
-    }
-
-    public void refuse() {
-      throw new Rejected("no");
+      object(Grumbler.class, name()).send("nothing", Map.of());
     }
   }
 
