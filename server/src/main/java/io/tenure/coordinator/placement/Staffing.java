@@ -1,5 +1,7 @@
 package io.tenure.coordinator.placement;
 
+import io.tenure.wire.NodeInfo;
+import java.time.Duration;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
@@ -37,6 +39,9 @@ public final class Staffing {
   /** In an outage each is a stream of batches to the shard's leader, however little it carries. */
   private static final int ENOUGH_STANDBYS = 16;
 
+  /** A new coordinator has heard from every host that runs by then. */
+  private static final Duration RECALL_AFTER = Duration.ofSeconds(3);
+
   /** The shards of one home, as served from one region that has one place in their lines. */
   private record Duty(String home, String region, int place) {}
 
@@ -44,12 +49,16 @@ public final class Staffing {
 
   private final Workforce workforce;
   private final Layout layout;
+  private final boolean needsDrainedHosts;
   private final Map<Integer, NavigableMap<String, Integer>> weights = new HashMap<>();
   private final Map<String, Integer> spareCounts = new HashMap<>();
 
   public Staffing(Workforce workforce) {
     this.workforce = workforce;
     this.layout = workforce.layout;
+    this.needsDrainedHosts =
+        workforce.count(Role.HOST) == 0
+            && layout.regions().stream().allMatch(it -> workforce.areHostsSilentFor(it, RECALL_AFTER));
   }
 
   public void assignHosts(ClusterMap.Builder map) {
@@ -70,7 +79,7 @@ public final class Staffing {
     }
     duties.forEach((duty, served) -> share(hostsFor(duty, served), served));
     posts.forEach(post -> addSpares(post, staying(post.shard(), post.region()).toList()));
-    posts.forEach(post -> addSpares(post, workforce.fit(Role.HOST, post.region())));
+    posts.forEach(post -> addSpares(post, candidatesIn(post.region())));
     shards.forEach(this::list);
   }
 
@@ -89,8 +98,19 @@ public final class Staffing {
         .toList();
   }
 
+  /** The fit hosts, or if the cluster has none, those that are draining or drained. */
+  private List<String> candidatesIn(String region) {
+    return needsDrainedHosts
+        ? layout.nodesIn(region).stream()
+            .filter(node -> node.getRolesList().contains(Role.HOST))
+            .map(NodeInfo::getId)
+            .filter(workforce::isAlive)
+            .toList()
+        : workforce.fit(Role.HOST, region);
+  }
+
   private boolean hasHosts(Group.Builder shard, String region) {
-    return !workforce.fit(Role.HOST, region).isEmpty()
+    return !candidatesIn(region).isEmpty()
         || staying(shard, region).findAny().isPresent();
   }
 
@@ -108,7 +128,7 @@ public final class Staffing {
           .forEach(i -> sharing.add(shard.getHosts(i)));
     }
     return Stream.concat(
-            workforce.fit(Role.HOST, duty.region()).stream(),
+            candidatesIn(duty.region()).stream(),
             served.stream().flatMap(shard -> staying(shard, duty.region())))
         .distinct()
         .sorted(comparing(host -> !sharing.contains(host)))
@@ -168,14 +188,16 @@ public final class Staffing {
 
   private void list(Group.Builder shard) {
     NavigableMap<String, Integer> listed = weights.get(shard.getId());
-    if (!listed.isEmpty() && !dropsTheLastThatCanServe(shard, listed.keySet())) {
+    boolean isReplaced = !listed.isEmpty() && !dropsTheLastThatCanServe(shard, listed.keySet());
+    if (isReplaced) {
       List<String> hosts =
           listed.keySet().stream()
               .sorted(comparing(layout::regionOf, layout.lineOfSuccession(shard)))
               .toList();
       shard.clearHosts().addAllHosts(hosts);
       shard.clearWeights().addAllWeights(hosts.stream().map(listed::get).toList());
-    } else if (shard.getHostsCount() > 0) {
+    }
+    if (isReplaced ? !listed.keySet().stream().allMatch(layout::isServing) : shard.getHostsCount() > 0) {
       shard.setHindrance("there is no other host to take its objects");
     }
   }

@@ -151,6 +151,26 @@ class StaffingTest {
     assertThat(fleet.shards()).allMatch(shard -> shard.getHostsList().equals(List.of("b-host-1")));
   }
 
+  @Test
+  void whenTheLastServingHostDies_aDrainedOneServesUntilItIsBack() {
+    startWithEach(1, "store");
+    fleet.join("a-host-1", "b-host-1");
+    fleet.run(5);
+    fleet.mark("a-host-1", DRAINING);
+    fleet.run(5);
+    assertThat(fleet.shards()).allMatch(shard -> shard.getHostsList().equals(List.of("b-host-1")));
+
+    fleet.running.remove("b-host-1");
+    fleet.run(6);
+    assertThat(fleet.shards())
+        .allMatch(shard -> shard.getHostsList().contains("a-host-1"))
+        .allMatch(shard -> shard.getHindrance().contains("no other host"));
+
+    fleet.join("b-host-1");
+    fleet.run(5);
+    assertThat(fleet.shards()).allMatch(shard -> shard.getHostsList().equals(List.of("b-host-1")));
+  }
+
   private void assertStandsStillFor(int seconds) {
     fleet.quietSeconds = 0;
     fleet.run(seconds);
