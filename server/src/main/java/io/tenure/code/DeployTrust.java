@@ -41,6 +41,10 @@ public interface DeployTrust {
     check(Signer.BUNDLE_LABEL.concat(signed.getBundle()), signed.getSignature());
   }
 
+  default void verify(SignedDeployment signed) {
+    check(Signer.DEPLOYMENT_LABEL.concat(signed.getDeployment()), signed.getSignature());
+  }
+
   /** The host's own jars need no signature. */
   default void verifyAll(List<SignedBundle> bundles) {
     bundles.stream().filter(it -> !Bundles.isOwnJars(it)).forEach(this::verify);
@@ -48,7 +52,7 @@ public interface DeployTrust {
 
   /** Checks the deployment, and the bundles that it runs. */
   default Deployment open(SignedDeployment signed) {
-    check(Signer.DEPLOYMENT_LABEL.concat(signed.getDeployment()), signed.getSignature());
+    verify(signed);
     Deployment deployment = Deployments.open(signed);
     verifyAll(Deployments.running(deployment));
     return deployment;

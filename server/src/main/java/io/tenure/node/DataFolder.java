@@ -128,6 +128,10 @@ final class DataFolder {
     return path.resolve("code");
   }
 
+  Path acceptedDeployment() {
+    return path.resolve("deployment");
+  }
+
   Path stallLog() {
     return path.resolve("stalls.log");
   }

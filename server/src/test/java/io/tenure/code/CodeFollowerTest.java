@@ -143,9 +143,9 @@ class CodeFollowerTest {
     assertThat(follower.present().deployment()).isOne();
   }
 
-  /** The rollback was accepted while hosts still had the former key. */
+  /** The rollback was accepted while other hosts still had the former key. */
   @Test
-  void theBasesKeyIsRemovedAfterARollback_aRestartedHostServes_expectedToFail()
+  void theBasesKeyIsRemovedAfterARollback_aHostThatNeverRanItServes_expectedToFail()
       throws GeneralSecurityException, IOException {
     Signer former =
         Signer.of(KeyPairGenerator.getInstance("Ed25519").generateKeyPair().getPrivate());
