@@ -52,7 +52,7 @@ check(async () => {
     const status = spawnSync('./tenure', ['status', '--url', `http://127.0.0.1:${a.http}`], { encoding: 'utf8' });
     const lines = status.stdout.split('\n').filter(line => /space|full/i.test(line));
     say(`  status exits with ${status.status}: ${lines[0]?.trim().slice(0, 300) ?? 'no word of a full disk'}`);
-    return { served: answers[200] ?? 0, isOk: status.status === 0, namesCause: lines.length > 0 };
+    return { served: answers[200] ?? 0, isOk: status.status === 0, namesCause: lines.length > 0, tellsClients: Object.keys(answers).some(kind => /disk/.test(kind)) };
   };
 
   await watch(5, 'with room');
@@ -82,5 +82,6 @@ check(async () => {
   execFileSync('umount', ['--lazy', ...disks]);
   if (!one.served) defect('one full disk stopped the writes');
   if ([one, all].some(seen => seen.isOk || !seen.namesCause)) defect('status did not say that a disk is full');
+  if (!all.tellsClients) defect('no client was told that a disk is full');
   return `none of ${2 * totals.reduce((x, y) => x + y)} writes was lost or doubled`;
 });

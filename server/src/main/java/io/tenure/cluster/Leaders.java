@@ -17,7 +17,11 @@ public final class Leaders {
   /** After such a pause, a question that was lost before it says nothing about the present. */
   private static final long STOPPED_ASKING_NANOS = 3 * WATCH_INTERVAL_NANOS;
 
+  /** A notice that a disk takes no writes is believed for as long as a call waits. */
+  private static final long NOTICE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Context context;
+  private final Map<Integer, Long> couldNotSaveNanos = new HashMap<>();
   private final Map<Integer, Leader> known = new HashMap<>();
   private final Map<Integer, Long> doubtedNanos = new HashMap<>();
   private final Map<Address, Long> unansweredSinceNanos = new HashMap<>();
@@ -34,6 +38,9 @@ public final class Leaders {
 
   /** Returns whether this is news: a leader of a later term than any heard of. */
   boolean learn(Leader leader) {
+    if (leader.getCannotSave()) {
+      couldNotSaveNanos.put(leader.getGroup(), context.nanoTime());
+    }
     Leader previous = known.get(leader.getGroup());
     if (leader.getNode().isEmpty()
         || (previous != null && previous.getTerm() >= leader.getTerm())) {
@@ -55,6 +62,12 @@ public final class Leaders {
       known.put(leader.getGroup(), leader);
     }
     return isFirst;
+  }
+
+  /** Whether one of the group's replicas has lately said that its disk takes no writes. */
+  public boolean hasDiskTrouble(int group) {
+    Long saidNanos = couldNotSaveNanos.get(group);
+    return saidNanos != null && context.nanoTime() - saidNanos < NOTICE_NANOS;
   }
 
   /** A host says so whenever a replica has told it who leads. */

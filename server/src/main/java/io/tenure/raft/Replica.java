@@ -40,6 +40,7 @@ final class Replica {
   private final ThreadLoop loop;
   private final Inbox inbox;
   private final ReplicaContext context;
+  private final Receiver machine;
   private final AtomicReference<Placement> placement;
   private final RandomGenerator nonces = new SecureRandom();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -82,6 +83,7 @@ final class Replica {
             runner,
             new AtomicLong(),
             new AtomicLong());
+    machine = new DiskNotices(context);
     waitingFor("Opening its files.", false);
     loop.execute(
         () -> {
@@ -95,7 +97,7 @@ final class Replica {
   }
 
   Receiver machine() {
-    return context.runner();
+    return machine;
   }
 
   ReplicaStatus status() {

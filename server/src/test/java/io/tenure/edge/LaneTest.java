@@ -1,5 +1,6 @@
 package io.tenure.edge;
 
+import io.tenure.wire.Leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -106,6 +107,22 @@ class LaneTest {
         .containsOnly(calls().getFirst().getKey())
         .doesNotContain("");
     assertThat(results).singleElement().matches(Result::mayHaveApplied);
+  }
+
+  @Test
+  void aStoreSaysThatItsDiskTakesNoWrites_callsThatTimeOutMeanwhileAreTold() {
+    write();
+    loop.runFor(5000);
+    lane.receive(
+        Address.replica("store", SHARD),
+        Leader.newBuilder().setGroup(SHARD).setCannotSave(true).build());
+    loop.runFor(6000);
+    write();
+    loop.runFor(11_000);
+
+    assertThat(results)
+        .map(result -> result.value().toStringUtf8().contains("disk of its shard is full"))
+        .containsExactly(true, false);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tenure.raft;
 
+import com.google.protobuf.Message;
+import io.tenure.wire.Leader;
 import static io.tenure.raft.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -228,9 +230,11 @@ class DamageTest extends GroupTestBase {
     await().until(() -> group.status("c").admitted());
   }
 
-  /** Expected to fail: see journal/bugs/nothing-measures-free-disk-space.md. */
   @Test
-  void diskIsFull_theReplicaTellsAnEdgeThatAsksIt_expectedToFail() {
+  void diskIsFull_theReplicaTellsAnEdgeThatAsksIt() {
+    Path obstacle = group.folder("c").resolveSibling("write-check/not-empty");
+    // The check's own file may be there for a moment.
+    await().ignoreExceptions().until(() -> Files.exists(Files.createDirectories(obstacle)));
     group.beforeApplying.put(
         "c",
         _ -> {
@@ -239,14 +243,17 @@ class DamageTest extends GroupTestBase {
     group.write("a", 1);
     group.awaitWaitingFor("c", "No space left");
     Address edge = Address.edgeLane("a", 0);
-    var answer = new CompletableFuture<String>();
-    group.network.listen(edge, (_, message) -> answer.complete(message.toString()));
+    var answer = new CompletableFuture<Message>();
+    group.network.listen(edge, (_, message) -> answer.complete(message));
 
-    group.network.outbox(edge).send(Address.replica("c", group.id), WhoLeads.getDefaultInstance());
+    await()
+        .until(
+            () -> {
+              group.network.outbox(edge).send(Address.replica("c", group.id), WhoLeads.getDefaultInstance());
+              return answer.isDone();
+            });
 
-    String heard = answer.completeOnTimeout("nothing", 1, SECONDS).join();
-    assertThatThrownBy(() -> assertThat(heard).contains("No space left"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(answer.join()).isEqualTo(Leader.newBuilder().setGroup(group.id).setCannotSave(true).build());
   }
 
   private Path setAside(String node) {

@@ -1,5 +1,6 @@
 package io.tenure.edge.routing;
 
+import io.tenure.cluster.Leaders;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
@@ -31,6 +32,7 @@ public final class OpenCalls {
 
   final KeyMaker keys;
   final int clockId;
+  final Leaders leaders;
   public final AdmissionController admission;
   public final ReadDelayLimit patience = new ReadDelayLimit();
 
@@ -42,7 +44,8 @@ public final class OpenCalls {
   private final Limiter limiter;
   private boolean hasGivenUp;
 
-  public OpenCalls(Context context, Function<String, Hint> owners, Budgets budgets) {
+  public OpenCalls(Context context, Function<String, Hint> owners, Leaders leaders, Budgets budgets) {
+    this.leaders = leaders;
     this.limiter = budgets.calls().newLimiter(MAX_CALLS);
     this.admission =
         new AdmissionController(context, owners, budgets.queued().newLimiter(MAX_CALLS));

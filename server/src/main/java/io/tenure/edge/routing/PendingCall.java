@@ -34,6 +34,7 @@ public abstract class PendingCall {
   private String key;
   private boolean hasUnknownAttempt;
   private boolean finished;
+  private int lastShard;
 
   public PendingCall(Invocation invocation, OpenCalls calls) {
     this.invocation = invocation;
@@ -52,6 +53,7 @@ public abstract class PendingCall {
   }
 
   public Call.Builder toCall(int shard, Priority priority) {
+    lastShard = shard;
     long nowNanos = calls.nanoTime();
     Call.Builder call = Call.newBuilder().setSentNanos(nowNanos).setClockId(calls.clockId);
     call.setMethod(invocation.method());
@@ -124,10 +126,14 @@ public abstract class PendingCall {
 
   void timeOut() {
     giveUpAttempt();
+    String cause =
+        lastShard != 0 && calls.leaders.hasDiskTrouble(lastShard)
+            ? ". A disk of its shard is full, or takes no writes"
+            : "";
     if (hasUnknownAttempt) {
-      fail(Code.TIMEOUT, "the object's owner did not answer in time");
+      fail(Code.TIMEOUT, "the object's owner did not answer in time" + cause);
     } else {
-      fail(Code.UNAVAILABLE, "the object cannot be reached just now");
+      fail(Code.UNAVAILABLE, "the object cannot be reached just now" + cause);
     }
   }
 
