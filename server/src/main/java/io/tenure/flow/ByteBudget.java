@@ -24,6 +24,10 @@ public final class ByteBudget {
     this.processBytes = processBytes;
   }
 
+  public long heldBytes() {
+    return heldBytes.get();
+  }
+
   public Limiter newLimiter() {
     return newLimiter(Integer.MAX_VALUE);
   }

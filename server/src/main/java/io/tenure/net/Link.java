@@ -40,6 +40,7 @@ final class Link {
   private final Queue<Queued> relayed = new ArrayDeque<>(0);
 
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong largestBytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicBoolean overflowed = new AtomicBoolean();
 
@@ -56,6 +57,11 @@ final class Link {
 
   long queuedBytes() {
     return queuedBytes.get();
+  }
+
+  /** No frame that is waiting is larger, apart from small ones. */
+  long largestBytes() {
+    return largestBytes.updateAndGet(bytes -> Math.min(bytes, queuedBytes.get()));
   }
 
   /** Any thread may call this. */
@@ -89,6 +95,7 @@ final class Link {
 
   private void queued(Frame frame, long afterBytes) {
     if (afterBytes / TRIM_EVERY_BYTES != (afterBytes - frame.size()) / TRIM_EVERY_BYTES) {
+      largestBytes.accumulateAndGet(frame.size(), Math::max);
       loop.execute(transport::trimLinks);
     }
     if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {

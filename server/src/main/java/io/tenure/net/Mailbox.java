@@ -59,8 +59,8 @@ public final class Mailbox implements Receiver {
   /** What all of a process's mailboxes may hold. */
   public static ByteBudget newBudget() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    long mailboxBytes = Math.clamp(heapBytes / 8, 64 << 20, 256 << 20);
-    return new ByteBudget(RESERVED_BYTES, mailboxBytes, Math.max(mailboxBytes, heapBytes / 4));
+    long mailboxBytes = Math.min(heapBytes / 8, 256 << 20);
+    return new ByteBudget(RESERVED_BYTES, mailboxBytes, heapBytes / 4);
   }
 
   public Mailbox(Loop loop, Receiver receiver, ByteBudget budget) {

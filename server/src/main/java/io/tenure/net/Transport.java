@@ -50,7 +50,10 @@ public final class Transport {
   private static final long LONGEST_PAUSE_NANOS = 1 << 20;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long BACKED_UP_BYTES = Math.min(32 << 20, HEAP_BYTES / 16);
-  static final long MAX_QUEUED_BYTES = Math.max(128 << 20, HEAP_BYTES / 4);
+  static final long MAX_QUEUED_BYTES = HEAP_BYTES / 4;
+
+  /** However small the heap, the largest entry must be able to wait for each of its followers. */
+  private static final int LARGEST_FRAMES_QUEUED = 3;
 
   /**
    * A cluster of so many nodes keeps every link, and so never waits for a new one. In a larger one
@@ -171,7 +174,7 @@ public final class Transport {
         || (link.queuedBytes() > Limiter.SMALL_BYTES && queuedBytes() > MAX_QUEUED_BYTES / 2);
   }
 
-  private long queuedBytes() {
+  public long queuedBytes() {
     return links.values().stream().mapToLong(Link::queuedBytes).sum();
   }
 
@@ -217,7 +220,8 @@ public final class Transport {
 
   /** Each link is bounded, but there may be hundreds. The one that is furthest behind goes. */
   void trimLinks() {
-    if (queuedBytes() > MAX_QUEUED_BYTES) {
+    long largestBytes = links.values().stream().mapToLong(Link::largestBytes).max().orElse(0);
+    if (queuedBytes() > Math.max(MAX_QUEUED_BYTES, LARGEST_FRAMES_QUEUED * largestBytes)) {
       links.values().stream()
           .max(Comparator.comparingLong(Link::queuedBytes))
           .orElseThrow()

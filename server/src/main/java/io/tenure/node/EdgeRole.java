@@ -35,6 +35,7 @@ final class EdgeRole {
     EventLoopGroup loops = sockets.http;
     var hints = new Hints(HINTS);
     var budgets = Budgets.ofHeap();
+    wiring.memory.count(budgets.fetches()::heldBytes);
     for (int i = 0; i < sockets.httpThreads; i++) {
       var loop = new NettyLoop(loops.next());
       Address address = Address.edgeLane(wiring.self.getId(), i);

@@ -70,7 +70,7 @@ final class HostRole {
     int threads = own.threads(options.cores);
     long loopBytes = own.objectBytes(options.roles.size() == 1) / threads;
     Address address = Address.host(options.id);
-    var buffers = HostBudgets.ofHeap();
+    var buffers = HostBudgets.of(Runtime.getRuntime().maxMemory(), wiring.memory);
     var hints = new Hints(HINTS);
     var laneBudgets = Budgets.ofHeap();
     var results = new ResultRouter(threads);

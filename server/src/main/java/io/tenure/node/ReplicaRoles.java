@@ -68,6 +68,7 @@ final class ReplicaRoles {
             MapConfirmationClient::new);
     this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
     transport.register(Address.raft(options.id), replicas);
+    wiring.memory.count(replicas::bufferedBytes);
     this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);
     measure(wiring.meters);
     DiskSpace.measure(folder.getParent(), wiring.meters);

@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.flow.NodeBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -26,6 +27,7 @@ final class Wiring {
   final Transport transport;
   final MeterRegistry meters;
   final StallRecorder stalls;
+  final NodeBudget memory = new NodeBudget(Runtime.getRuntime().maxMemory());
   private final Tracing tracing;
 
   private final ByteBudget mailboxes = Mailbox.newBudget();
@@ -42,6 +44,8 @@ final class Wiring {
     this.transport = transport;
     this.meters = meters;
     this.stalls = stalls;
+    memory.count(transport::queuedBytes);
+    memory.count(mailboxes::heldBytes);
   }
 
   Layout layout() {

@@ -12,12 +12,19 @@ public final class LargeEntryTurns {
   /** Batches of ordinary commits stay below this. */
   private static final int LARGE_BYTES = 2 * MIB;
 
+  /** Its rows are taken out of it, and then packed into the table's buffer. */
+  private static final int COPIES = 2;
+
   private final int mostMib;
   private final Semaphore freeMib;
 
   LargeEntryTurns(long mostBytes) {
     this.mostMib = Math.clamp(mostBytes / MIB, 1, Integer.MAX_VALUE);
     this.freeMib = new Semaphore(mostMib, /* fair= */ true);
+  }
+
+  long heldBytes() {
+    return (long) (mostMib - freeMib.availablePermits()) * MIB * COPIES;
   }
 
   /** Does the work for an entry of this size, once there is room. */

@@ -20,4 +20,8 @@ public record LogMemory(
         new SendBudget(heapBytes / 16),
         new LargeEntryTurns(heapBytes / 16));
   }
+
+  long heldBytes() {
+    return proposed.heldBytes() + received.heldBytes() + sent.usedBytes() + applying.heldBytes();
+  }
 }

@@ -151,6 +151,11 @@ public final class Replicas implements Receiver, AutoCloseable {
     return replicas.values().stream().allMatch(Replica::isReadyToStop);
   }
 
+  /** The messages and log entries that all the replicas hold in memory. */
+  public long bufferedBytes() {
+    return shared.inboxBudget().heldBytes() + shared.memory().heldBytes();
+  }
+
   /** In the order of the groups, and at most a quarter of a second old. */
   public List<ReplicaStatus> status() {
     return replicas.values().stream().map(Replica::status).toList();

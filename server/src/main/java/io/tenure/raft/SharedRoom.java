@@ -24,6 +24,10 @@ public final class SharedRoom {
     return share;
   }
 
+  long heldBytes() {
+    return shares.stream().mapToLong(it -> it.heldBytes.getAsLong()).sum();
+  }
+
   /** One group's part. */
   public final class Share implements AutoCloseable {
     private final LongSupplier heldBytes;
@@ -36,7 +40,7 @@ public final class SharedRoom {
       if ((heldBytes.getAsLong() + bytes) * shares.size() <= mostBytes) {
         return true;
       }
-      long allBytes = shares.stream().mapToLong(it -> it.heldBytes.getAsLong()).sum();
+      long allBytes = SharedRoom.this.heldBytes();
       return allBytes + bytes <= mostBytes || allBytes <= mostBytes / 4;
     }
 

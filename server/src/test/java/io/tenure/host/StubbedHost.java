@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.flow.NodeBudget;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -82,6 +83,7 @@ public final class StubbedHost {
   public final List<String> invited = new ArrayList<>();
   public final List<String> steadyHosts = new ArrayList<>();
 
+  public final NodeBudget node = new NodeBudget(256 << 20);
   public Layout layout = LAYOUT;
   public boolean isHeapNearlyFull;
   public boolean cutsSmallPagesShort;
@@ -146,7 +148,7 @@ public final class StubbedHost {
         new Context(SELF, Address.host(ID), loop, this::sent, random, () -> layout, meters);
     var memory =
         new MemoryBudget(
-            () -> budgetBytes, () -> false, () -> isHeapNearlyFull, HostBudgets.of(1 << 30));
+            () -> budgetBytes, () -> false, () -> isHeapNearlyFull, HostBudgets.of(1 << 30, node));
     this.host = new Host(context, name -> types.apply(name), turns, idleRelease, memory);
   }
 

@@ -220,6 +220,7 @@ public final class Tenancy implements TenancyView {
     checkWindow();
     return (!isInSlice || turnsLeftInSlice > 0)
         && mayStart(expectedBytes)
+        && shared.buffers().node().hasRoomFor(expectedBytes)
         && shared.memory().allowsTurns();
   }
 

@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import io.tenure.runtime.Limits;
+import io.tenure.flow.NodeBudget;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.flow.Limiter;
 import io.tenure.host.calls.CalleeClocks;
@@ -170,6 +172,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   void runWaiting() {
     while (phase == Phase.READY && !waiting.isEmpty()) {
       Request request = waiting.first();
+      dropStateIfRoomIsScarce();
       if (!live.isRecovered) {
         recover();
       } else if ((activation.isLocked() && !woundWait().isOfLockHolder(request))
@@ -184,6 +187,20 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       } else if (!start(request)) {
         return;
       }
+    }
+  }
+
+  /**
+   * An object with waiting calls is never evicted, and any number of them may wait for room. A call
+   * that has begun relies on the state that is there.
+   */
+  private void dropStateIfRoomIsScarce() {
+    int expectedBytes = expectedBytes();
+    if (expectedBytes > NodeBudget.UNCOUNTED_BYTES
+        && live.bytes() > NodeBudget.UNCOUNTED_BYTES
+        && tenancy.shared.buffers().node().isHalfFullWith(expectedBytes)
+        && misses == 0 && savedState == null && !isInMidTurn() && !activation.isLocked()) {
+      live.emptyCache(tenancy.lastAppliedBatch());
     }
   }
 
@@ -349,13 +366,14 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Supplier<Outcome> code =
         request.trace() == null ? untraced : request.trace().aroundTurn(untraced);
     int expectedBytes = expectedBytes();
+    NodeBudget.Claim room = tenancy.shared.buffers().node().new Claim();
     Supplier<Outcome> guarded =
         () -> {
           long nowNanos = tenancy.nanoTime();
-          if (!tenancy.mayStart(expectedBytes) || request.isExpired(nowNanos)) {
+          if (!tenancy.mayStart(expectedBytes) || request.isExpired(nowNanos) || !room.tryToRaiseTo(expectedBytes)) {
             return turn.callOff();
           }
-          Outcome outcome = code.get();
+          Outcome outcome = turn.runWithin(room, code);
           codeNanos = tenancy.nanoTime() - nowNanos;
           return outcome;
         };
@@ -364,6 +382,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           long waitedNanos = waitingRun == null ? 0 : waitingRun.waitedNanos();
           stopWaiting();
           turn.waitThrough(null);
+          room.release();
           if (Turns.REFUSED.equals(outcome)) {
             request.giveUp(Replies.of(outcome));
             ran(turn, turn.callOff());
@@ -383,7 +402,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       turn.waitThrough(waitingRun);
       ticket = ticket.as(Ticket.Mode.WAITING);
     }
-    turns.run(request.kind(), ticket, guarded, finished, this::abandoned);
+    Runnable abandoned =
+        () -> {
+          room.release();
+          abandoned();
+        };
+    turns.run(request.kind(), ticket, guarded, finished, abandoned);
   }
 
   /** The turn has none of a transaction's steps, since their runs would have demanded it first. */
@@ -452,7 +476,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (turn.missing() != null && live.isOverfull()) {
       turn.failWith(Turn.READS_TOO_MUCH);
     }
-    if (turn.failure() != null) {
+    if (turn.lackedRoom() && !(outcome instanceof Outcome.Harmed)) {
+      live.discardInstance();
+      // Its size is unknown, so the next run starts only with room for the most that it may write.
+      tenancy.shared.outputSizes().record(waiting.first(), Limits.WRITTEN_BYTES);
+    } else if (turn.failure() != null) {
       end(
           waiting.first().calls(),
           turn,

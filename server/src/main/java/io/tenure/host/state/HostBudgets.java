@@ -1,5 +1,6 @@
 package io.tenure.host.state;
 
+import io.tenure.flow.NodeBudget;
 import io.tenure.flow.ByteBudget;
 
 /**
@@ -10,13 +11,15 @@ import io.tenure.flow.ByteBudget;
  * @param reads pages of state and recorded results that are on their way from storage
  * @param effectResults those that wait for their hook
  * @param subscriptions with what their edges report of sockets
+ * @param node from which large turns take their room
  */
 public record HostBudgets(
     ByteBudget calls,
     ByteBudget output,
     ByteBudget reads,
     ByteBudget effectResults,
-    EdgeQuotas subscriptions) {
+    EdgeQuotas subscriptions,
+    NodeBudget node) {
   private static final long RESERVED_BYTES = 512 << 10;
 
   public static HostBudgets ofHeap() {
@@ -24,11 +27,20 @@ public record HostBudgets(
   }
 
   public static HostBudgets of(long heapBytes) {
-    return new HostBudgets(
+    return of(heapBytes, new NodeBudget(heapBytes));
+  }
+
+  /** Calls and the results of effects do not count for the node, since only turns free them. */
+  public static HostBudgets of(long heapBytes, NodeBudget node) {
+    var budgets = new HostBudgets(
         new ByteBudget(RESERVED_BYTES, 256 << 20, heapBytes / 8),
         new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 8),
         new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16),
         new ByteBudget(RESERVED_BYTES, heapBytes / 6, heapBytes / 6),
-        new EdgeQuotas(heapBytes / 4));
+        new EdgeQuotas(heapBytes / 4), node);
+    // Until a commit is applied, its object has a copy that cannot be evicted.
+    node.count(() -> 2 * budgets.output.heldBytes());
+    node.count(budgets.reads::heldBytes);
+    return budgets;
   }
 }

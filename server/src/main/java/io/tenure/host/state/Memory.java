@@ -88,9 +88,19 @@ public final class Memory {
     charge(recentKeyBytesNow - recentKeyBytes);
     recentKeyBytes = recentKeyBytesNow;
     makeRoom();
+    makeWayForBuffers();
     if (budget.heapWasCrowded().getAsBoolean()) {
       // What objects keep in plain fields is in no account, but goes with their instances.
       for (int left = Math.ceilDiv(awake.size(), 2); left > 0; left--) {
+        shrink(takeWasteful());
+      }
+    }
+  }
+
+  /** Idle state can be loaded again, so it gives way once the node's buffers are half full. */
+  private void makeWayForBuffers() {
+    if (bytes > budget.bytes() / 4 && budget.buffers().node().isHalfFullWith(0)) {
+      while (bytes > budget.bytes() / 4 && !awake.isEmpty()) {
         shrink(takeWasteful());
       }
     }

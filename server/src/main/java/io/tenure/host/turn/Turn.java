@@ -1,5 +1,6 @@
 package io.tenure.host.turn;
 
+import io.tenure.flow.NodeBudget;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
@@ -128,6 +129,13 @@ public final class Turn implements TurnState {
   /** Null unless the turn has very many writes, and is about to be committed. */
   private StagedWrites staged;
 
+  /** Null unless the object's code is running. */
+  private NodeBudget.Claim room;
+
+  /** Those of the writes, events and posted items. */
+  private long outputBytes;
+
+  private boolean lackedRoom;
   private Load missing;
   private Outcome failure;
   private boolean calledOff;
@@ -371,7 +379,7 @@ public final class Turn implements TurnState {
 
   /** Whether the run was cut short for something that it lacked, and will be repeated. */
   public boolean isToBeRepeated() {
-    return missing != null || wantedCall() != null || demandedUpkeep() != null;
+    return lackedRoom || missing != null || wantedCall() != null || demandedUpkeep() != null;
   }
 
   @Override
@@ -467,10 +475,38 @@ public final class Turn implements TurnState {
   }
 
   private void write(Entry write) {
-    writes.put(write.getKey().toByteArray(), write);
+    Entry replaced = writes.put(write.getKey().toByteArray(), write);
     if (staged != null) {
       staged.addLater(write);
     }
+    grow(bytesOf(write) - (replaced == null ? 0 : bytesOf(replaced)));
+  }
+
+  private static int bytesOf(Entry write) {
+    return write.getKey().size() + write.getValue().size() + ENTRY_OVERHEAD_BYTES;
+  }
+
+  private void grow(int bytes) {
+    outputBytes += bytes;
+    if (room != null && !room.tryToRaiseTo(outputBytes)) {
+      lackedRoom = true;
+      throw new NotLoaded();
+    }
+  }
+
+  /** Runs the code, and cuts the run short if its output finds no room. */
+  public Outcome runWithin(NodeBudget.Claim claim, Supplier<Outcome> code) {
+    room = claim;
+    try {
+      return code.get();
+    } finally {
+      room = null;
+    }
+  }
+
+  /** If so, the outcome means nothing, and the call is to run again once the node has room. */
+  public boolean lackedRoom() {
+    return lackedRoom;
   }
 
   /** Begins to apply the turn to a copy of its object's cache, for the commit with this number. */
@@ -517,6 +553,7 @@ public final class Turn implements TurnState {
     }
     posted = posted.isEmpty() ? new ArrayList<>() : posted;
     posted.add(item);
+    grow(item.json().size());
   }
 
   public void runFor(IdSource source, Context host) {
@@ -650,6 +687,7 @@ public final class Turn implements TurnState {
   @Override
   public long emit(ByteString json) {
     events.add(json);
+    grow(json.size());
     emitsAfterDeletion |= followsDeletion && hasFormat(Formats.FOURTH);
     return lastEvent();
   }

@@ -1,5 +1,6 @@
 package io.tenure.raft.jraft;
 
+import io.tenure.wire.LargeMessages;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.option.ReplicatorOptions;
@@ -176,7 +177,7 @@ public final class RaftCalls {
       context.loop().execute(() -> done.complete(null, new RemotingException("not sent")));
       return;
     }
-    ByteString body = request.toByteString();
+    ByteString body = LargeMessages.encode(request);
     call.isFromPartialVoter = call.isPreVote && raft.isPartialVoter();
     call.message =
         Call.newBuilder()

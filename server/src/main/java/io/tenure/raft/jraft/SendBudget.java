@@ -32,6 +32,10 @@ public final class SendBudget {
     this.mostBytes = mostBytes;
   }
 
+  public synchronized long usedBytes() {
+    return usedBytes;
+  }
+
   /** What one group has on its way to one peer. */
   final class Account {
     private final String peer;

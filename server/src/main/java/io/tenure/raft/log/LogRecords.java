@@ -1,5 +1,9 @@
 package io.tenure.raft.log;
 
+import com.alipay.sofa.jraft.entity.codec.v2.LogOutter.PBLogEntry;
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.CodedInputStream;
+import java.io.ByteArrayOutputStream;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -86,9 +90,43 @@ public final class LogRecords {
     if (record.length < HEADER_BYTES) {
       return null;
     }
-    byte[] body = Arrays.copyOfRange(record, HEADER_BYTES, record.length);
-    boolean sound = ByteBuffer.wrap(record).getInt(Integer.BYTES) == checksum(body);
-    return sound ? CODEC.decoder().decode(body) : null;
+    var crc = new CRC32C();
+    crc.update(record, HEADER_BYTES, record.length - HEADER_BYTES);
+    if (ByteBuffer.wrap(record).getInt(Integer.BYTES) != (int) crc.getValue()) {
+      return null;
+    }
+    return record.length > MOST_COPIED_BYTES
+        ? decodeInPlace(record)
+        : CODEC.decoder().decode(Arrays.copyOfRange(record, HEADER_BYTES, record.length));
+  }
+
+  /** JRaft would copy the entry's data twice, so it is given the body with that field emptied. */
+  private static LogEntry decodeInPlace(byte[] record) {
+    int start = HEADER_BYTES + LogEntryV2CodecFactory.HEADER_SIZE;
+    var fields = CodedInputStream.newInstance(record, start, record.length - start);
+    try {
+      int tag = fields.readTag();
+      while (WireFormat.getTagFieldNumber(tag) != PBLogEntry.DATA_FIELD_NUMBER) {
+        fields.skipField(tag);
+        tag = fields.readTag();
+      }
+      int lengthOffset = start + fields.getTotalBytesRead();
+      int dataBytes = fields.readRawVarint32();
+      fields.skipRawBytes(dataBytes);
+      int endOffset = start + fields.getTotalBytesRead();
+      var rest = new ByteArrayOutputStream();
+      rest.write(record, HEADER_BYTES, lengthOffset - HEADER_BYTES);
+      rest.write(0);
+      rest.write(record, endOffset, record.length - endOffset);
+      LogEntry entry = CODEC.decoder().decode(rest.toByteArray());
+      if (entry != null) {
+        entry.setData(ByteBuffer.wrap(record).slice(endOffset - dataBytes, dataBytes));
+      }
+      return entry;
+    } catch (IOException _) {
+      // As JRaft's decoder does for a body that is malformed.
+      return null;
+    }
   }
 
   /** Empty unless the entry names voters. */

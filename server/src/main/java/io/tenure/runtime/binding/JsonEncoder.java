@@ -1,5 +1,6 @@
 package io.tenure.runtime.binding;
 
+import io.tenure.runtime.scheduling.TurnThread;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
@@ -104,6 +105,7 @@ public final class JsonEncoder {
       return ByteString.copyFromUtf8(number.toString());
     }
     if (value instanceof byte[] bytes && BytesJson.sizeOf(bytes.length) <= limitBytes) {
+      TurnThread.noteOutput(bytes.length);
       return BytesJson.of(bytes);
     }
     var out = new Output();
@@ -153,6 +155,7 @@ public final class JsonEncoder {
         throw new Violation(what + " is larger than " + (limitBytes >> 20) + " MiB");
       }
       if (length > PIECE_BYTES - size) {
+        TurnThread.noteOutput(size);
         earlierPieces = toByteString();
         bytes = new byte[PIECE_BYTES];
         size = 0;

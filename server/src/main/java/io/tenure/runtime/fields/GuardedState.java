@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.runtime.scheduling.TurnThread;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
@@ -349,6 +350,7 @@ public final class GuardedState implements TurnState {
     hasWritten = true;
     hasWrittenSinceDeletion = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
+    TurnThread.noteOutput(bytes + Limits.WRITE_OVERHEAD_BYTES);
     if (writtenBytes > Limits.WRITTEN_BYTES) {
       throw remember(
           new Violation("the turn wrote more than " + (Limits.WRITTEN_BYTES >> 20) + " MiB"));

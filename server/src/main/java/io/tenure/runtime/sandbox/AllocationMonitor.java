@@ -1,12 +1,18 @@
 package io.tenure.runtime.sandbox;
 
+import io.tenure.runtime.Limits;
 /**
  * Whether a slow turn is filling the heap. A loop that keeps what it allocates would do that well
  * within its time, and end the node. What one thread keeps cannot be measured, so this looks for a
- * big allocator in a full heap.
+ * big allocator in a full heap. What it takes to make the turn's output is not held against it, since
+ * that has a limit of its own.
  */
 public final class AllocationMonitor {
+  /** A value is copied about so many times as it is made and encoded. */
+  private static final int COPIES_OF_OUTPUT = 6;
+
   private final long heapBytes;
+  private long excusedBytes;
   private long allocatedBytes;
   private long allocatedAtStopBytes;
   private long usedBytes;
@@ -17,8 +23,13 @@ public final class AllocationMonitor {
     this.leastUsedBytes = usedBytes;
   }
 
+  /** How much the turn has written or returned so far. */
+  public void noteOutput(long outputBytes) {
+    excusedBytes = COPIES_OF_OUTPUT * Math.min(outputBytes, Limits.WRITTEN_BYTES);
+  }
+
   public void observe(long allocatedByTurnBytes, long usedOfHeapBytes) {
-    allocatedBytes = allocatedByTurnBytes;
+    allocatedBytes = Math.max(0, allocatedByTurnBytes - excusedBytes);
     usedBytes = usedOfHeapBytes;
     leastUsedBytes = Math.min(leastUsedBytes, usedBytes);
   }

@@ -46,6 +46,7 @@ final class TurnBudget {
   private final Duration limit;
   private final Watchdog.Watched watched;
   private final long allocatedBeforeBytes;
+  private final long outputBeforeBytes;
   private final long cpuBeforeNanos;
   private final AllocationMonitor appetite =
       new AllocationMonitor(Runtime.getRuntime().maxMemory(), HeapMonitor.usedBytes());
@@ -65,6 +66,7 @@ final class TurnBudget {
     this.limit = turn.isUpkeep() ? UPKEEP_LIMIT : limit;
     this.watched = watched;
     this.allocatedBeforeBytes = turn.thread().allocatedBytes();
+    this.outputBeforeBytes = turn.thread().outputBytes.get();
     this.cpuBeforeNanos = turn.thread().cpuNanos();
   }
 
@@ -89,6 +91,7 @@ final class TurnBudget {
       frozenNanos += elapsedNanos >= Watchdog.LONGEST_TICK_NANOS ? elapsedNanos : 0;
     }
     if (!turn.isUpkeep()) {
+      appetite.noteOutput(turn.thread().outputBytes.get() - outputBeforeBytes);
       appetite.observe(
           turn.thread().allocatedBytes() - allocatedBeforeBytes, HeapMonitor.usedBytes());
     }

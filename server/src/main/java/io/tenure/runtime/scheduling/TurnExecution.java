@@ -19,9 +19,9 @@ final class TurnExecution {
   boolean keepsPlace;
 
   private final String kind;
-  private final Consumer<Outcome> finished;
-  private final Runnable abandoned;
 
+  private Consumer<Outcome> finished;
+  private Runnable abandoned;
   private Supplier<Outcome> code;
   private TurnThread thread;
   private boolean ended;
@@ -138,7 +138,11 @@ final class TurnExecution {
   }
 
   void finish(Outcome outcome) {
-    finished.accept(outcome);
+    Consumer<Outcome> then = finished;
+    // These hold all that the turn has read and written, and a thread may remember it for long.
+    finished = null;
+    abandoned = null;
+    then.accept(outcome);
   }
 
   void abandon() {

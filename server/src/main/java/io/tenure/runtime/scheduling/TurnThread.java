@@ -41,6 +41,9 @@ public final class TurnThread extends Thread {
   private Stopped stop;
   private final AtomicLong stopsThrown = new AtomicLong();
 
+  /** What all its turns have written or returned. The watchdog reads it. */
+  final AtomicLong outputBytes = new AtomicLong();
+
   /** Null unless the turn's code runs in another process. */
   private volatile Deputy deputy;
 
@@ -66,6 +69,13 @@ public final class TurnThread extends Thread {
           null,
           /* enableSuppression= */ false,
           /* writableStackTrace= */ true);
+    }
+  }
+
+  /** The running turn has made so many more bytes to save or to send. */
+  public static void noteOutput(int bytes) {
+    if (Thread.currentThread() instanceof TurnThread thread) {
+      thread.outputBytes.setOpaque(thread.outputBytes.getPlain() + bytes);
     }
   }
 

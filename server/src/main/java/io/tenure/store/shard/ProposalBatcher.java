@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.wire.LargeMessages;
 import io.tenure.group.Leadership;
 import io.tenure.group.Log;
 import io.tenure.loop.Loop;
@@ -179,7 +180,7 @@ final class ProposalBatcher {
   private void propose() {
     pacer.restFor(Duration.ofNanos(entryPace.intervalNanos()));
     latency.proposed(next.getNumber(), loop.nanoTime());
-    log.propose(next.setTerm(leadership.term()).build().toByteString());
+    log.propose(LargeMessages.encode(next.setTerm(leadership.term()).build()));
     next.clearCommands().clearTrialLeases().setNumber(next.getNumber() + 1);
     nextBytes = 0;
   }

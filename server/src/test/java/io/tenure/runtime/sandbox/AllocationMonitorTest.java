@@ -27,6 +27,17 @@ class AllocationMonitorTest {
     assertThat(before + kept).isEqualTo(givenUpAt);
   }
 
+  @ParameterizedTest
+  @CsvSource({"15, 80, false", "0, 80, true", "1000, 170, true"})
+  void turnHasMuchOutput_whatThatTakesIsExcused_upToTheLimitOnWrites(long outputMib, long allocatedMib, boolean isThreat) {
+    var appetite = new AllocationMonitor(256 << 20, 0);
+
+    appetite.noteOutput(outputMib << 20);
+    appetite.observe(allocatedMib << 20, 180 << 20);
+
+    assertThat(appetite.threatensHeap()).isEqualTo(isThreat);
+  }
+
   @Test
   void othersFillTheHeap_aModestTurnIsNoThreat() {
     var appetite = new AllocationMonitor(HEAP_BYTES, 600);

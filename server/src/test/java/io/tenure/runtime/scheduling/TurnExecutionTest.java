@@ -1,0 +1,32 @@
+package io.tenure.runtime.scheduling;
+
+import io.tenure.runtime.Ticket;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.runtime.Outcome;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TurnExecutionTest {
+  private WeakReference<List<Outcome>> state;
+
+  @Test
+  void aThreadRemembersAFinishedTurn_thatKeepsNoneOfItsState() {
+    TurnExecution turn = turnWithState();
+
+    turn.finish(new Outcome.Failed("no matter"));
+    System.gc();
+
+    assertThat(state.get()).isNull();
+    Reference.reachabilityFence(turn);
+  }
+
+  private TurnExecution turnWithState() {
+    List<Outcome> outcomes = new ArrayList<>();
+    state = new WeakReference<>(outcomes);
+    return new TurnExecution("kind", Ticket.PLAIN, () -> null, outcomes::add, outcomes::clear);
+  }
+}

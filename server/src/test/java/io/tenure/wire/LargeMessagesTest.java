@@ -1,0 +1,41 @@
+package io.tenure.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class LargeMessagesTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void valuesHaveAllSizes_theBytesAreThoseOfTheUsualEncoding() {
+    Commit.Builder commit = Commit.newBuilder();
+    for (int bytes = 1; bytes < 2 << 20; bytes += 1 + bytes / 4) {
+      commit.addEvents(noise(bytes)).addEvents(noise(bytes).concat(noise(1000)));
+    }
+
+    assertThat(LargeMessages.encode(commit.build()).equals(commit.build().toByteString())).isTrue();
+  }
+
+  @Test
+  void valuesAreLarge_theyAreNotCopied() {
+    Commit commit = Commit.newBuilder().addEvents(noise(8 << 20)).addEvents(noise(8 << 20)).build();
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+    ByteString encoded = LargeMessages.encode(commit);
+
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - beforeBytes;
+    assertThat(allocatedBytes).isLessThan(encoded.size() / 4);
+  }
+
+  private ByteString noise(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+}
