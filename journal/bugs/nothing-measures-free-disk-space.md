@@ -25,19 +25,19 @@ No metric covered the disk.
 
 A node with replicas exports `tenure_store_disk_free_bytes` and `tenure_store_disk_size_bytes`, and the alert `TenureDiskFillingUp` fires when less than a fifth is left.
 
-A client is not told that a disk is the cause. To its edge, a shard with two full disks looks like any other that has lost its quorum. Nor are writes refused early to keep a reserve: a leader knows only its own disk, and must not refuse what its two peers can store.
+An edge that misses a shard's leader asks its replicas who leads. One whose disk takes no writes now says so, even while it is stopped (`DiskNotices`). For 10 s the edge adds that to the detail of the shard's calls that time out.
+
+Writes are not refused early to keep a reserve: a leader knows only its own disk, and must not refuse what its two peers can store.
 
 ## What is open
 
-Telling the client was weighed again, and not built. A replica with a full disk is stopped and has no mailbox, and a call waits at its host, which the edge does not ask for reasons.
-The reason would need a stand-in that answers for a stopped replica, a new field between nodes, and a path through the host and the edge into each kind of refusal. Every caller would then learn the state of the disks.
-The present answers are true and may be retried, and no promise says that they name a cause.
+A call that has reached no shard, because the directory is down or no host was tried, is not told.
 
 ## Cost
 
-None.
+Every caller of such a shard learns that a disk is in trouble. The notice is one more field, which older edges ignore.
 
 ## Tests
 
 `DiskSpaceTest` has the metrics. The check above needs a mount namespace, so CI does not run it. The torture fault `full-disk` covers one disk.
-`DamageTest.diskIsFull_…` shows that a replica with a full disk tells an edge nothing, and is expected to fail.
+`DamageTest.diskIsFull_…` and `LaneTest.aStoreSaysThatItsDiskTakesNoWrites_…` have the notice.

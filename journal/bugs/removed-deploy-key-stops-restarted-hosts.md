@@ -1,6 +1,6 @@
 # Removed deploy key stops restarted hosts
 
-The manual admits it. It is open.
+The manual admitted it.
 
 ## How it showed
 
@@ -12,12 +12,19 @@ A host verifies every bundle that it loads against the keys that it has now.
 
 ## Fix
 
-There is none yet. We considered letting the deployment's signature vouch for its bundles, and having the command sign them again. But the command reads those bundles from the registry, which any host can write, so either would let a host have its own code signed.
+A host notes the deployment that it has last accepted in its data folder (`RememberingTrust`). If it is offered that very deployment again, it checks only the deployment's own signature.
+That must be by a present key. So a key that is removed still stops whatever it has deployed, and the note lets no code in by itself.
+
+We considered letting the deployment's signature vouch for its bundles, and having the command sign them again. But the command reads those bundles from the registry, which any host can write, so either would let a host have its own code signed.
 
 ## Cost
 
-None.
+One small file for each deploy. To be rid of a version that a stolen key has signed, deploy another to all names: a rollout or a rollback with the new key keeps it running.
+
+## What is open
+
+A host that has never accepted the deployment, such as one with an empty folder, has nothing by which to check the old signature. It serves nothing until a jar is deployed to all names.
 
 ## Test
 
-`CodeFollowerTest`, as an expected failure.
+`RememberingTrustTest`. `CodeFollowerTest` has what is open, as an expected failure.

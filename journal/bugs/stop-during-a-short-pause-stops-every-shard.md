@@ -47,6 +47,9 @@ This does not prove that no fix exists. The word could lapse after a time that `
 A stopping replica could also stay until the third has been silent for 7 s in all, counting the stop itself. That would end the second wait, which is the likelier one, but every pause of over 7 s around a stop would then cause the first.
 `theThirdHasOnlyPaused_…` demands that such a group goes on, so we did not build it.
 
+One design is left that has been neither modelled nor built. Before b exits, a and b could commit voters whose quorums are a with b, and a with c, but not b with c. That is the joint configuration of all three and of a alone.
+b's gate would then need only a, and a could go on with either. But JRaft ends a joint configuration by itself, b and c would be partial voters, and the gate, `vouch`, the coordinator's reports and `remove` all know only of two voters or three.
+
 ## Cost
 
 The second of those waits, which the earlier fix had removed.

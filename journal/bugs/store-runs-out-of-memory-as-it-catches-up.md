@@ -25,7 +25,7 @@ A follower that is far behind reads entries from its log that it had in memory.
 
 ## What is open
 
-An entry of 15 MB is still in memory many times over while it is written, sent to two peers and applied. A node that has every role and a heap of 256 MiB ran out under such turns: its replica restarted, and an object was quarantined. With 512 MiB it did not.
+A node that has every role needed [a budget for all of them](large-turns-end-a-small-node.md).
 
 ## Tests
 

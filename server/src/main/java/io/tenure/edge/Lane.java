@@ -69,7 +69,9 @@ public final class Lane implements Receiver {
     groupClient = new GroupClient(context);
     rosters = new Rosters(context, groupClient, this::rosterChanged);
     hosts = new Hosts(context, rosters);
-    calls = new OpenCalls(context, object -> ifOwnerSeemsAlive(hints.of(object)), groupClient.leaders(), budgets);
+    calls =
+        new OpenCalls(
+            context, object -> ifOwnerSeemsAlive(hints.of(object)), groupClient.leaders(), budgets);
     homes = new Homes(context, groupClient, "edge");
     this.follower = new HomeFollower(context, groupClient, homes);
     router = new Router(context, calls, hints, homes, hosts, rosters, budgets);

@@ -141,12 +141,12 @@ final class Node implements NodeControls {
     // Both ports first, so that a node which cannot have them has touched no replica.
     wiring.transport.listen(Sockets.parse(options.listen));
     listenForHttp(Sockets.parse(options.http));
-    var trust = new RememberingTrust(security.deployTrust, folder.acceptedDeployment(), task -> Thread.ofPlatform().name("deployment-note").start(task));
-    host =
-        code.map(
-            it ->
-                new HostRole(
-                    options, wiring, it, trust, heap, catchUp::isCatchingUp));
+    var trust =
+        new RememberingTrust(
+            security.deployTrust,
+            folder.acceptedDeployment(),
+            task -> Thread.ofPlatform().name("deployment-note").start(task));
+    host = code.map(it -> new HostRole(options, wiring, it, trust, heap, catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));

@@ -1,11 +1,11 @@
 package io.tenure.node;
 
-import io.tenure.flow.NodeBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Standbys;
 import io.tenure.flow.ByteBudget;
+import io.tenure.flow.NodeBudget;
 import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.net.Transport;

@@ -1,6 +1,5 @@
 package io.tenure.edge;
 
-import io.tenure.wire.Leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +17,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.Leader;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Question;

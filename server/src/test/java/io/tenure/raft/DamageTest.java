@@ -1,19 +1,17 @@
 package io.tenure.raft;
 
-import com.google.protobuf.Message;
-import io.tenure.wire.Leader;
 import static io.tenure.raft.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.tenure.kv.DiskException;
 import io.tenure.kv.Folders;
 import io.tenure.raft.jraft.RaftCalls;
 import io.tenure.wire.Address;
+import io.tenure.wire.Leader;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.WhoLeads;
 import java.io.IOException;
@@ -249,11 +247,15 @@ class DamageTest extends GroupTestBase {
     await()
         .until(
             () -> {
-              group.network.outbox(edge).send(Address.replica("c", group.id), WhoLeads.getDefaultInstance());
+              group
+                  .network
+                  .outbox(edge)
+                  .send(Address.replica("c", group.id), WhoLeads.getDefaultInstance());
               return answer.isDone();
             });
 
-    assertThat(answer.join()).isEqualTo(Leader.newBuilder().setGroup(group.id).setCannotSave(true).build());
+    assertThat(answer.join())
+        .isEqualTo(Leader.newBuilder().setGroup(group.id).setCannotSave(true).build());
   }
 
   private Path setAside(String node) {

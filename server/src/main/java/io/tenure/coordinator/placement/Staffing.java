@@ -1,7 +1,5 @@
 package io.tenure.coordinator.placement;
 
-import io.tenure.wire.NodeInfo;
-import java.time.Duration;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
@@ -9,7 +7,9 @@ import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.Workforce;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,7 +58,8 @@ public final class Staffing {
     this.layout = workforce.layout;
     this.needsDrainedHosts =
         workforce.count(Role.HOST) == 0
-            && layout.regions().stream().allMatch(it -> workforce.areHostsSilentFor(it, RECALL_AFTER));
+            && layout.regions().stream()
+                .allMatch(it -> workforce.areHostsSilentFor(it, RECALL_AFTER));
   }
 
   public void assignHosts(ClusterMap.Builder map) {
@@ -110,8 +111,7 @@ public final class Staffing {
   }
 
   private boolean hasHosts(Group.Builder shard, String region) {
-    return !candidatesIn(region).isEmpty()
-        || staying(shard, region).findAny().isPresent();
+    return !candidatesIn(region).isEmpty() || staying(shard, region).findAny().isPresent();
   }
 
   private Stream<String> staying(Group.Builder shard, String region) {
@@ -197,7 +197,9 @@ public final class Staffing {
       shard.clearHosts().addAllHosts(hosts);
       shard.clearWeights().addAllWeights(hosts.stream().map(listed::get).toList());
     }
-    if (isReplaced ? !listed.keySet().stream().allMatch(layout::isServing) : shard.getHostsCount() > 0) {
+    if (isReplaced
+        ? !listed.keySet().stream().allMatch(layout::isServing)
+        : shard.getHostsCount() > 0) {
       shard.setHindrance("there is no other host to take its objects");
     }
   }

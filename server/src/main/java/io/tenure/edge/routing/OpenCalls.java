@@ -1,11 +1,11 @@
 package io.tenure.edge.routing;
 
-import io.tenure.cluster.Leaders;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Leaders;
 import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -44,7 +44,8 @@ public final class OpenCalls {
   private final Limiter limiter;
   private boolean hasGivenUp;
 
-  public OpenCalls(Context context, Function<String, Hint> owners, Leaders leaders, Budgets budgets) {
+  public OpenCalls(
+      Context context, Function<String, Hint> owners, Leaders leaders, Budgets budgets) {
     this.leaders = leaders;
     this.limiter = budgets.calls().newLimiter(MAX_CALLS);
     this.admission =

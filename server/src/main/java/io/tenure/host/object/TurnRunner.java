@@ -1,9 +1,8 @@
 package io.tenure.host.object;
 
-import io.tenure.runtime.Limits;
-import io.tenure.flow.NodeBudget;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.flow.Limiter;
+import io.tenure.flow.NodeBudget;
 import io.tenure.host.calls.CalleeClocks;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
@@ -18,6 +17,7 @@ import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.Upkeep;
 import io.tenure.runtime.Forecast;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
@@ -199,7 +199,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (expectedBytes > NodeBudget.UNCOUNTED_BYTES
         && live.bytes() > NodeBudget.UNCOUNTED_BYTES
         && tenancy.shared.buffers().node().isHalfFullWith(expectedBytes)
-        && misses == 0 && savedState == null && !isInMidTurn() && !activation.isLocked()) {
+        && misses == 0
+        && savedState == null
+        && !isInMidTurn()
+        && !activation.isLocked()) {
       live.emptyCache(tenancy.lastAppliedBatch());
     }
   }
@@ -370,7 +373,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Supplier<Outcome> guarded =
         () -> {
           long nowNanos = tenancy.nanoTime();
-          if (!tenancy.mayStart(expectedBytes) || request.isExpired(nowNanos) || !room.tryToRaiseTo(expectedBytes)) {
+          if (!tenancy.mayStart(expectedBytes)
+              || request.isExpired(nowNanos)
+              || !room.tryToRaiseTo(expectedBytes)) {
             return turn.callOff();
           }
           Outcome outcome = turn.runWithin(room, code);

@@ -1,7 +1,7 @@
 package io.tenure.host.state;
 
-import io.tenure.flow.NodeBudget;
 import io.tenure.flow.ByteBudget;
+import io.tenure.flow.NodeBudget;
 
 /**
  * How a host's heap is shared among the buffers of all its loops and shards.
@@ -32,12 +32,14 @@ public record HostBudgets(
 
   /** Calls and the results of effects do not count for the node, since only turns free them. */
   public static HostBudgets of(long heapBytes, NodeBudget node) {
-    var budgets = new HostBudgets(
-        new ByteBudget(RESERVED_BYTES, 256 << 20, heapBytes / 8),
-        new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 8),
-        new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16),
-        new ByteBudget(RESERVED_BYTES, heapBytes / 6, heapBytes / 6),
-        new EdgeQuotas(heapBytes / 4), node);
+    var budgets =
+        new HostBudgets(
+            new ByteBudget(RESERVED_BYTES, 256 << 20, heapBytes / 8),
+            new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 8),
+            new ByteBudget(RESERVED_BYTES, 32 << 20, heapBytes / 16),
+            new ByteBudget(RESERVED_BYTES, heapBytes / 6, heapBytes / 6),
+            new EdgeQuotas(heapBytes / 4),
+            node);
     // Until a commit is applied, its object has a copy that cannot be evicted.
     node.count(() -> 2 * budgets.output.heldBytes());
     node.count(budgets.reads::heldBytes);

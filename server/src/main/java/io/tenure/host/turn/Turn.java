@@ -1,9 +1,9 @@
 package io.tenure.host.turn;
 
-import io.tenure.flow.NodeBudget;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
+import io.tenure.flow.NodeBudget;
 import io.tenure.host.state.CachedRange;
 import io.tenure.host.state.RowCount;
 import io.tenure.host.state.StateCache;

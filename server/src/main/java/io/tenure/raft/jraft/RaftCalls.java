@@ -1,6 +1,5 @@
 package io.tenure.raft.jraft;
 
-import io.tenure.wire.LargeMessages;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.option.ReplicatorOptions;
@@ -23,6 +22,7 @@ import io.tenure.raft.ReplicaContext;
 import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.Slack;
+import io.tenure.wire.LargeMessages;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.RaftMessage.Call.Kind;

@@ -1,9 +1,5 @@
 package io.tenure.raft.log;
 
-import com.alipay.sofa.jraft.entity.codec.v2.LogOutter.PBLogEntry;
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.CodedInputStream;
-import java.io.ByteArrayOutputStream;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
@@ -11,7 +7,11 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogOutter.PBLogEntry;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
 import io.tenure.kv.Scratch;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

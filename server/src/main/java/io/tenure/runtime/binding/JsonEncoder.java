@@ -1,6 +1,5 @@
 package io.tenure.runtime.binding;
 
-import io.tenure.runtime.scheduling.TurnThread;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
@@ -9,6 +8,7 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.payload.BytesJson;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.scheduling.TurnThread;
 import io.tenure.runtime.values.SentValues;
 import io.tenure.runtime.values.UnfitValue;
 import java.io.OutputStream;

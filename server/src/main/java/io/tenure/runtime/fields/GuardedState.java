@@ -1,6 +1,5 @@
 package io.tenure.runtime.fields;
 
-import io.tenure.runtime.scheduling.TurnThread;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
@@ -11,6 +10,7 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.scheduling.TurnThread;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

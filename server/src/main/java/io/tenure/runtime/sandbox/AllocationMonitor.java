@@ -1,11 +1,12 @@
 package io.tenure.runtime.sandbox;
 
 import io.tenure.runtime.Limits;
+
 /**
  * Whether a slow turn is filling the heap. A loop that keeps what it allocates would do that well
  * within its time, and end the node. What one thread keeps cannot be measured, so this looks for a
- * big allocator in a full heap. What it takes to make the turn's output is not held against it, since
- * that has a limit of its own.
+ * big allocator in a full heap. What it takes to make the turn's output is not held against it,
+ * since that has a limit of its own.
  */
 public final class AllocationMonitor {
   /** A value is copied about so many times as it is made and encoded. */

@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.LargeMessages;
 import io.tenure.group.Leadership;
 import io.tenure.group.Log;
 import io.tenure.loop.Loop;
@@ -8,6 +7,7 @@ import io.tenure.loop.Pacer;
 import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult.Pace;
 import io.tenure.wire.Command;
+import io.tenure.wire.LargeMessages;
 import io.tenure.wire.ShardEntry;
 import io.tenure.wire.TrialLease;
 import java.time.Duration;

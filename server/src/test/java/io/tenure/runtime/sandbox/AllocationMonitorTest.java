@@ -29,7 +29,8 @@ class AllocationMonitorTest {
 
   @ParameterizedTest
   @CsvSource({"15, 80, false", "0, 80, true", "1000, 170, true"})
-  void turnHasMuchOutput_whatThatTakesIsExcused_upToTheLimitOnWrites(long outputMib, long allocatedMib, boolean isThreat) {
+  void turnHasMuchOutput_whatThatTakesIsExcused_upToTheLimitOnWrites(
+      long outputMib, long allocatedMib, boolean isThreat) {
     var appetite = new AllocationMonitor(256 << 20, 0);
 
     appetite.noteOutput(outputMib << 20);

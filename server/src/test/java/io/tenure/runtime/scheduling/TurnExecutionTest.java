@@ -1,10 +1,9 @@
 package io.tenure.runtime.scheduling;
 
-import io.tenure.runtime.Ticket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.runtime.Outcome;
-import java.lang.ref.Reference;
+import io.tenure.runtime.Ticket;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ class TurnExecutionTest {
     System.gc();
 
     assertThat(state.get()).isNull();
-    Reference.reachabilityFence(turn);
+    assertThat(turn.kind()).isEqualTo("kind");
   }
 
   private TurnExecution turnWithState() {
