@@ -27,6 +27,8 @@ A node with replicas exports `tenure_store_disk_free_bytes` and `tenure_store_di
 
 An edge that misses a shard's leader asks its replicas who leads. One whose disk takes no writes now says so, even while it is stopped (`DiskNotices`). For 10 s the edge adds that to the detail of the shard's calls that time out.
 
+A later run of the check found that `status` did not name a single full disk. Any replica without a vote now says if its disk takes no writes (`UnwritableDiskTest`).
+
 Writes are not refused early to keep a reserve: a leader knows only its own disk, and must not refuse what its two peers can store.
 
 ## What is open

@@ -174,10 +174,18 @@ final class Replica {
       whileRunning(
           () -> {
             loop.nextTick(member.tick(), () -> tick(latch));
-            status = keepsFailing() ? member.status().inDoubt(KEEPS_FAILING) : member.status();
+            status = presentStatus();
             isReadyToStop = member.isReadyToStop();
           });
     }
+  }
+
+  /** A replica that has lost its vote for its disk gets no entries, and so may never fail. */
+  private ReplicaStatus presentStatus() {
+    ReplicaStatus own = keepsFailing() ? member.status().inDoubt(KEEPS_FAILING) : member.status();
+    return !own.admitted() && context.cannotSave()
+        ? own.inDoubt("Its disk is full, or takes no writes. " + own.waitingFor())
+        : own;
   }
 
   /** On a full disk it looks well after every start, until it has to write. */

@@ -27,6 +27,7 @@ class UnwritableDiskTest {
       await()
           .untilAsserted(
               () -> assertThat(group.status(leader).voters()).containsExactly(leader, other));
+      group.awaitWaitingFor(full, "disk is full");
       Files.delete(obstacle);
       await().untilAsserted(() -> assertThat(group.status("a").voters()).hasSize(3));
     }
