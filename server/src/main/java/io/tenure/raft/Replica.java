@@ -40,6 +40,7 @@ final class Replica {
   private final ThreadLoop loop;
   private final Inbox inbox;
   private final ReplicaContext context;
+  private final Receiver machine;
   private final AtomicReference<Placement> placement;
   private final RandomGenerator nonces = new SecureRandom();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -82,6 +83,7 @@ final class Replica {
             runner,
             new AtomicLong(),
             new AtomicLong());
+    machine = new DiskNotices(context);
     waitingFor("Opening its files.", false);
     loop.execute(
         () -> {
@@ -95,7 +97,7 @@ final class Replica {
   }
 
   Receiver machine() {
-    return context.runner();
+    return machine;
   }
 
   ReplicaStatus status() {
@@ -172,10 +174,18 @@ final class Replica {
       whileRunning(
           () -> {
             loop.nextTick(member.tick(), () -> tick(latch));
-            status = keepsFailing() ? member.status().inDoubt(KEEPS_FAILING) : member.status();
+            status = presentStatus();
             isReadyToStop = member.isReadyToStop();
           });
     }
+  }
+
+  /** A replica that has lost its vote for its disk gets no entries, and so may never fail. */
+  private ReplicaStatus presentStatus() {
+    ReplicaStatus own = keepsFailing() ? member.status().inDoubt(KEEPS_FAILING) : member.status();
+    return !own.admitted() && context.cannotSave()
+        ? own.inDoubt("Its disk is full, or takes no writes. " + own.waitingFor())
+        : own;
   }
 
   /** On a full disk it looks well after every start, until it has to write. */

@@ -17,6 +17,7 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
+import io.tenure.wire.Leader;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
@@ -106,6 +107,22 @@ class LaneTest {
         .containsOnly(calls().getFirst().getKey())
         .doesNotContain("");
     assertThat(results).singleElement().matches(Result::mayHaveApplied);
+  }
+
+  @Test
+  void aStoreSaysThatItsDiskTakesNoWrites_callsThatTimeOutMeanwhileAreTold() {
+    write();
+    loop.runFor(5000);
+    lane.receive(
+        Address.replica("store", SHARD),
+        Leader.newBuilder().setGroup(SHARD).setCannotSave(true).build());
+    loop.runFor(6000);
+    write();
+    loop.runFor(11_000);
+
+    assertThat(results)
+        .map(result -> result.value().toStringUtf8().contains("disk of its shard is full"))
+        .containsExactly(true, false);
   }
 
   @Test

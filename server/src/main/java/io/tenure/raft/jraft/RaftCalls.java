@@ -22,6 +22,7 @@ import io.tenure.raft.ReplicaContext;
 import io.tenure.raft.election.JointConsensus;
 import io.tenure.raft.log.LogMatching;
 import io.tenure.raft.log.Slack;
+import io.tenure.wire.LargeMessages;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Call;
 import io.tenure.wire.RaftMessage.Call.Kind;
@@ -176,7 +177,7 @@ public final class RaftCalls {
       context.loop().execute(() -> done.complete(null, new RemotingException("not sent")));
       return;
     }
-    ByteString body = request.toByteString();
+    ByteString body = LargeMessages.encode(request);
     call.isFromPartialVoter = call.isPreVote && raft.isPartialVoter();
     call.message =
         Call.newBuilder()

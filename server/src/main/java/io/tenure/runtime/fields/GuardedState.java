@@ -10,6 +10,7 @@ import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.scheduling.TurnThread;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -337,6 +338,7 @@ public final class GuardedState implements TurnState {
     }
     hasWrittenSinceDeletion = true;
     writtenBytes += bytes + Limits.WRITE_OVERHEAD_BYTES;
+    TurnThread.noteOutput(bytes + Limits.WRITE_OVERHEAD_BYTES);
     if (writtenBytes > Limits.WRITTEN_BYTES) {
       throw remember(
           new Violation("the turn wrote more than " + (Limits.WRITTEN_BYTES >> 20) + " MiB"));
