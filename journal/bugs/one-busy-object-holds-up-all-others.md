@@ -14,6 +14,8 @@ Each spent a process, and the next took the only spare.
 
 A method whose slow turn has just spent one leaves the last idle process to others, and a replacement starts at once.
 
+That fix made the script's control fail now and then. A slow call that joins a batch costs it its process, and the method that had led the batch was held back for that. It was the bystander's. A batch now holds back no method.
+
 ## Cost
 
 That method waits for modules to load, and may get 429.

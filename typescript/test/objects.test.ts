@@ -22,6 +22,11 @@ const tenure = setUpTenure({ folder: "test/zoo", config: { colour: "red" } });
 describe("state", () => {
   const shelf = tenure.object(Shelf, "one");
 
+  // See journal/admitted-values.md.
+  test("expected to fail: a stored value that does not fit its declared type is refused", async () => {
+    expect(await shelf.call("countFromText")).toBe("11");
+  });
+
   test.for([
     "undefined",
     "NaN",

@@ -45,6 +45,12 @@ export class Shelf extends DurableObject {
     this.#journal.append(SAMPLES[kind]!());
   }
 
+  /** As code with another type for the cell would have stored it. */
+  countFromText(): string {
+    this.#count.set("1" as never);
+    return String(this.#count.get() + 1);
+  }
+
   isWhole({ kind }: { kind: string }) {
     const copies = [this.#sample.get(), this.#items.get(kind), this.#journal.last(1)[0]];
     return copies.every((copy) => isDeepStrictEqual(copy, SAMPLES[kind]!()));

@@ -59,7 +59,7 @@ public abstract class DurableObject {
   /**
    * A new random UUID, which no client can predict. Unlike {@link java.util.UUID#randomUUID}, it
    * gives the same ids in the same order whenever this turn runs again, so they may be passed to
-   * other objects.
+   * other objects. The constructor may not ask, because it runs again after each failover.
    */
   protected final String randomId() {
     return context.randomId();

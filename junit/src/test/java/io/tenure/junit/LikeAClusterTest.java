@@ -105,6 +105,20 @@ class LikeAClusterTest {
     }
   }
 
+  public static final class Invitation extends DurableObject {
+    private final Cell<String> code = cell("code", randomId());
+
+    public String code() {
+      return code.get();
+    }
+  }
+
+  @Test
+  void aCellsInitialValueIsARandomId_theObjectFailsInsteadOfGivingOutOneThatItForgets() {
+    assertThatThrownBy(() -> tenure.object(Invitation.class, "x").call(Invitation::code))
+        .hasMessageContaining("constructor may not draw a randomId()");
+  }
+
   @Test
   void alarmFailsAfterItsCall_theCallAppliesOnceForEachTimeThatItWasSet() {
     for (long bills = 1; bills <= 2; bills++) {

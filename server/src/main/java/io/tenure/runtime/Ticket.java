@@ -18,8 +18,14 @@ public record Ticket(int habit, long sinceNanos, int calls, boolean mayBeRefused
     ORDINARY,
     /** It runs beside the loop, so that it may use {@link Turns#await}. */
     WAITING,
-    /** The same, for Tenure's own code, which may take an hour and bounds its own memory. */
-    UPKEEP
+    /**
+     * The same, for Tenure's own code, which may take an hour and bounds its own memory. If its
+     * kind has no thread left, it is tried for a second elsewhere, and is {@link Turns#REFUSED} if
+     * it needs more.
+     */
+    UPKEEP,
+    /** Upkeep that was refused so. It waits for a thread of its kind. */
+    LONG_UPKEEP
   }
 
   public Ticket(int habit, long sinceNanos, int calls, boolean mayBeRefused) {

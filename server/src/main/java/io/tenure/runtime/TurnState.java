@@ -62,7 +62,7 @@ public interface TurnState {
    * Whether every node knows what format 4 adds to a database, such as a change that follows a
    * staged page.
    */
-  boolean mayExtendStagedPages();
+  boolean hasFourthSqlFormat();
 
   /** Deletes every key, and the events of earlier turns. Event numbers go on. */
   void deleteObject();

@@ -122,6 +122,7 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   public String randomId() {
+    requireMethod("draw a randomId(), since it would get another each time that it runs");
     return state().randomId();
   }
 

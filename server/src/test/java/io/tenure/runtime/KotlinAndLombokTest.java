@@ -213,6 +213,29 @@ class KotlinAndLombokTest {
   }
 
   @Test
+  void kotlinObjectHasAVariable_itIsNotStoredWithoutIt() throws Exception {
+    assertThatThrownBy(() -> carry("score", Route.STATE))
+        .hasMessageContaining("Score is a singleton that can change");
+    assertThat(carry("gauge", Route.STATE))
+        .isSameAs(classOf("Gauge").getField("INSTANCE").get(null));
+  }
+
+  @Test
+  void elementsAreNeverNull_anArgumentWithOneIsRefused() throws Exception {
+    String sheet = "{'rows':{'a':[%s]},'notes':[null],'any':[null]}";
+    TestObject tagger = objectOf("tagger");
+
+    assertThat(fromAClient(json(sheet.formatted(1)), classOf("Sheet")))
+        .hasToString("Sheet(rows={a=[1]}, notes=[null], any=[null])");
+    assertThatThrownBy(() -> fromAClient(json(sheet.formatted("null")), classOf("Sheet")))
+        .hasMessageContaining("may not contain null");
+    assertThat(tagger.call("tag", "{'tags':['a'],'more':[null]}")).isEqualTo("2");
+    assertThat(tagger.run("tag", "{'tags':['a',null],'more':[]}"))
+        .asString()
+        .contains("argument 'tags' may not contain null");
+  }
+
+  @Test
   void mapHasADefault_itIsRefused() {
     for (String sample : List.of("stock", "mutableStock")) {
       for (Route route : List.of(Route.STATE, Route.TO_AN_OBJECT, Route.RESULT_OR_EFFECT)) {

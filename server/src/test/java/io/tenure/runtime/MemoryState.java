@@ -95,7 +95,7 @@ public class MemoryState implements TurnState {
   }
 
   @Override
-  public boolean mayExtendStagedPages() {
+  public boolean hasFourthSqlFormat() {
     return true;
   }
 }

@@ -198,8 +198,7 @@ class SqlMigrationTest {
             execute(
                 "ALTER TABLE wares RENAME cents TO price; DELETE FROM wares WHERE \"cents\" <> 1"))
         .contains("no such column");
-    assertThat(
-            execute("CREATE INDEX i ON wares (\"colour\"); ALTER TABLE wares DROP colour"))
+    assertThat(execute("CREATE INDEX i ON wares (\"colour\"); ALTER TABLE wares DROP colour"))
         .contains("no such column");
     execute("CREATE VIEW v AS SELECT \"colour\" FROM wares; ALTER TABLE wares DROP colour");
     assertThat(read("SELECT * FROM v")).contains("no such column");

@@ -185,3 +185,11 @@ class Shop : DurableObject() {
 
     companion object { const val LIMIT = 3 }
 }
+
+object Score { var points = 0 }
+object Gauge { @Transient var reads = 0 }
+fun score() = Score
+fun gauge() = Gauge
+
+data class Sheet(val rows: Map<String, List<Int>>, val notes: List<String?>, val any: List<*>)
+class Tagger : DurableObject() { fun tag(tags: Set<String>, more: Array<String?>) = tags.size + more.size }

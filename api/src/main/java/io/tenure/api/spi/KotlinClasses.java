@@ -3,6 +3,7 @@ package io.tenure.api.spi;
 import java.lang.annotation.Annotation;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -26,7 +27,7 @@ public final class KotlinClasses {
   private static final int CLASS_PROPERTY = 10;
   private static final int PROPERTY_NAME = 2;
   private static final int PROPERTY_TYPE = 3;
-  private static final int TYPE_CLASS = 6;
+  static final int TYPE_CLASS = 6;
   private static final int CLASS_CONSTRUCTOR = 8;
   private static final int CLASS_FUNCTION = 9;
   private static final int CONSTRUCTOR_FLAGS = 1;
@@ -149,6 +150,30 @@ public final class KotlinClasses {
                         metadata,
                         owner)
                     .findFirst());
+  }
+
+  /** Empty unless the metadata has just these parameters for a method or a primary constructor. */
+  static List<KotlinType> parameterTypesOf(Executable function) {
+    List<KotlinType> types =
+        metadataOf(function.getDeclaringClass()).stream()
+            .flatMap(metadata -> parametersOf(function, metadata))
+            .flatMap(parameter -> parameter.messages(PARAMETER_TYPE))
+            .map(KotlinType::of)
+            .toList();
+    return types.size() == function.getParameterCount() ? types : List.of();
+  }
+
+  private static Stream<KotlinMessage> parametersOf(Executable function, Annotation metadata) {
+    if (function instanceof Constructor<?> constructor) {
+      return messageOf(metadata)
+          .messages(CLASS_CONSTRUCTOR)
+          .filter(each -> isPrimary(each) && callsSuper(constructor))
+          .flatMap(each -> each.messages(CONSTRUCTOR_PARAMETER));
+    }
+    return messageOf(metadata)
+        .messages(CLASS_FUNCTION)
+        .filter(each -> jvmNameOf(each, metadata).equals(function.getName()))
+        .flatMap(each -> each.messages(FUNCTION_PARAMETER));
   }
 
   /** Whether the source declares this constructor in the head of its class. */

@@ -52,6 +52,9 @@ final class KotlinInstantiator extends ValueInstantiator.Delegating {
           && !absent.get(i)
           && (parameters.refusesNull(i) || members[i].getType().isPrimitive())) {
         throw new RefusedMember(context, getValueClass(), members[i].getName(), "may not be null");
+      } else if (parameters.refusesAnElementOf(i, arguments[i])) {
+        throw new RefusedMember(
+            context, getValueClass(), members[i].getName(), "may not contain null");
       }
     }
     try {

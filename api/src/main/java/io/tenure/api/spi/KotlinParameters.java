@@ -33,6 +33,7 @@ public final class KotlinParameters {
 
   private final Executable function;
   private final List<String> names;
+  private final List<KotlinType> kotlinTypes;
   private final BitSet nullable = new BitSet();
   private final BitSet notNull = new BitSet();
   private final BitSet defaulted = new BitSet();
@@ -45,6 +46,7 @@ public final class KotlinParameters {
   private KotlinParameters(Executable function) {
     this.function = function;
     this.names = ClassFiles.parameterNames(function);
+    this.kotlinTypes = KotlinClasses.parameterTypesOf(function);
     this.withDefaults = versionWithDefaults(function);
     function.trySetAccessible();
     findNullability();
@@ -77,6 +79,13 @@ public final class KotlinParameters {
   /** A parameter whose type is a type variable is neither this nor nullable. */
   public boolean refusesNull(int index) {
     return notNull.get(index);
+  }
+
+  /**
+   * Whether the argument has a null where the parameter's type has elements that are never null.
+   */
+  public boolean refusesAnElementOf(int index, Object argument) {
+    return !kotlinTypes.isEmpty() && kotlinTypes.get(index).refusesAnElementOf(argument);
   }
 
   public boolean hasDefault(int index) {

@@ -83,6 +83,7 @@ public final class Singletons {
   private final Method readResolve;
 
   private final boolean hasOnlyPrivateConstructors;
+  private final boolean hasStaticProperty;
   private final boolean areComparedByIdentity;
   private final boolean isMadeOnlyByInitialisers;
 
@@ -99,6 +100,7 @@ public final class Singletons {
     this.hasOnlyPrivateConstructors =
         Arrays.stream(type.getDeclaredConstructors())
             .allMatch(each -> each.isSynthetic() || Modifier.isPrivate(each.getModifiers()));
+    this.hasStaticProperty = isPlain && hasStaticProperty(type);
     this.areComparedByIdentity =
         mayExist()
             && (hasOnlyPrivateConstructors || MEMBERS.get(type).isEmpty())
@@ -182,7 +184,21 @@ public final class Singletons {
     boolean isSingleton =
         value == soleInstance()
             || (hasOnlyConstants && holders.stream().anyMatch(each -> heldBy(each) == value));
-    return isSingleton && !canBeShared(value);
+    return isSingleton && (hasStaticProperty || !canBeShared(value));
+  }
+
+  /** Kotlin keeps an object's {@code var} in a static field. */
+  private static boolean hasStaticProperty(Class<?> type) {
+    int relevant = Modifier.STATIC | Modifier.FINAL | Modifier.TRANSIENT;
+    return KotlinClasses.includes(type)
+        && fieldsOf(type)
+            .anyMatch(
+                field ->
+                    field.getName().equals("INSTANCE") && Modifier.isFinal(field.getModifiers()))
+        && fieldsOf(type)
+            .anyMatch(
+                field ->
+                    (field.getModifiers() & relevant) == Modifier.STATIC && !field.isSynthetic());
   }
 
   /** Whether the classes that may call a private constructor do so only as they are initialised. */

@@ -398,7 +398,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     turns.run(
         "the migration of a " + request.typeName,
-        Ticket.PLAIN.as(Ticket.Mode.UPKEEP),
+        due.ticket(),
         () -> tenancy.mayStart(0) ? due.run(turn, tenancy::nanoTime) : turn.callOff(),
         outcome -> {
           stopWaiting();
@@ -412,7 +412,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** Upkeep that was cut short is demanded again by the call's next run. */
   private void ranUpkeep(Upkeep ran, Turn turn, Outcome outcome) {
     phase = Phase.READY;
-    if (ran.failure() != null) {
+    if (outcome.equals(Turns.REFUSED)) {
+      upkeep = ran.provedLong();
+    } else if (ran.failure() != null) {
       upkeep = ran;
     } else if (turn.missing() != null) {
       load(turn);

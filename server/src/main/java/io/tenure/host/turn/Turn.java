@@ -347,7 +347,7 @@ public final class Turn implements TurnState {
   }
 
   @Override
-  public boolean mayExtendStagedPages() {
+  public boolean hasFourthSqlFormat() {
     return hasFormat(Formats.FOURTH);
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.host.reply.Replies;
 import io.tenure.runtime.HostFault;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
 import java.time.Duration;
@@ -23,12 +24,24 @@ public final class Upkeep {
   private static final Outcome DONE = new Outcome.Returned(ByteString.EMPTY);
 
   private final Consumer<TurnState> work;
+  private Ticket.Mode mode = Ticket.Mode.UPKEEP;
   private RuntimeException failure;
   private long sinceNanos;
   private long pauseEndNanos;
 
   Upkeep(Consumer<TurnState> work) {
     this.work = work;
+  }
+
+  /** The same work, for which a brief try was not enough. */
+  public Upkeep provedLong() {
+    var again = new Upkeep(work);
+    again.mode = Ticket.Mode.LONG_UPKEEP;
+    return again;
+  }
+
+  public Ticket ticket() {
+    return Ticket.PLAIN.as(mode);
   }
 
   /** For the turn's thread. */

@@ -25,6 +25,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +68,7 @@ final class UserParameter {
   private final boolean nullable;
 
   private final boolean hasDefault;
+  private final Predicate<Object> hasForbiddenNull;
   private final boolean optional;
 
   /** The empty value if the type is some kind of Optional, and otherwise null. */
@@ -82,13 +84,19 @@ final class UserParameter {
       new AtomicReferenceArray<>(Reading.values().length);
 
   UserParameter(String name, JavaType declared) {
-    this(name, declared, /* nullable= */ false, /* hasDefault= */ false);
+    this(name, declared, /* nullable= */ false, /* hasDefault= */ false, _ -> false);
   }
 
-  private UserParameter(String name, JavaType declared, boolean nullable, boolean hasDefault) {
+  private UserParameter(
+      String name,
+      JavaType declared,
+      boolean nullable,
+      boolean hasDefault,
+      Predicate<Object> hasForbiddenNull) {
     this.name = name;
     this.nullable = nullable;
     this.hasDefault = hasDefault;
+    this.hasForbiddenNull = hasForbiddenNull;
     this.optional = declared.hasRawClass(Optional.class);
     this.empty =
         Stream.of(
@@ -111,7 +119,11 @@ final class UserParameter {
                 kotlin == null
                     ? new UserParameter(names.get(i), types.get(i))
                     : new UserParameter(
-                        names.get(i), types.get(i), kotlin.isNullable(i), kotlin.hasDefault(i)))
+                        names.get(i),
+                        types.get(i),
+                        kotlin.isNullable(i),
+                        kotlin.hasDefault(i),
+                        value -> kotlin.refusesAnElementOf(i, value)))
         .toList();
   }
 
@@ -147,6 +159,8 @@ final class UserParameter {
     }
     if (value == null && !nullable && !type.hasRawClass(Json.class)) {
       throw new ArgumentMismatch("argument '" + name + "' may not be null");
+    } else if (hasForbiddenNull.test(value)) {
+      throw new ArgumentMismatch("argument '" + name + "' may not contain null");
     }
     return value;
   }

@@ -293,12 +293,9 @@ public final class GuardedState implements TurnState {
     }
   }
 
-  /**
-   * Not every run of a turn constructs the object, so a constructor takes none of the turn's ids.
-   */
   @Override
   public String randomId() {
-    return isConstructing() ? TurnState.super.randomId() : state.randomId();
+    return state.randomId();
   }
 
   @Override
@@ -333,8 +330,8 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
-  public boolean mayExtendStagedPages() {
-    return state.mayExtendStagedPages();
+  public boolean hasFourthSqlFormat() {
+    return state.hasFourthSqlFormat();
   }
 
   @Override

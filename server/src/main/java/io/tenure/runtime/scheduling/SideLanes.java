@@ -2,6 +2,7 @@ package io.tenure.runtime.scheduling;
 
 import io.tenure.loop.Loop;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -81,6 +82,10 @@ final class SideLanes {
   boolean divert(TurnExecution turn) {
     Lane lane = lanes.isEmpty() ? null : lanes.get(turn.kind());
     if (turn.mayWait()) {
+      // The lane's threads may be taken for an hour, and this upkeep may need only a moment.
+      if (turn.ticket.mode() == Ticket.Mode.UPKEEP && lane != null && !hasRoom(lane)) {
+        turn.makeBrief();
+      }
       lane = laneOf(turn.kind());
     } else if (lane == null || (loop.nanoTime() - lane.spellEndNanos >= 0 && hasRoom(lane))) {
       // A full lane stays in use, or each stall of the loop would add a thread beyond its bound.

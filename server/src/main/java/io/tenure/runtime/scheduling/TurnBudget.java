@@ -1,6 +1,7 @@
 package io.tenure.runtime.scheduling;
 
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Turns;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.sandbox.AllocationMonitor;
 import io.tenure.runtime.sandbox.HeapMonitor;
@@ -25,6 +26,7 @@ final class TurnBudget {
   private static final long OVERTIME_NANOS = Duration.ofSeconds(15).toNanos();
 
   private static final Duration UPKEEP_LIMIT = Duration.ofHours(1);
+  private static final Duration BRIEF_UPKEEP_LIMIT = Duration.ofSeconds(1);
   private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FEW_FRAMES = 10;
 
@@ -62,7 +64,7 @@ final class TurnBudget {
 
   TurnBudget(TurnExecution turn, Duration limit, Watchdog.Watched watched) {
     this.turn = turn;
-    this.limit = turn.isUpkeep() ? UPKEEP_LIMIT : limit;
+    this.limit = turn.isBrief() ? BRIEF_UPKEEP_LIMIT : turn.isUpkeep() ? UPKEEP_LIMIT : limit;
     this.watched = watched;
     this.allocatedBeforeBytes = turn.thread().allocatedBytes();
     this.cpuBeforeNanos = turn.thread().cpuNanos();
@@ -104,7 +106,9 @@ final class TurnBudget {
     if (stopReason != null) {
       turn.stop(outcomeOfStop(closing), appetite.threatensHeap());
     }
-    if (stoppingNanos < GRACE_NANOS && !goesOnHoarding()) {
+    // Upkeep that outlasts a brief try has done no wrong, so it has its hour to come to a stop.
+    long graceNanos = turn.isBrief() && !closing ? UPKEEP_LIMIT.toNanos() : GRACE_NANOS;
+    if (stoppingNanos < graceNanos && !goesOnHoarding()) {
       return true;
     }
     giveUp();
@@ -129,6 +133,8 @@ final class TurnBudget {
     String detail = turn.kind() + " was stopped: " + stopReason;
     if (closing || isDeputyLost()) {
       return Outcome.notRun(detail);
+    } else if (turn.isBrief()) {
+      return Turns.REFUSED;
     } else if (isToBlame()) {
       return new Outcome.Harmed(detail, /* stillRuns= */ false);
     }

@@ -18,10 +18,11 @@ final class TurnExecution {
    */
   boolean keepsPlace;
 
-  private final String kind;
   private final Consumer<Outcome> finished;
   private final Runnable abandoned;
 
+  private String kind;
+  private boolean isBrief;
   private Supplier<Outcome> code;
   private TurnThread thread;
   private boolean ended;
@@ -50,7 +51,17 @@ final class TurnExecution {
   }
 
   boolean isUpkeep() {
-    return ticket.mode() == Ticket.Mode.UPKEEP;
+    return ticket.mode() == Ticket.Mode.UPKEEP || ticket.mode() == Ticket.Mode.LONG_UPKEEP;
+  }
+
+  /** For upkeep that has not started. It gets another kind, whose threads soon come free. */
+  void makeBrief() {
+    kind += ", tried briefly";
+    isBrief = true;
+  }
+
+  boolean isBrief() {
+    return isBrief;
   }
 
   boolean mayWait() {

@@ -54,7 +54,7 @@ final class Batch {
       worker.markSpent();
       calls.forEach(forecast -> forecast.method.batching().lostWorker());
     } finally {
-      workers.giveBack(leader.method.title(), worker);
+      workers.giveBackFromBatch(leader.method.title(), worker);
     }
   }
 

@@ -86,7 +86,13 @@ final class Workers {
 
   void giveBack(String method, Worker worker) {
     worker.endTurn();
-    release(method, worker);
+    release(method, worker, /* isToBlame= */ true);
+  }
+
+  /** Any call of a batch may have been the slow one, so the method that led it is not held back. */
+  void giveBackFromBatch(String method, Worker worker) {
+    worker.endTurn();
+    release(method, worker, /* isToBlame= */ false);
   }
 
   private synchronized Worker reserve(String method, Worker preferred) {
@@ -109,17 +115,20 @@ final class Workers {
     return worker;
   }
 
-  private synchronized void release(String method, Worker worker) {
+  private synchronized void release(String method, Worker worker, boolean isToBlame) {
     Users users = usersByMethod.get(method);
     users.turns--;
     users.workers.remove(worker);
     busy--;
-    users.hasSpentWorker = worker.isSlow() && !worker.isUsable();
+    boolean isSpent = worker.isSlow() && !worker.isUsable();
+    if (isToBlame) {
+      users.hasSpentWorker = isSpent;
+    }
     if (worker.isUsable()) {
       addIdle(worker);
     } else {
       worker.close();
-      startSpares(users.hasSpentWorker ? KEPT_IDLE : 1);
+      startSpares(isSpent ? KEPT_IDLE : 1);
     }
   }
 

@@ -106,7 +106,7 @@ final class PageRows {
       if (!SqlKeys.isStaged(row.getKey())) {
         return SqlKeys.rowAfter(row.getKey());
       } else if (schema.hasAttempt(row.getValue().substring(0, Long.BYTES))) {
-        return state.mayExtendStagedPages() ? SqlKeys.rowAfter(row.getKey()) : null;
+        return state.hasFourthSqlFormat() ? SqlKeys.rowAfter(row.getKey()) : null;
       }
     }
     return SqlKeys.row(page, 0);

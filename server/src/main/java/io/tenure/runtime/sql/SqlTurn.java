@@ -89,7 +89,7 @@ public final class SqlTurn implements AutoCloseable {
         throw demandMigration();
       }
       // A new database is part of the turn, so that a read or a failed call creates no object.
-      migrations.applyTo(database, migrationClock, state.mayExtendStagedPages());
+      migrations.applyTo(database, migrationClock, state.hasFourthSqlFormat());
       migratedPages = database.pages();
     }
     connection = IdleConnections.OF_PROCESS.take(database);
@@ -98,7 +98,7 @@ public final class SqlTurn implements AutoCloseable {
 
   private Error demandMigration() {
     // The upkeep's own state does not know the cluster's format.
-    boolean hasFourthFormat = state.mayExtendStagedPages();
+    boolean hasFourthFormat = state.hasFourthSqlFormat();
     return state.demandUpkeep(
         own -> migrations.applyAsUpkeep(own, migrationClock, hasFourthFormat));
   }

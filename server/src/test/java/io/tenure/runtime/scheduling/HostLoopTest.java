@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.Ticket;
+import io.tenure.runtime.Turns;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -330,6 +332,40 @@ class HostLoopTest {
     all.await();
     assertThat(onLoop(() -> List.copyOf(finished))).hasSize(100).doesNotHaveDuplicates();
     assertThat(overlaps).hasValue(0);
+  }
+
+  @Test
+  void longUpkeepHasEveryThreadOfItsKind_shortUpkeepStillRuns_andFurtherLongUpkeepWaits()
+      throws Exception {
+    var release = new Semaphore(0);
+    for (int i = 0; i < SideLanes.MAX_LANE_THREADS; i++) {
+      var _ = upkeep(Ticket.Mode.UPKEEP, waitingFor(release));
+    }
+    Supplier<Outcome> untilStopped =
+        () -> {
+          while (!Thread.interrupted()) {
+            LockSupport.park();
+          }
+          return DONE;
+        };
+    try {
+      assertThat(upkeep(Ticket.Mode.UPKEEP, () -> DONE).get()).isEqualTo(DONE);
+      CompletableFuture<Outcome> waiting = upkeep(Ticket.Mode.LONG_UPKEEP, () -> DONE);
+      assertThat(upkeep(Ticket.Mode.UPKEEP, untilStopped).get()).isEqualTo(Turns.REFUSED);
+      assertThat(waiting).isNotDone();
+
+      release.release();
+      assertThat(waiting.get()).isEqualTo(DONE);
+    } finally {
+      release.release(SideLanes.MAX_LANE_THREADS);
+    }
+  }
+
+  private CompletableFuture<Outcome> upkeep(Ticket.Mode mode, Supplier<Outcome> code) {
+    var outcome = new CompletableFuture<Outcome>();
+    loop.run(
+        "migration", Ticket.PLAIN.as(mode), code, outcome::complete, () -> outcome.cancel(false));
+    return outcome;
   }
 
   private static List<Thread> threadsNamed(String name) {

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class WorkersTest {
@@ -39,9 +41,10 @@ class WorkersTest {
     assertThat(OwnJvm.outputOf(Stopping.class, folder)).contains("its death: KILLED");
   }
 
-  @Test
-  void aSlowTurnHasSpentItsProcess_itsMethodLeavesTheLastOneToOthers(@TempDir Path folder)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowTurnHasSpentItsProcess_itsMethodLeavesTheLastOneToOthers_unlessItOnlyLedABatch(
+      boolean isBatch, @TempDir Path folder) throws IOException {
     Path program = Files.writeString(folder.resolve("node"), PROGRAM);
     assertThat(program.toFile().setExecutable(true)).isTrue();
     var workers = new Workers(new NodeProgram(program.toString(), ByteString.EMPTY));
@@ -56,9 +59,15 @@ class WorkersTest {
       var _ = slow.cpuNanos();
     }
     slow.lowerPriority(Worker.LOWEST_PRIORITY);
-    workers.giveBack("report.render", slow);
 
-    assertThat(workers.take("report.render", null)).isNull();
+    if (isBatch) {
+      workers.giveBackFromBatch("report.render", slow);
+      assertThat(workers.take("report.render", null)).isSameAs(spare);
+      workers.giveBack("report.render", spare);
+    } else {
+      workers.giveBack("report.render", slow);
+      assertThat(workers.take("report.render", null)).isNull();
+    }
     assertThat(workers.take("tally.add", null)).isSameAs(spare);
 
     workers.giveBack("tally.add", spare);
