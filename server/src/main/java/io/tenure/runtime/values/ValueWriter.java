@@ -273,13 +273,16 @@ final class ValueWriter {
   }
 
   private void noteSingleton(Object value, Struct struct) {
-    String name = struct.singletons == null ? null : struct.singletons.nameOf(value);
-    if (name != null) {
-      notes().addSingleton(out.size(), name);
-    } else if (struct.singletons != null && struct.singletons.isMutableSingleton(value)) {
+    if (struct.singletons == null) {
+      return;
+    } else if (struct.singletons.isMutableSingleton(value)) {
       throw new UnfitValue(
           nameOf(struct.type)
               + " is a singleton that can change, so it could not come back as itself");
+    }
+    String name = struct.singletons.nameOf(value);
+    if (name != null) {
+      notes().addSingleton(out.size(), name);
     }
   }
 
