@@ -1,3 +1,4 @@
+import { execFileSync } from "node:child_process";
 import { expect, test } from "vitest";
 import { argumentsOf, Mismatch } from "../dist/worker/arguments.js";
 import { types } from "../dist/worker/registry.js";
@@ -31,6 +32,7 @@ test("an argument arrives as it was sent, or is refused", async () => {
   const cases: [type: string, json: string, arrives: unknown][] = [
     [": number | bigint", `${ID}`, ID],
     [": number | bigint", "5", 5],
+    [": number", `${BigInt(1799487962001 * 1e6)}`, 1799487962001 * 1e6],
     ["?: t.Json", `${ID}`, ID],
     [": { id: number } | { id: bigint }", `{"id": ${ID}}`, { id: ID }],
     [": number | string", "100000000000000000000", 1e20],
@@ -87,4 +89,15 @@ test("a recursive union reads each part a bounded number of times", async () => 
   types.schemas.read(types.method("a", "m0")!.arguments, { value }, "refuse");
 
   expect(readings).toBeLessThan(10);
+});
+
+test("what JSON.rawJSON makes does not pass for a plain object", () => {
+  const flags = "rawJSON" in JSON ? [] : ["--harmony-json-parse-with-source"];
+  const script = `import("./dist/values/encode.js").then((it) => {
+    try { it.toSent({ euros: JSON.rawJSON("1.10") }, "the result") } catch (e) { console.log(e.message) }
+  })`;
+
+  expect(execFileSync(process.execPath, [...flags, "-e", script], { encoding: "utf8" })).toContain(
+    "made by JSON.rawJSON",
+  );
 });

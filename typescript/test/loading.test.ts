@@ -175,3 +175,13 @@ test("a require that is hidden in eval() is noticed too", async () => {
     }),
   ).toContain('put require("long")');
 });
+
+test("a package's file that is named by __dirname is missed aloud", async () => {
+  expect(
+    await load(`import "old"; ${typeWith("")}`, {
+      "node_modules/old/words/de.js": "",
+      "node_modules/old/index.d.ts": "",
+      "node_modules/old/index.js": `try { require(require("path").join(__dirname, "words", "de")) } catch {}`,
+    }),
+  ).toContain("node_modules/old/words/de.js is not in the bundle");
+});

@@ -178,13 +178,20 @@ export function isPlainObject(value: unknown): value is Record<string, unknown> 
     return false;
   }
   const prototype: unknown = Object.getPrototypeOf(value);
-  return prototype === Object.prototype || prototype === null;
+  return prototype === Object.prototype || (prototype === null && !isRawJson(value));
+}
+
+/** What `JSON.rawJSON` makes has no prototype either. Node 20 lacks that function. */
+function isRawJson(value: unknown): boolean {
+  return (JSON as { isRawJSON?(value: unknown): boolean }).isRawJSON?.(value) ?? false;
 }
 
 /** Names a value's kind. It does not show the value, which may be a secret. */
 export function describeValue(value: unknown): string {
   if (value === undefined || value === null || (typeof value === "number" && !isFinite(value))) {
     return String(value);
+  } else if (isRawJson(value)) {
+    return "made by JSON.rawJSON";
   }
   return typeof value === "object"
     ? `of the class ${value.constructor?.name || "Object"}`

@@ -285,9 +285,12 @@ function formFor(type: Schema["type"], given: unknown): unknown {
   return given instanceof RoundedFraction && type !== "integer" ? given.nearest : given;
 }
 
-/** JSON.stringify writes a `number` below 1e21 without an exponent. */
+/** JSON.stringify writes a `number` below 1e21 without an exponent, and our client with its exact digits. */
 function spellsNumber(value: bigint): boolean {
-  return Math.abs(Number(value)) < 1e21 && String(Number(value)) === String(value);
+  const nearest = Number(value);
+  return (
+    Math.abs(nearest) < 1e21 && (String(nearest) === String(value) || BigInt(nearest) === value)
+  );
 }
 
 /** Throws any other error on. */

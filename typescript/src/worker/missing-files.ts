@@ -40,7 +40,7 @@ export function watchForMissingFiles(stop: (error: Violation) => void): void {
       try {
         return Reflect.apply(load, module, [name]);
       } catch (error) {
-        const file = typeof name === "string" && name.startsWith(".") && fileFor(name);
+        const file = typeof name === "string" && fileFor(name);
         if (file) {
           const why = "since the build cannot see how its package loads it; import it yourself";
           stop(new Violation(`${file} is not in the bundle, ${why}`));
@@ -58,7 +58,12 @@ function isInstalled(name: string): boolean {
   return TENURE_UNSEEN_FILES.packages.some((each) => `${name}/`.startsWith(`${each}/`));
 }
 
-function fileFor(name: string): string | undefined {
+function fileFor(required: string): string | undefined {
+  if (!required.startsWith(".") && !path.isAbsolute(required)) {
+    return undefined;
+  }
+  // Every module of the bundle has the same __dirname, and means its own folder by it.
+  const name = path.isAbsolute(required) ? path.relative(__dirname, required) : required;
   const { folders, files } = TENURE_UNSEEN_FILES;
   return folders
     .flatMap((folder) => ENDINGS.map((ending) => path.posix.join(folder, name + ending)))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -119,6 +120,32 @@ class ChangedConstantsTest {
     String next = SOURCE.replace("BANNED", "MUTED").replace("banned", "muted");
 
     assertThat(readerAfter(SOURCE, next).run("show").toString()).contains("no constant BANNED");
+  }
+
+  @Test
+  void theConstantIsGoneOrInDoubt_anotherWithItsContentsDoesNotTakeItsPlace() throws IOException {
+    String registered =
+        SOURCE.replaceAll("= (new Standing\\(.*\\));", "= java.util.Objects.requireNonNull($1);");
+    UnaryOperator<String> shift = it -> it.replace("banned", "barred").replace("welcome", "banned");
+
+    assertThat(readerAfter(registered, shift.apply(registered)).run("show").toString())
+        .contains("no constant BANNED");
+    assertThat(
+            readerAfter(SOURCE, shift.apply(SOURCE).replace("BANNED", "MUTED"))
+                .run("show")
+                .toString())
+        .contains("no constant BANNED");
+  }
+
+  @Test
+  void aReferenceToItsConstructorMakesOtherInstances_theStoredContentsStay() throws IOException {
+    String open =
+        SOURCE.replace(
+            "/* more */",
+            "static final java.util.function.Function<String, Standing> OF = Standing::new;");
+
+    assertThat(readerAfter(open, open.replace("banned", "barred")).call("show"))
+        .contains("false banned");
   }
 
   private TestObject readerAfter(String source, String next) throws IOException {

@@ -59,7 +59,9 @@ class KotlinAndLombokTest {
           CLASS_PATH,
           "-d",
           classes.toString(),
-          kotlin);
+          kotlin,
+          // Java 8 has no records.
+          isBest ? source("Records.kt", "Records.kt") : "-nowarn");
       run(
           "javac",
           "-proc:full",
@@ -233,6 +235,38 @@ class KotlinAndLombokTest {
     assertThat(tagger.run("tag", "{'tags':['a',null],'more':[]}"))
         .asString()
         .contains("argument 'tags' may not contain null");
+  }
+
+  @Test
+  void addedParameterHasTheTypeOfAStoredMember_itStillTakesItsDefault() throws Exception {
+    assertThat(codecOf("User").decode(stored("EarlierUser", "{'name':'a','active':true}")))
+        .extracting("isAdmin")
+        .isEqualTo(false);
+  }
+
+  @Test
+  void addedLazyPropertyCapturesAParameter_itGetsTheStoredArgument_orIsRefused() throws Exception {
+    ByteString stored = stored("Strip", "{'id':'a','width':3}");
+
+    assertThat(codecOf("LazyPlot").decode(stored)).extracting("area").isEqualTo(9);
+    assertThatThrownBy(() -> codecOf("LazyScaledPlot").decode(stored))
+        .hasMessageContaining("a lazy property of LazyScaledPlot");
+  }
+
+  @Test
+  void kotlinRecordGainsAProperty_itGetsItsDefault() throws Exception {
+    ClassLoader build = builds.getLast();
+    var codec = new ValueCodec(new DeclaredTypes(build), build.loadClass("shop.Job"));
+
+    assertThat(codec.decode(stored("Bare", "{'id':'a'}"))).hasToString("Job(id=a, size=7)");
+  }
+
+  @Test
+  void companionHasAFactory_aStoredConstantKeepsItsContents() throws Exception {
+    ByteString stored =
+        codecOf("Rate").encode(classOf("ShopKt").getMethod("standardRate").invoke(null), 1);
+
+    assertThat(codecOf("LaterRate").decode(stored)).extracting("points").isEqualTo(300);
   }
 
   @Test

@@ -193,3 +193,12 @@ fun gauge() = Gauge
 
 data class Sheet(val rows: Map<String, List<Int>>, val notes: List<String?>, val any: List<*>)
 class Tagger : DurableObject() { fun tag(tags: Set<String>, more: Array<String?>) = tags.size + more.size }
+
+data class EarlierUser(val name: String, val active: Boolean)
+class User(val name: String, admin: Boolean = false) { var active = true; var isAdmin = admin }
+class LazyPlot(val id: String = "", w: Int = 1) { val width = w; val area by lazy { w * w } }
+class LazyScaledPlot(val id: String = "", w: Int = 1) { val width = w + 1; val area by lazy { w * w } }
+
+class Rate private constructor(val points: Int) { companion object { val STANDARD = Rate(300); fun of(points: Int) = Rate(points) } }
+class LaterRate private constructor(val points: Int) { companion object { val STANDARD = LaterRate(700); fun of(points: Int) = LaterRate(points) } }
+fun standardRate() = Rate.STANDARD

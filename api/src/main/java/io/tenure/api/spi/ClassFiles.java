@@ -9,6 +9,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.constantpool.NameAndTypeEntry;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
@@ -84,6 +85,31 @@ public final class ClassFiles {
       case ACONST_NULL, ICONST_0, LCONST_0, FCONST_0, DCONST_0 -> true;
       default -> false;
     };
+  }
+
+  /** Whether code of the class, other than its static initializer, can make one of this type. */
+  static boolean makesInstancesLater(Class<?> maker, Class<?> type) {
+    String name = type.getName().replace('.', '/');
+    ClassModel model = modelOf(maker).orElse(null);
+    return model != null
+        && (refersToConstructor(model, name)
+            || model.methods().stream()
+                .filter(method -> !method.methodName().equalsString("<clinit>"))
+                .flatMap(method -> instructionsOf(method).stream())
+                .anyMatch(
+                    each ->
+                        each instanceof NewObjectInstruction made
+                            && made.className().asInternalName().equals(name)));
+  }
+
+  /** As {@code Plan::new} does. */
+  private static boolean refersToConstructor(ClassModel model, String owner) {
+    return StreamSupport.stream(model.constantPool().spliterator(), false)
+        .anyMatch(
+            entry ->
+                entry instanceof MethodHandleEntry handle
+                    && handle.reference().name().equalsString("<init>")
+                    && handle.reference().owner().asInternalName().equals(owner));
   }
 
   /** Whether a static field is initialised with the value of another one. */

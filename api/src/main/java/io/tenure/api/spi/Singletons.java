@@ -1,8 +1,7 @@
 package io.tenure.api.spi;
 
 import io.tenure.api.Json;
-import java.lang.classfile.instruction.NewObjectInstruction;
-import java.lang.constant.ClassDesc;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -203,21 +203,25 @@ public final class Singletons {
 
   /** Whether the classes that may call a private constructor do so only as they are initialised. */
   private static boolean isMadeOnlyByInitialisers(Class<?> type) {
-    ClassDesc symbol = ClassDesc.of(type.getName());
-    return Arrays.stream(type.getNestMembers())
-        .flatMap(each -> ClassFiles.modelOf(each).stream())
-        .flatMap(model -> model.methods().stream())
-        .filter(method -> !method.methodName().equalsString("<clinit>"))
-        .flatMap(method -> ClassFiles.instructionsOf(method).stream())
-        .noneMatch(
-            each ->
-                each instanceof NewObjectInstruction made
-                    && made.className().asSymbol().equals(symbol));
+    return Stream.concat(Arrays.stream(type.getNestMembers()), classesWithin(type))
+        .noneMatch(each -> ClassFiles.makesInstancesLater(each, type));
+  }
+
+  /** Kotlin names no nest, so a companion or a builder has to be found this way. */
+  private static Stream<Class<?>> classesWithin(Class<?> type) {
+    try {
+      return Arrays.stream(type.getDeclaredClasses())
+          .flatMap(each -> Stream.concat(Stream.of(each), classesWithin(each)));
+    } catch (NoClassDefFoundError _) {
+      // One of them extends a class of an optional library that the application lacks.
+      return Stream.empty();
+    }
   }
 
   /**
    * The instance that a stored copy stands for. A constant that has since been given other contents
-   * is not that instance, unless its class is used like an enum.
+   * is not that instance, unless its class is used like an enum. A constant of another name never
+   * is.
    *
    * @param name what {@link #nameOf} said when the value was stored, or null
    * @param addedMembers the members that the stored copy lacked, as {@link #memberName} names them
@@ -236,11 +240,11 @@ public final class Singletons {
     return candidates.stream()
         .filter(each -> isAlike(each, copy, addedMembers, 0))
         .findFirst()
-        .or(() -> changedConstant(copy, name, addedMembers))
+        .or(() -> changedConstant(name))
         .or(
             () ->
                 Stream.of(sole, resolved(copy)).filter(each -> canStandFor(each, copy)).findFirst())
-        .or(() -> hasOnlyConstants ? onlyConstantLike(copy) : Optional.empty())
+        .or(() -> hasOnlyConstants && name == null ? onlyConstantLike(copy) : Optional.empty())
         .orElse(copy);
   }
 
@@ -296,24 +300,20 @@ public final class Singletons {
     }
   }
 
-  /** For a copy whose contents are not those that its field has now. */
-  private Optional<Object> changedConstant(Object copy, String name, Set<String> addedMembers) {
+  /**
+   * For a copy whose contents are not those that its field has now. The name decides only beyond
+   * doubt. A field that is not given a new instance may be an alias, and code that was not read may
+   * call a synthetic constructor.
+   */
+  private Optional<Object> changedConstant(String name) {
     List<Field> named = holders.stream().filter(each -> labelOf(each).equals(name)).toList();
-    if (named.size() != 1) {
-      return Optional.empty();
-    } else if (ClassFiles.isMadeInPlace(named.getFirst())) {
-      return Optional.ofNullable(heldBy(named.getFirst()))
-          .filter(each -> hasOnlyConstants && type.isInstance(each) && canBeShared(each));
-    }
-    // An alias may have been pointed at another constant, so only the contents tell which was
-    // stored.
-    List<Object> alike =
-        holders.stream()
-            .map(Singletons::heldBy)
-            .filter(each -> isAlike(each, copy, addedMembers, 0) && canBeShared(each))
-            .distinct()
-            .toList();
-    return alike.size() == 1 ? Optional.of(alike.getFirst()) : Optional.empty();
+    boolean decides =
+        hasOnlyConstants
+            && named.size() == 1
+            && ClassFiles.isMadeInPlace(named.getFirst())
+            && Arrays.stream(type.getDeclaredConstructors()).noneMatch(Constructor::isSynthetic);
+    return Optional.ofNullable(decides ? heldBy(named.getFirst()) : null)
+        .filter(each -> type.isInstance(each) && canBeShared(each));
   }
 
   /** Tells the members of different classes apart. */
@@ -402,15 +402,17 @@ public final class Singletons {
     }
     // An alias such as Settings.DEFAULT is the likeliest to change in the next version, so it comes
     // last, and a value is stored under the name that it was made with.
-    Map<Boolean, List<Field>> byBeingAlias =
-        holdersIn(owners, type)
-            .collect(
-                Collectors.partitioningBy(
-                    field ->
-                        !relatives.contains(field.getDeclaringClass())
-                            && ClassFiles.isAlias(field)));
-    return Stream.concat(byBeingAlias.get(false).stream(), byBeingAlias.get(true).stream())
+    return holdersIn(owners, type)
+        .collect(
+            Collectors.groupingBy(Singletons::likenessToAnAlias, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(List::stream)
         .toList();
+  }
+
+  private static int likenessToAnAlias(Field holder) {
+    return ClassFiles.isMadeInPlace(holder) ? 0 : ClassFiles.isAlias(holder) ? 2 : 1;
   }
 
   private static Stream<Field> holdersIn(Set<Class<?>> owners, Class<?> type) {

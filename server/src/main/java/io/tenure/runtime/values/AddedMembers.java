@@ -81,6 +81,18 @@ final class AddedMembers {
     return values;
   }
 
+  /** Runs Kotlin's primary constructor again, for what its lazy properties capture. */
+  Object remake(Object[] values) {
+    Reconstruction primary = constructors.getFirst();
+    Object made = primary.construct(values);
+    if (!primary.lostArgumentsOf(made, values).isEmpty()) {
+      throw new UnfitValue(
+          "a lazy property of %s may depend on a constructor's argument that is not stored; let it use only properties"
+              .formatted(UnfitValue.nameOf(struct.type)));
+    }
+    return made;
+  }
+
   /** At least one. A constructor that rejects the stored members is passed over. */
   private List<Object> instancesLike(Object[] values) {
     UnfitValue failure = null;

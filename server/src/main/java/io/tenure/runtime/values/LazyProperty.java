@@ -38,6 +38,14 @@ final class LazyProperty {
     }
   }
 
+  boolean hasCapturesIn(Object owner) {
+    try {
+      return !capturedIn(owner).isEmpty();
+    } catch (ReflectiveOperationException impossible) {
+      throw new IllegalStateException(impossible);
+    }
+  }
+
   private boolean hasValueIn(Object owner) throws ReflectiveOperationException {
     return (Boolean) ask(owner, "isInitialized");
   }

@@ -84,9 +84,10 @@ final class Reconstruction {
 
   /** Runs the constructor, unless it has nothing to give to the absent members. */
   Object newInstance(Object[] values) {
-    if (inNeed(values).findAny().isEmpty()) {
-      return struct.allocate();
-    }
+    return inNeed(values).findAny().isEmpty() ? struct.allocate() : construct(values);
+  }
+
+  Object construct(Object[] values) {
     var arguments = new Object[constructor.getParameterCount()];
     var defaulted = new BitSet();
     for (int i = 0; i < arguments.length; i++) {
@@ -114,6 +115,12 @@ final class Reconstruction {
 
   /** The absent members of a {@link #newInstance} that may rest on a wrong argument. */
   IntStream doubtfulMembersOf(Object made, Object[] values) {
+    BitSet lost = lostArgumentsOf(made, values);
+    return inNeed(values).filter(i -> sources.get(i).inputs().stream().anyMatch(lost::get));
+  }
+
+  /** The parameters that {@link #construct} may have given other arguments than they first had. */
+  BitSet lostArgumentsOf(Object made, Object[] values) {
     var lost = new BitSet();
     for (int i = 0; i < constructor.getParameterCount(); i++) {
       int stored = storedMemberFor(i, values);
@@ -126,7 +133,7 @@ final class Reconstruction {
         lost.set(i, !hasDefault(i) || storedBehind(i, values).findAny().isPresent());
       }
     }
-    return inNeed(values).filter(i -> sources.get(i).inputs().stream().anyMatch(lost::get));
+    return lost;
   }
 
   private boolean differs(int member, Object made, Object[] values) {

@@ -133,7 +133,7 @@ final class Struct implements ClassLayout {
             .map(field -> new Member(nameAmong(stored, field), field))
             .toArray(Member[]::new);
     this.needsArguments =
-        !isRecord && (constructor == null || KotlinClasses.primaryConstructorOf(type).isPresent());
+        constructor == null || KotlinClasses.primaryConstructorOf(type).isPresent();
     this.runsUserCode = !isRecord || !RecordConstructors.onlyAssignsFields(constructor, fields);
   }
 
@@ -149,7 +149,7 @@ final class Struct implements ClassLayout {
 
   /** Whether a plain class's instance is made from these members by code that could change them. */
   boolean passesMembersToConstructor(Object[] values) {
-    return kotlin != null || needsAddedMembers(values);
+    return (needsArguments && !lazyProperties.isEmpty()) || needsAddedMembers(values);
   }
 
   private boolean needsAddedMembers(Object[] values) {
@@ -172,8 +172,20 @@ final class Struct implements ClassLayout {
 
   /** Makes a plain class's instance. A member that is absent keeps what the constructor gave it. */
   Object newPlainObject(Object[] stored) {
-    Object[] values = needsAddedMembers(stored) ? addedMembers().addTo(stored) : stored;
-    return fill(kotlin != null ? kotlin.newInstance(this, values) : newInstance(), values);
+    Object[] values = withAddedMembers(stored);
+    if (kotlin != null) {
+      return fill(kotlin.newInstance(this, values), values);
+    }
+    Object bare = newInstance();
+    // A lazy property that has captured a parameter would go by that parameter's default.
+    boolean hasDefaults =
+        needsArguments && lazyProperties.stream().anyMatch(it -> it.hasCapturesIn(bare));
+    return fill(hasDefaults ? addedMembers().remake(values) : bare, values);
+  }
+
+  /** Gives absent members their values, if that takes a constructor with parameters. */
+  Object[] withAddedMembers(Object[] stored) {
+    return needsAddedMembers(stored) ? addedMembers().addTo(stored) : stored;
   }
 
   /** Sets the members that are not absent, and returns the object. */
@@ -205,7 +217,7 @@ final class Struct implements ClassLayout {
    */
   boolean isUnset(int index, Object value) {
     Member member = members[index];
-    if (isRecord) {
+    if (isRecord && !needsArguments) {
       return Objects.equals(member.ifAbsent, value);
     } else if (!isEmpty(value)) {
       return false;

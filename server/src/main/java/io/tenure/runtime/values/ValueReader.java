@@ -256,7 +256,9 @@ final class ValueReader {
       }
     }
     Object value =
-        struct.isRecord ? newRecord(struct, types, values) : newPlainObject(struct, types, values);
+        struct.isRecord
+            ? newRecord(struct, types, struct.withAddedMembers(values))
+            : newPlainObject(struct, types, values);
     Object restored =
         struct.singletons == null ? value : constantFor(struct, value, notes().singletonAt(offset));
     if (droppedCount > droppedBefore && restored == value) {
@@ -278,7 +280,9 @@ final class ValueReader {
   private Object constantFor(Struct struct, Object copy, String name) {
     Object restored = struct.singletons.restore(copy, name, absentNames);
     if (restored == copy && name != null && struct.singletons.hasOnlyConstants()) {
-      throw new UnfitValue(nameOf(struct.type) + " has no constant " + name);
+      throw new UnfitValue(
+          "%s has no constant %s with the stored contents; write a migration"
+              .formatted(nameOf(struct.type), name));
     }
     return restored;
   }

@@ -1,0 +1,3 @@
+package shop
+
+@JvmRecord data class Job(val id: String, val size: Int = 7)
