@@ -1,6 +1,6 @@
 // Happens: the TypeScript client passes a `number` between 2^53 and 1e21, such as Date.now() * 1e6, to a TypeScript method that takes a `number`. Most get 400, "has more digits than a number can hold".
 // Should: the number arrives, as it does from 0.3.0's client. (With --control the numbers are below 2^53.) It needs the package registry.
-const { check, defect, control, say, Cluster, THREE_NODES, build, client } = require('./lib');
+const { check, defect, control, Cluster, THREE_NODES, build, client } = require('./lib');
 
 check(async () => {
   const { a } = await Cluster.start(THREE_NODES, { apps: [await build(`${__dirname}/types/samples.ts`)], flags: ['--warm-up=false'] });

@@ -9,7 +9,7 @@ const COMPILER = [...['compiler-embeddable', 'stdlib', 'script-runtime', 'daemon
 
 /** Gives the jar and Kotlin's library. */
 async function kotlinJars(name, source) {
-  const api = fs.readdirSync('server/target/lib').filter(it => /^tenure-api/.test(it)).map(it => `server/target/lib/${it}`);
+  const api = fs.readdirSync('server/target/lib').filter(it => it.startsWith('tenure-api')).map(it => `server/target/lib/${it}`);
   fs.mkdirSync(`${tmp}/${name}`);
   fs.writeFileSync(`${tmp}/${name}/App.kt`, `import io.tenure.api.*\n${source}`);
   await exec(`${BIN}/java`, ['-XX:TieredStopAtLevel=1', '-cp', COMPILER, 'org.jetbrains.kotlin.cli.jvm.K2JVMCompiler', '-no-stdlib', '-no-reflect', '-nowarn', '-java-parameters', '-jvm-target', '25',

@@ -115,8 +115,10 @@ final class AddedMembers {
         }
       }
       if (!instances.isEmpty()) {
-        // An added member may refer to the instance that made it.
-        instances.forEach(each -> struct.fill(each, values));
+        if (!struct.isRecord) {
+          // An added member may refer to the instance that made it.
+          instances.forEach(each -> struct.fill(each, values));
+        }
         return instances;
       }
     }
