@@ -23,3 +23,4 @@
 | `randomId()` in a constructor | [Fixed](bugs/constructor-gives-out-an-id-that-it-forgets.md) |
 | A Yjs follower's deletions are ignored | Cleared. The room is right, and a follower may not write. Closing it would [throw out followers that only tidy](bugs/yjs-follower-is-thrown-out-for-tidying.md), and no update can undo a deletion in its copy |
 | A join or a leave is lost in a quarantine | [Fixed](bugs/first-presence-comes-late-and-erases-a-write.md) earlier |
+| Joins and leaves are lost if `onPresence` throws | [Fixed](bugs/one-throw-loses-a-batch-of-joins.md) for all but the socket for which it throws |

@@ -270,6 +270,13 @@ class KotlinAndLombokTest {
   }
 
   @Test
+  void getterOfADurationHasAnotherJvmName_jsonShowsWhatItMeans() throws Exception {
+    assertThat(Json.of(json("{'id':'a'}").as(classOf("Lesson"))).toString())
+        .contains("PT4S", "PT5S")
+        .doesNotContain("000000000");
+  }
+
+  @Test
   void mapHasADefault_itIsRefused() {
     for (String sample : List.of("stock", "mutableStock")) {
       for (Route route : List.of(Route.STATE, Route.TO_AN_OBJECT, Route.RESULT_OR_EFFECT)) {

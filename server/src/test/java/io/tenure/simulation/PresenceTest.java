@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.Message;
+import io.tenure.api.DurableMap;
+import io.tenure.api.DurableObject;
+import io.tenure.api.Presence;
 import io.tenure.edge.Code;
 import io.tenure.edge.View;
+import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.PresenceView;
@@ -46,6 +50,44 @@ class PresenceTest {
     if (hasHook) {
       party.assertObjectKnowsWhoIsHere();
     }
+  }
+
+  /** Its hook throws for about one socket in five. */
+  public static final class PickyRoom extends DurableObject {
+    private final DurableMap<Boolean> here = map("here", Boolean.class);
+
+    static boolean dislikes(String id) {
+      return id.hashCode() % 5 == 0;
+    }
+
+    @Override
+    protected void onPresence(Presence change) {
+      change.left().forEach(here::remove);
+      change.joined().forEach(id -> here.put(id, true));
+      if (change.joined().stream().anyMatch(PickyRoom::dislikes)) {
+        throw new IllegalStateException("not that one");
+      }
+    }
+
+    public Lobby.Summary summary() {
+      return new Lobby.Summary(List.copyOf(here.all().keySet()), 0, 0);
+    }
+  }
+
+  @Test
+  void theHookThrowsForOneSocket_itStillHearsOfTheOthersInThatBatch() {
+    var picky = new Party(1, "picky-room/x");
+    picky.cluster.otherTypes = Application.of(PickyRoom.class)::type;
+    for (int round = 0; round < 3; round++) {
+      picky.here().stream().limit(10).forEach(Visitor::leave);
+      IntStream.range(0, 20).forEach(_ -> picky.join(0, false));
+      picky.world.runFor(20_000);
+    }
+
+    List<String> ids = picky.here().stream().map(Visitor::id).sorted().toList();
+    assertThat(ids).anyMatch(PickyRoom::dislikes);
+    assertThat(picky.summary().here())
+        .isEqualTo(ids.stream().filter(id -> !PickyRoom.dislikes(id)).toList());
   }
 
   @Test

@@ -202,3 +202,5 @@ class LazyScaledPlot(val id: String = "", w: Int = 1) { val width = w + 1; val a
 class Rate private constructor(val points: Int) { companion object { val STANDARD = Rate(300); fun of(points: Int) = Rate(points) } }
 class LaterRate private constructor(val points: Int) { companion object { val STANDARD = LaterRate(700); fun of(points: Int) = LaterRate(points) } }
 fun standardRate() = Rate.STANDARD
+
+class Lesson(val id: String) { @get:JvmName("getLength") val span get() = 4.seconds; @JvmName("getPause") fun rest() = 5.seconds }

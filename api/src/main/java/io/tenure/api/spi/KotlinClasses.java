@@ -27,6 +27,8 @@ public final class KotlinClasses {
   private static final int CLASS_PROPERTY = 10;
   private static final int PROPERTY_NAME = 2;
   private static final int PROPERTY_TYPE = 3;
+  private static final int PROPERTY_JVM_SIGNATURE = 100;
+  private static final int SIGNATURE_GETTER = 3;
   static final int TYPE_CLASS = 6;
   private static final int CLASS_CONSTRUCTOR = 8;
   private static final int CLASS_FUNCTION = 9;
@@ -202,6 +204,34 @@ public final class KotlinClasses {
                         .flatMap(KotlinClasses::typesInSignatureOf),
                     metadata,
                     owner));
+  }
+
+  /** The class that a getter returns in the source, unless that is one of Kotlin's basic types. */
+  static Optional<Class<?>> classReturnedBy(Method getter) {
+    Class<?> owner = getter.getDeclaringClass();
+    return metadataOf(owner)
+        .flatMap(
+            metadata ->
+                classesOf(resultsOf(getter.getName(), metadata), metadata, owner).findFirst());
+  }
+
+  private static Stream<KotlinMessage> resultsOf(String getter, Annotation metadata) {
+    String[] strings = stringsOf(metadata, "d2");
+    return Stream.concat(
+        messageOf(metadata)
+            .messages(CLASS_PROPERTY)
+            .filter(
+                each ->
+                    each.messages(PROPERTY_JVM_SIGNATURE)
+                        .flatMap(it -> it.messages(SIGNATURE_GETTER))
+                        .flatMap(it -> it.numbers(SIGNATURE_NAME))
+                        .anyMatch(at -> strings[at].equals(getter)))
+            .flatMap(each -> each.messages(PROPERTY_TYPE)),
+        messageOf(metadata)
+            .messages(CLASS_FUNCTION)
+            .filter(each -> jvmNameOf(each, metadata).equals(getter))
+            .filter(each -> each.messages(FUNCTION_PARAMETER).findAny().isEmpty())
+            .flatMap(each -> each.messages(FUNCTION_RESULT)));
   }
 
   private static Stream<KotlinMessage> typesInSignatureOf(KotlinMessage function) {

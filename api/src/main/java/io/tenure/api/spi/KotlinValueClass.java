@@ -93,7 +93,7 @@ public final class KotlinValueClass {
                   && KotlinClasses.isPrimary(constructor)
               ? KotlinClasses.classOfParameter(owner, parameter.getIndex())
                   .filter(each -> isHeldAs(each, member.getRawType()))
-              : unboxedIn(owner, property, member.getRawType());
+              : unboxedIn(owner, property, member.getRawType()).or(() -> returnedBy(member));
       return held.map(
           each ->
               new KotlinValueClass(each, /* isBoxed= */ false, !hasGetter(owner, property, each)));
@@ -130,6 +130,13 @@ public final class KotlinValueClass {
                     && !Arrays.asList(method.getParameterTypes()).contains(each))
         .map(Class::getSimpleName)
         .findFirst();
+  }
+
+  /** For a getter whose {@code @JvmName} is not that of a property. */
+  private static Optional<Class<?>> returnedBy(AnnotatedMember member) {
+    return member.getMember() instanceof Method getter && getter.getParameterCount() == 0
+        ? KotlinClasses.classReturnedBy(getter).filter(each -> isHeldAs(each, member.getRawType()))
+        : Optional.empty();
   }
 
   private static boolean isMoreThanItsBits(Class<?> type) {

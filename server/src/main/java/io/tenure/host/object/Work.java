@@ -224,6 +224,9 @@ public sealed interface Work {
       hook.setRefused(
           outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && !hasCalledOut);
       hook.setAwaitsUpgrade(outcome.equals(CallingTurn.AWAITS_UPGRADE));
+      hook.setThrewWithoutEffect(
+          (outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected)
+              && (request.calls() == null || !request.calls().mayHaveChangedOthers()));
     }
   }
 

@@ -45,6 +45,15 @@ public final class PresenceHook {
   /** The change that is being told, as the hook's arguments, or null. */
   private ByteString change;
 
+  /** The ids in that change. */
+  private List<String> joinsInChange = List.of();
+
+  private List<String> leavesInChange = List.of();
+
+  /** It is halved after a throw, so that only the ids for which the hook throws are lost. */
+  private int mostInChange = MOST_PER_TURN;
+
+  private boolean threwWithoutEffect;
   private boolean isTellingFirst = true;
 
   /** The host had no room for the change, or would not run it, so it has to be told again. */
@@ -131,11 +140,19 @@ public final class PresenceHook {
     this.awaitsUpgrade = awaitsUpgrade;
   }
 
+  /**
+   * Whether the hook threw, and all of its turn was undone, so that it may hear of those ids again.
+   */
+  public void setThrewWithoutEffect(boolean threwWithoutEffect) {
+    this.threwWithoutEffect = threwWithoutEffect;
+  }
+
   private void ended(Reply.Builder reply) {
     isQueued = false;
     // A reply without an epoch comes from no turn: the change was turned away before that.
     isRefused |= reply.getEpoch() == 0 || reply.getStatus() == Status.OVERLOADED;
     if (!isRefused) {
+      splitChangeIfItThrew();
       change = null;
       isTellingFirst = false;
     }
@@ -158,13 +175,35 @@ public final class PresenceHook {
     }
   }
 
+  private void splitChangeIfItThrew() {
+    int ids = joinsInChange.size() + leavesInChange.size();
+    if (!threwWithoutEffect) {
+      mostInChange = Math.min(2 * mostInChange, MOST_PER_TURN);
+    } else if (ids > 1) {
+      mostInChange = ids / 2;
+      count -= joinsInChange.size() - leavesInChange.size();
+      putBack(joinsInChange, joined, left);
+      putBack(leavesInChange, left, joined);
+    }
+    threwWithoutEffect = false;
+  }
+
+  /** An id that has done the opposite meanwhile needs no telling. */
+  private static void putBack(List<String> ids, SequencedSet<String> untold, Set<String> opposite) {
+    for (String id : ids.reversed()) {
+      if (!opposite.remove(id)) {
+        untold.addFirst(id);
+      }
+    }
+  }
+
   private ByteString nextChange(boolean isFirst) {
-    List<String> gone = take(left, MOST_PER_TURN);
-    List<String> come = take(joined, MOST_PER_TURN - gone.size());
-    count += come.size() - gone.size();
+    leavesInChange = take(left, mostInChange);
+    joinsInChange = take(joined, mostInChange - leavesInChange.size());
+    count += joinsInChange.size() - leavesInChange.size();
     return ByteString.copyFromUtf8(
         "{\"change\":{\"first\":%b,\"joined\":%s,\"left\":%s,\"count\":%s}}"
-            .formatted(isFirst, asJson(come), asJson(gone), count));
+            .formatted(isFirst, asJson(joinsInChange), asJson(leavesInChange), count));
   }
 
   private static List<String> take(SequencedSet<String> ids, int most) {
