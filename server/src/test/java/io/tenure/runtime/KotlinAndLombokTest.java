@@ -59,7 +59,9 @@ class KotlinAndLombokTest {
           CLASS_PATH,
           "-d",
           classes.toString(),
-          kotlin);
+          kotlin,
+          // Java 8 has no records.
+          isBest ? source("Records.kt", "Records.kt") : "-nowarn");
       run(
           "javac",
           "-proc:full",
@@ -210,6 +212,68 @@ class KotlinAndLombokTest {
     }
     assertThatThrownBy(() -> fromAClient(json("{'id':1}"), classOf("Unboxed")))
         .hasMessageContaining("Wrapper is a generic value class");
+  }
+
+  @Test
+  void kotlinObjectHasAVariable_itIsNotStoredWithoutIt() throws Exception {
+    assertThatThrownBy(() -> carry("score", Route.STATE))
+        .hasMessageContaining("Score is a singleton that can change");
+    assertThat(carry("gauge", Route.STATE))
+        .isSameAs(classOf("Gauge").getField("INSTANCE").get(null));
+  }
+
+  @Test
+  void elementsAreNeverNull_anArgumentWithOneIsRefused() throws Exception {
+    String sheet = "{'rows':{'a':[%s]},'notes':[null],'any':[null]}";
+    TestObject tagger = objectOf("tagger");
+
+    assertThat(fromAClient(json(sheet.formatted(1)), classOf("Sheet")))
+        .hasToString("Sheet(rows={a=[1]}, notes=[null], any=[null])");
+    assertThatThrownBy(() -> fromAClient(json(sheet.formatted("null")), classOf("Sheet")))
+        .hasMessageContaining("may not contain null");
+    assertThat(tagger.call("tag", "{'tags':['a'],'more':[null]}")).isEqualTo("2");
+    assertThat(tagger.run("tag", "{'tags':['a',null],'more':[]}"))
+        .asString()
+        .contains("argument 'tags' may not contain null");
+  }
+
+  @Test
+  void addedParameterHasTheTypeOfAStoredMember_itStillTakesItsDefault() throws Exception {
+    assertThat(codecOf("User").decode(stored("EarlierUser", "{'name':'a','active':true}")))
+        .extracting("isAdmin")
+        .isEqualTo(false);
+  }
+
+  @Test
+  void addedLazyPropertyCapturesAParameter_itGetsTheStoredArgument_orIsRefused() throws Exception {
+    ByteString stored = stored("Strip", "{'id':'a','width':3}");
+
+    assertThat(codecOf("LazyPlot").decode(stored)).extracting("area").isEqualTo(9);
+    assertThatThrownBy(() -> codecOf("LazyScaledPlot").decode(stored))
+        .hasMessageContaining("a lazy property of LazyScaledPlot");
+  }
+
+  @Test
+  void kotlinRecordGainsAProperty_itGetsItsDefault() throws Exception {
+    ClassLoader build = builds.getLast();
+    var codec = new ValueCodec(new DeclaredTypes(build), build.loadClass("shop.Job"));
+
+    assertThat(codec.decode(stored("Bare", "{'id':'a'}"))).hasToString("Job(id=a, size=7)");
+  }
+
+  @Test
+  void companionHasAFactory_aStoredConstantKeepsItsContents() throws Exception {
+    ByteString stored =
+        codecOf("Rate").encode(classOf("ShopKt").getMethod("standardRate").invoke(null), 1);
+
+    assertThat(codecOf("LaterRate").decode(stored)).extracting("points").isEqualTo(300);
+  }
+
+  @Test
+  void getterOfADurationHasAnotherJvmName_jsonShowsWhatItMeans() throws Exception {
+    assertThat(Json.of(json("{'id':'a'}").as(classOf("Lesson"))).toString())
+        .contains("PT4S", "PT5S")
+        .doesNotContain("000000000");
   }
 
   @Test

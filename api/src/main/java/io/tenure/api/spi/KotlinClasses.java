@@ -3,6 +3,7 @@ package io.tenure.api.spi;
 import java.lang.annotation.Annotation;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -26,7 +27,9 @@ public final class KotlinClasses {
   private static final int CLASS_PROPERTY = 10;
   private static final int PROPERTY_NAME = 2;
   private static final int PROPERTY_TYPE = 3;
-  private static final int TYPE_CLASS = 6;
+  private static final int PROPERTY_JVM_SIGNATURE = 100;
+  private static final int SIGNATURE_GETTER = 3;
+  static final int TYPE_CLASS = 6;
   private static final int CLASS_CONSTRUCTOR = 8;
   private static final int CLASS_FUNCTION = 9;
   private static final int CONSTRUCTOR_FLAGS = 1;
@@ -151,6 +154,30 @@ public final class KotlinClasses {
                     .findFirst());
   }
 
+  /** Empty unless the metadata has just these parameters for a method or a primary constructor. */
+  static List<KotlinType> parameterTypesOf(Executable function) {
+    List<KotlinType> types =
+        metadataOf(function.getDeclaringClass()).stream()
+            .flatMap(metadata -> parametersOf(function, metadata))
+            .flatMap(parameter -> parameter.messages(PARAMETER_TYPE))
+            .map(KotlinType::of)
+            .toList();
+    return types.size() == function.getParameterCount() ? types : List.of();
+  }
+
+  private static Stream<KotlinMessage> parametersOf(Executable function, Annotation metadata) {
+    if (function instanceof Constructor<?> constructor) {
+      return messageOf(metadata)
+          .messages(CLASS_CONSTRUCTOR)
+          .filter(each -> isPrimary(each) && callsSuper(constructor))
+          .flatMap(each -> each.messages(CONSTRUCTOR_PARAMETER));
+    }
+    return messageOf(metadata)
+        .messages(CLASS_FUNCTION)
+        .filter(each -> jvmNameOf(each, metadata).equals(function.getName()))
+        .flatMap(each -> each.messages(FUNCTION_PARAMETER));
+  }
+
   /** Whether the source declares this constructor in the head of its class. */
   static boolean isPrimary(Constructor<?> constructor) {
     Class<?> owner = constructor.getDeclaringClass();
@@ -177,6 +204,34 @@ public final class KotlinClasses {
                         .flatMap(KotlinClasses::typesInSignatureOf),
                     metadata,
                     owner));
+  }
+
+  /** The class that a getter returns in the source, unless that is one of Kotlin's basic types. */
+  static Optional<Class<?>> classReturnedBy(Method getter) {
+    Class<?> owner = getter.getDeclaringClass();
+    return metadataOf(owner)
+        .flatMap(
+            metadata ->
+                classesOf(resultsOf(getter.getName(), metadata), metadata, owner).findFirst());
+  }
+
+  private static Stream<KotlinMessage> resultsOf(String getter, Annotation metadata) {
+    String[] strings = stringsOf(metadata, "d2");
+    return Stream.concat(
+        messageOf(metadata)
+            .messages(CLASS_PROPERTY)
+            .filter(
+                each ->
+                    each.messages(PROPERTY_JVM_SIGNATURE)
+                        .flatMap(it -> it.messages(SIGNATURE_GETTER))
+                        .flatMap(it -> it.numbers(SIGNATURE_NAME))
+                        .anyMatch(at -> strings[at].equals(getter)))
+            .flatMap(each -> each.messages(PROPERTY_TYPE)),
+        messageOf(metadata)
+            .messages(CLASS_FUNCTION)
+            .filter(each -> jvmNameOf(each, metadata).equals(getter))
+            .filter(each -> each.messages(FUNCTION_PARAMETER).findAny().isEmpty())
+            .flatMap(each -> each.messages(FUNCTION_RESULT)));
   }
 
   private static Stream<KotlinMessage> typesInSignatureOf(KotlinMessage function) {
