@@ -28,7 +28,7 @@ That choice was wrong for independent calls. A loop over a `Set` has another ord
 
 The check of the locks already goes to those turns, and fails once any of them has given up. `tickets.pml` shows that the count alone is not enough: an announcement that reaches only some turns leaves a gap, so a number that is taken is skipped.
 
-Independent calls therefore have the same keys in every format. Chained keys remain for callees' random ids and effects' keys, and name the turns whose readings of the clock are kept.
+The first form of this had one count for all callers, and exactly the keys of 0.3.0. That [gave one callee another's answer](bugs/retry-charges-one-callee-twice-and-another-never.md), so work of format 4 puts the calling object into the key, and numbers each one's calls apart. Chained keys remain for callees' random ids and effects' keys, and name the turns whose readings of the clock are kept.
 
 ## Work that is half done at the upgrade
 

@@ -12,7 +12,7 @@ The keys of independent calls were [chained](../chained-keys.md), so they follow
 
 ## Fix
 
-Independent calls have the keys of 0.3.0 again, which depend on no position. A callee [announces each call](../chained-keys.md#announced-calls) to the turns that wait for it, so that a late callee's calls are counted too.
+The keys of independent calls follow from the root's again, and depend on no position. A callee [announces each call](../chained-keys.md#announced-calls) to the turns that wait for it, so that a late callee's calls are counted too.
 
 ## Cost
 
@@ -20,4 +20,4 @@ The check before an independent call carries that call's callee and key. It take
 
 ## Tests
 
-`TurnOutputTest.aRetryCallsACalleeInAnotherOrder_itsIndependentCallsApplyOnce` and `aRetryTakesAnotherWayToAnIndependentCall_itAppliesOnce`, and the model `tickets.pml`.
+`TurnOutputTest.aRetryCallsACalleeInAnotherOrder_itsIndependentCallsApplyOnce`, and the model `tickets.pml`.

@@ -3,7 +3,8 @@
  *
  * A root calls a middle turn twice, and that calls a leaf twice. Each turn makes the same
  * independent call once, after its calls. A caller may give up on its callee at any moment, and the
- * callee then goes on alone. A check reaches the waiting turns one by one, in any order.
+ * callee then goes on alone. A check reaches the waiting turns one by one. All share one
+ * series of numbers, as before the fourth format. A series for each caller only parts them further.
  *
  * OWN_KEY  No two calls are sent under one number.
  * ONCE     No number is used that an attempt without timeouts would not use, so a retry adds none.
@@ -31,8 +32,9 @@ byte number, i;
 inline choose(turn) {
   d_step {
     number = 0;
+#ifdef COUNT_ONLY
     for (i : 0 .. 7) { number = number + (known[turn] >> i & 1) }
-#ifndef COUNT_ONLY
+#else
     do
     :: known[turn] >> number & 1 -> number++
     :: else -> break

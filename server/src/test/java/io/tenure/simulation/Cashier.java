@@ -75,6 +75,7 @@ public final class Cashier extends DurableObject {
           startEffect(new Errand());
         }
         case "read id" -> seen.append(other.call(Cashier::idOf, "y"));
+        case "note an id" -> notes.append(other.independently().call(Cashier::idOf, "y"));
         case "read" -> seen.append(other.call(Cashier::total));
         case "read independently" -> seen.append(other.independently().call(Cashier::total));
         case "try" -> seen.append(attempt(other, deed.script()));

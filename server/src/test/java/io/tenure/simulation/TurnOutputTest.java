@@ -17,6 +17,7 @@ import io.tenure.wire.Methods;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.TransactionState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -295,7 +296,7 @@ class TurnOutputTest {
   }
 
   @Test
-  void aRetryTakesAnotherWayToAnIndependentCall_itAppliesOnce() {
+  void aRetryHasAnotherCalleeMakeALikeCall_thatGetsItsOwnAnswer() {
     Deed throughMiddle = call("middle", TICKET, GATE);
     Deed throughY = call("y", TICKET, GATE);
     Map<String, ?> script = script(deed("in the order of", "x", throughMiddle, throughY));
@@ -304,7 +305,32 @@ class TurnOutputTest {
     play("x", add());
 
     assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
-    assertThat(notes()).containsExactly("ticket");
+    assertThat(notes()).containsExactly("ticket", "ticket");
+  }
+
+  @Test
+  void aCalleesCallIsAnnouncedButNeverSent_itsRootsCallAppliesOnce() {
+    Map<String, ?> script = script(deed("try", "middle", TICKET), TICKET, GATE);
+    bench.cluster.network.loses =
+        it ->
+            (it instanceof Reply reply
+                    && reply.getTransactionState() == TransactionState.TRANSACTION_OPEN)
+                || (it instanceof Call call && call.getObject().equals("cashier/gate"));
+    assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
+    assertThat(notes()).hasSize(1);
+    holdCallsTo("middle");
+
+    assertThat(bench.await("cashier/root", "play", script, "key").code()).isEqualTo(Code.OK);
+    assertThat(notes()).hasSize(1);
+  }
+
+  @Test
+  void aMessageReadsIdsIndependently_eachIsAnother() {
+    Deed read = deed("note an id", "x");
+    play("older", deed("send", "root", read, read, read));
+    bench.world.runFor(5000);
+
+    assertThat(notesOf("root")).hasSize(3).doesNotHaveDuplicates();
   }
 
   @Test

@@ -473,8 +473,9 @@ public final class CallingTurn {
     if (wanted.isIndependent()) {
       outgoing.makeIndependentOf(transaction);
       if (hasChainedKeys) {
-        outgoing.chainSpareKey(
-            independentKeys(), independentCalls.stream().filter(outgoing::isLike).count());
+        outgoing.deriveKeysOfCaller(transaction, independentKeys(), independentCalls);
+      } else {
+        outgoing.deriveKeysFromRoot(transaction);
       }
     } else if (isPart) {
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);

@@ -9,33 +9,36 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Numbers the independent calls of a transaction that have the same callee, method and arguments.
+ * Numbers the independent calls of a transaction that have the same caller, callee, method and
+ * arguments.
  *
- * <p>They are counted together, whichever turn makes them, so a retry that makes them in another
- * order uses the same keys. A callee that is late never reports its calls. So it announces each to
- * the turns that wait for it, in its {@link LockCheck}, and they count it in any case.
+ * <p>They are counted together over all of that caller's turns, so a retry that makes them in
+ * another order uses the same keys. A callee that is late never reports its calls. So it announces
+ * each to the turns that wait for it, in its {@link LockCheck}, and they count it in any case.
  */
 final class IndependentCalls {
   private final Map<String, KeyedCall> announced = new LinkedHashMap<>(0);
 
-  /**
-   * An announcement may reach only some of the waiting turns, and so leave a gap in the numbers.
-   */
-  static TurnKeys nextKeys(TransactionOrBuilder transaction, ObjectCall call, long fingerprint) {
+  /** The first keys that the transaction has not listed, and that are not among the others. */
+  static TurnKeys nextKeys(
+      TransactionOrBuilder transaction,
+      Stream<String> others,
+      String caller,
+      ObjectCall call,
+      long fingerprint) {
     Set<String> taken =
-        transaction.getProgress().getKeyedCallsList().stream()
-            .filter(
-                it -> it.getFingerprint() == fingerprint && it.getCallee().equals(call.callee()))
-            .map(KeyedCall::getKey)
+        Stream.concat(
+                transaction.getProgress().getKeyedCallsList().stream().map(KeyedCall::getKey),
+                others)
             .filter(key -> !key.isEmpty())
             .collect(Collectors.toSet());
-    String root = transaction.getId().getRoot();
-    for (long occurrence = taken.size(); ; occurrence++) {
+    for (long occurrence = 0; ; occurrence++) {
       TurnKeys keys =
           CallKeys.ofIndependentCall(
-              transaction.getRootKeys(), root, call, fingerprint, occurrence);
+              transaction.getRootKeys(), caller, call, fingerprint, occurrence);
       if (!taken.contains(keys.getKey())) {
         return keys;
       }

@@ -58,7 +58,7 @@ final class OutgoingCall {
   }
 
   /** Whether both have the same callee, method and arguments. */
-  boolean isLike(OutgoingCall other) {
+  private boolean isLike(OutgoingCall other) {
     return fingerprint == other.fingerprint && wanted.callee().equals(other.wanted.callee());
   }
 
@@ -134,19 +134,31 @@ final class OutgoingCall {
             .distinct()
             .toList();
     origin.setIsIndependent(true).clearWaiting().addAllWaiting(waiting);
-    setKeys(IndependentCalls.nextKeys(transaction, wanted, fingerprint));
+  }
+
+  /** Gives an independent call the keys that it had before the fourth format. */
+  void deriveKeysFromRoot(Transaction.Builder transaction) {
+    setKeys(
+        IndependentCalls.nextKeys(
+            transaction, Stream.empty(), transaction.getId().getRoot(), wanted, fingerprint));
   }
 
   /**
-   * An independent call that only reads is not numbered in its transaction, and takes its random
-   * ids from this key. The occurrence counts the like calls that the calling turn has made before.
+   * Gives an independent call keys that name its caller, since its method can ask who that is.
+   *
+   * @param earlier the turn's own independent calls. The transaction lists none that only read
    */
-  void chainSpareKey(TurnKeys own, long occurrence) {
-    origin
-        .setHasChainedKeys(true)
-        .setSpareKey(
-            CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, occurrence)
-                .getKey());
+  void deriveKeysOfCaller(
+      Transaction.Builder transaction, TurnKeys own, List<OutgoingCall> earlier) {
+    List<String> alike = earlier.stream().filter(this::isLike).map(it -> it.call.getKey()).toList();
+    setKeys(
+        IndependentCalls.nextKeys(
+            transaction, alike.stream(), caller.object(), wanted, fingerprint));
+    // A call that may only read has no use for its key, and takes its random ids from the spare
+    // one.
+    TurnKeys spare =
+        CallKeys.ofIndependentCall(own, caller.object(), wanted, fingerprint, alike.size());
+    origin.setHasChainedKeys(true).setSpareKey(spare.getKey());
   }
 
   /** Names the record that the callee may have of this call. */
