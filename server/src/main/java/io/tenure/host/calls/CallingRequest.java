@@ -33,6 +33,9 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   /** Whether it is tried until it takes effect, or was called by such work. */
   protected abstract boolean isSavedWork();
 
+  /** Whether an independent call that has failed must not run again under its key. */
+  protected abstract boolean keepsIndependentFailures();
+
   /** Whether saved work that has ended so is never tried again. */
   protected abstract boolean isOverAfter(Outcome outcome);
 

@@ -465,7 +465,12 @@ public final class CallingTurn {
   }
 
   private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
-    outgoing.setInsists(earlier.asksAfresh(isPart));
+    outgoing.setInsists(mayRunAfresh(wanted) && earlier.asksAfresh(isPart));
+    if (request.isSavedWork()
+        && request.keepsIndependentFailures()
+        && context.layout().hasFormat(Formats.FOURTH)) {
+      outgoing.keepIndependentFailures();
+    }
     if (isAtomic) {
       outgoing.setAge(age);
     }
@@ -486,6 +491,11 @@ public final class CallingTurn {
     } else if (mayWrite(wanted)) {
       outgoing.makePlain(own, journal);
     }
+  }
+
+  /** Whether the call may run again if an earlier attempt has left a failure under its key. */
+  private boolean mayRunAfresh(ObjectCall wanted) {
+    return !(wanted.isIndependent() && request.keepsIndependentFailures());
   }
 
   private TurnKeys independentKeys() {
@@ -522,6 +532,9 @@ public final class CallingTurn {
       hasMistakenAWrite = true;
     } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
+      if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(journal.wanted())) {
+        earlier.noteOldFailure();
+      }
       if (journal.wanted().isIndependent()) {
         independentCalls.add(outgoing);
       }

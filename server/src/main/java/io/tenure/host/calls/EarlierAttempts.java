@@ -243,9 +243,13 @@ public final class EarlierAttempts {
       applied.putIfAbsent(
           id, LoggedCall.newBuilder().setId(id).setCallee(Hashes.of(callee)).build());
     }
-    hasOldInput |= reply.getIsRepeat() && !isOk;
     hasNewStep |= canRollBack && isOk && !reply.getIsRepeat() && !reply.getIsReadOnly();
     return true;
+  }
+
+  /** The run was given a recorded failure, which a fresh call might get past. */
+  void noteOldFailure() {
+    hasOldInput = true;
   }
 
   /**

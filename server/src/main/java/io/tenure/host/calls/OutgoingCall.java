@@ -88,6 +88,10 @@ final class OutgoingCall {
     origin.setInsists(insists);
   }
 
+  void keepIndependentFailures() {
+    origin.setKeepsIndependentFailures(true);
+  }
+
   void setAge(TurnAge age) {
     origin.setAge(age);
   }

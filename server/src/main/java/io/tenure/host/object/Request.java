@@ -153,6 +153,11 @@ public final class Request extends CallingRequest {
   }
 
   @Override
+  protected boolean keepsIndependentFailures() {
+    return work.keepsIndependentFailures(this);
+  }
+
+  @Override
   protected AlarmAttempt alarm() {
     return work instanceof Work.Ring(AlarmAttempt alarm) ? alarm : null;
   }

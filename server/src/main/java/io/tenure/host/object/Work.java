@@ -76,6 +76,19 @@ public sealed interface Work {
     return request.call.getOrigin().getIsSavedWork();
   }
 
+  /**
+   * Whether a retry has to take the recorded failure of an independent call as it is. Only a hook
+   * and its callees need not. A hook is tried again after a throw and keeps its keys, so it would
+   * fail for ever.
+   */
+  default boolean keepsIndependentFailures(Request request) {
+    return switch (this) {
+      case Planned _ -> false;
+      case Ring _, Deliver _ -> true;
+      default -> !isSaved(request) || request.call.getOrigin().getKeepsIndependentFailures();
+    };
+  }
+
   /** Whether saved work that has ended so is never tried again. */
   default boolean isOverAfter(Outcome outcome) {
     return outcome instanceof Outcome.Returned;
