@@ -1,7 +1,7 @@
 // Happens: a message's turn makes an independent call, is rejected, notes that by another independent call, and rethrows. Its host is killed meanwhile. The next owner gets the same rejection, throws that run away, and has the call run again: the card is charged, beside the saved "payment declined".
 // Should: "A retry applies the same call once, and gets its first answer": nothing is charged, and the message comes back. (With --control no host is killed. With --sold-out a later step is rejected, and the sender hears "declined" of a card that was charged.)
 const path = require('path');
-const { check, defect, control, sleep, until, say, Cluster, THREE_NODES, jar, request, write, read, must } = require('../lib');
+const { check, defect, control, sleep, until, Cluster, THREE_NODES, jar, request, write, read, must } = require('../lib');
 
 check(async () => {
   const { a, b } = await Cluster.start(THREE_NODES, { flags: ['--warm-up=false'], apps: [await jar(path.join(__dirname, 'types/Till.java'))] });
