@@ -346,7 +346,7 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
    * The claim goes beside the home record. The call itself has to wait for the directory's word.
    */
   private void create() {
-    isNewName = isNewName || router.newNames.tryBegin(object());
+    isNewName = isNewName || router.newNames.tryBegin(object(), invocation.method());
     if (!isNewName) {
       fail(Code.OVERLOADED, "this edge is creating too many objects");
       return;
