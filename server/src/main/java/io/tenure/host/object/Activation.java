@@ -48,6 +48,9 @@ public final class Activation extends Resident
   /** A busy object may be in a brief load at almost any moment, and little is lost with one. */
   private static final long BRIEF_LOAD_NANOS = SECONDS.toNanos(1);
 
+  /** Calls are counted in periods of two to this power nanoseconds, which is about a second. */
+  private static final int PERIOD_BITS = 30;
+
   public final Tenancy tenancy;
   public final String object;
   public final long claimedNanos;
@@ -79,6 +82,9 @@ public final class Activation extends Resident
   private boolean retiring;
   private boolean closed;
   private long lastUsedNanos;
+
+  /** As of the last call. The end of each period halves it. */
+  private float recentCalls;
 
   private int longestPauseMillis;
   private int chargedBytes;
@@ -360,6 +366,19 @@ public final class Activation extends Resident
     return lastUsedNanos - attached.usedSinceCallNanos;
   }
 
+  /** About how often it has been called in the last few seconds. */
+  public double callsPerSecond() {
+    long nowNanos = tenancy.nanoTime();
+    long periodNanos = 1L << PERIOD_BITS;
+    // All earlier periods together weigh as much as one.
+    return recentCallsAt(nowNanos) * 1e9 / (periodNanos + Math.floorMod(nowNanos, periodNanos));
+  }
+
+  private float recentCallsAt(long nowNanos) {
+    long periods = (nowNanos >> PERIOD_BITS) - (lastCalledNanos() >> PERIOD_BITS);
+    return Math.scalb(recentCalls, -Math.clamp(periods, 0, Integer.MAX_VALUE));
+  }
+
   /**
    * A call is part of the way through its loads, which a move would make it start again. Once one
    * such call has been answered, brief loads no longer count.
@@ -406,7 +425,9 @@ public final class Activation extends Resident
     called = true;
     isKnownAtHome |= !(request.work instanceof Work.Ring);
     long beforeNanos = lastUsedNanos;
-    lastUsedNanos = tenancy.nanoTime();
+    long nowNanos = tenancy.nanoTime();
+    recentCalls = recentCallsAt(nowNanos) + 1;
+    lastUsedNanos = nowNanos;
     if (attached.usedSinceCallNanos != 0) {
       attach().usedSinceCallNanos = 0;
     }

@@ -7,6 +7,7 @@ import io.tenure.flow.OverloadDetector;
 import io.tenure.host.alarms.AlarmTimers;
 import io.tenure.host.lease.ClaimPolicy;
 import io.tenure.host.lease.IdleRelease;
+import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.Memory;
@@ -40,6 +41,7 @@ public record HostContext(
     AlarmTimers alarmTimers,
     DeploymentFence fence,
     ClaimPolicy claimPolicy,
+    TurnDelays turnDelays,
     CostlyObjects costlyObjects,
     BitSet loopShares,
     Set<String> namesOnTrial,
@@ -79,6 +81,7 @@ public record HostContext(
         new AlarmTimers(context),
         fence,
         new ClaimPolicy(),
+        new TurnDelays(context.nanoTime()),
         new CostlyObjects(context.nanoTime()),
         Shares.all(),
         new HashSet<>(),

@@ -111,6 +111,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   /** How much of that its code ran. The thread that ran it sets this. */
   private long codeNanos;
 
+  /** What the turns have taken since the object was last at rest, with their waits for threads. */
+  private long allTurnsNanos;
+
   TurnRunner(Activation activation, LiveObject live) {
     this.activation = activation;
     this.tenancy = activation.tenancy;
@@ -372,6 +375,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
             turnNanos = endedNanos - startedNanos - waitedNanos;
             codeNanos = Math.max(0, codeNanos - waitedNanos);
             request.turnTook(turnNanos);
+            noteDelayOf(request);
             tenancy.shared.costlyObjects().ran(activation.object, codeNanos);
             ran(turn, outcome);
           }
@@ -384,6 +388,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       ticket = ticket.as(Ticket.Mode.WAITING);
     }
     turns.run(request.kind(), ticket, guarded, finished, this::abandoned);
+  }
+
+  /** Waits for a claim, a load or a lock are left out, since they would be as long on any host. */
+  private void noteDelayOf(Request request) {
+    allTurnsNanos += turnNanos;
+    long delayNanos = Math.min(endedNanos - request.queuedNanos(), allTurnsNanos) - codeNanos;
+    tenancy.shared.turnDelays().turnEnded(delayNanos, endedNanos);
   }
 
   /** The turn has none of a transaction's steps, since their runs would have demanded it first. */

@@ -9,11 +9,16 @@ import io.tenure.wire.Address;
 import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Question;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Gives up a tenancy's strays: the objects that another host should own, and could. That host
  * starts each from storage. It costs nothing while there are none.
+ *
+ * <p>Two things are limited: the objects that go in a tick, since each costs a claim, and the calls
+ * that go with them ({@link HandoverPace}).
  */
 final class Rebalancer {
   /** An edge that cannot reach the rightful host brings its objects straight back. */
@@ -40,6 +45,10 @@ final class Rebalancer {
 
   private final Tenancy tenancy;
   private final String self;
+
+  /** By receiver, for as long as there are strays. */
+  private final Map<String, HandoverPace> paces = new HashMap<>();
+
   private Crew crew;
   private List<String> steadyHosts = List.of();
   private boolean isAsking;
@@ -83,17 +92,21 @@ final class Rebalancer {
     needsRound |= !latest.choosesLike(crew);
     crew = latest;
     long nowNanos = tenancy.nanoTime();
+    if (partsLeft == 0 && !needsRound) {
+      paces.clear();
+    }
+    paces.forEach((host, pace) -> pace.tick(steadyHosts.contains(host), nowNanos));
     if (partsLeft == 0 && needsRound && nowNanos - restUntilNanos >= 0) {
       needsRound = false;
       partsLeft = Activations.PARTS;
       prefersBusy = !prefersBusy && crew.isStandby(self);
       mostObjects = tenancy.activations.size();
     }
-    if (partsLeft > 0) {
+    if (partsLeft > 0 || !paces.isEmpty()) {
       askWhoIsSteady(nowNanos);
-      if (nowNanos - answeredNanos < NEWS_LASTS_NANOS) {
-        goOn(nowNanos);
-      }
+    }
+    if (partsLeft > 0 && nowNanos - answeredNanos < NEWS_LASTS_NANOS) {
+      goOn(nowNanos);
     }
   }
 
@@ -151,7 +164,10 @@ final class Rebalancer {
     if (best.equals(self)
         || isLeftForLater
         || !activation.isGranted()
-        || !activation.hasServedFor(STAY_NANOS)) {
+        || !activation.hasServedFor(STAY_NANOS)
+        || !paces
+            .computeIfAbsent(best, _ -> new HandoverPace(nowNanos))
+            .tryMove(activation.callsPerSecond())) {
       needsRound = true;
     } else {
       releasesLeft--;

@@ -63,7 +63,7 @@ class RebalancerTest {
   @Test
   void whenHomeReturns_busyObjectsGoFirst_andAllArriveActive() {
     host.standInFor("b-1");
-    List<String> busy = OBJECTS.subList(0, 50);
+    List<String> busy = OBJECTS.subList(0, 8);
 
     host.steadyHosts.add("b-1");
     for (int millis = 0; millis < 4000; millis += 40) {

@@ -1,0 +1,51 @@
+package io.tenure.host.shard;
+
+import java.time.Duration;
+
+/**
+ * Limits how fast a tenancy moves load to one other host. Load is counted in calls a second.
+ *
+ * <p>A host that has just started serves a small part of what it will once its code is compiled,
+ * and only real calls compile it. So the pace starts low, rises while the receiver keeps up, and
+ * falls while it does not, as in TCP's slow start. An object that has more calls than a second's
+ * allowance stays until the pace has risen that far.
+ */
+final class HandoverPace {
+  private static final double LEAST_LOAD_PER_SECOND = 50;
+
+  /** More than any one object is called, so that every object goes in the end. */
+  private static final double MOST_LOAD_PER_SECOND = 1_000_000;
+
+  private static final double DOUBLING_SECONDS = 2;
+  private static final double HALVING_SECONDS = 1;
+
+  /** A pause of this host says nothing about the receiver. */
+  private static final long LONGEST_STEP_NANOS = Duration.ofMillis(500).toNanos();
+
+  private double loadPerSecond = LEAST_LOAD_PER_SECOND;
+  private double allowance = LEAST_LOAD_PER_SECOND;
+  private long tickedNanos;
+
+  HandoverPace(long nowNanos) {
+    tickedNanos = nowNanos;
+  }
+
+  void tick(boolean receiverKeepsUp, long nowNanos) {
+    double seconds = Math.min(nowNanos - tickedNanos, LONGEST_STEP_NANOS) / 1e9;
+    tickedNanos = nowNanos;
+    double doublings = receiverKeepsUp ? seconds / DOUBLING_SECONDS : -seconds / HALVING_SECONDS;
+    loadPerSecond =
+        Math.clamp(
+            loadPerSecond * StrictMath.pow(2, doublings),
+            LEAST_LOAD_PER_SECOND,
+            MOST_LOAD_PER_SECOND);
+    allowance = receiverKeepsUp ? Math.min(allowance + loadPerSecond * seconds, loadPerSecond) : 0;
+  }
+
+  /** Whether an object with so many calls may go now. If so, it is counted as gone. */
+  boolean tryMove(double callsPerSecond) {
+    boolean fits = callsPerSecond <= allowance;
+    allowance -= fits ? callsPerSecond : 0;
+    return fits;
+  }
+}
