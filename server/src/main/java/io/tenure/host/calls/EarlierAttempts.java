@@ -3,6 +3,7 @@ package io.tenure.host.calls;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -51,11 +52,6 @@ public final class EarlierAttempts {
   private static final ByteString UNFINISHED_TURN =
       ByteString.copyFrom(new byte[] {StateKeys.UNFINISHED_TURN});
 
-  private static final Outcome AWAITS_UPGRADE =
-      new Outcome.Unavailable(
-          "this turn was left half done, and goes on once every node is upgraded",
-          /* hasCalledOut= */ true);
-
   private static final Outcome WOULD_PAY_TWICE =
       new Outcome.Failed(
           "an attempt at this turn before the upgrade made a call that may have been applied. This one left that call out and made another, and so was rolled back");
@@ -94,9 +90,6 @@ public final class EarlierAttempts {
   /** The ids of the calls that a run has to repeat if it makes a new one. */
   private final Set<Long> owed = new HashSet<>(0);
 
-  /** The ids of calls that earlier attempts have made, also to no effect. */
-  private final Set<Long> madeBefore = new HashSet<>(0);
-
   private final Set<Long> haveSetTheClock = new HashSet<>(0);
   private Inputs inputs = Inputs.AS_BEFORE;
   private List<Long> clockReadings;
@@ -122,7 +115,6 @@ public final class EarlierAttempts {
     this.rows = rows;
     this.clockReadings = log.getClockReadingsList();
     log.getAppliedList().forEach(it -> applied.put(it.getId(), it));
-    log.getHarmlessList().forEach(it -> madeBefore.add(it.getId()));
     // Code that has thrown knew that its calls stayed done, and was free to go another way.
     log.getAppliedList().stream()
         .filter(it -> !it.getPrecedesThrow() && !it.getIsOptional())
@@ -222,18 +214,14 @@ public final class EarlierAttempts {
   }
 
   /**
-   * How the turn ends rather than make this call, if that could not be rolled back and may be
-   * taking the place of an applied one, or building on one that was undone. Otherwise null.
+   * Whether the log lists the journal's wanted call as perhaps applied, with the same arguments.
+   * Every later attempt reckons with such a call, so it is safe without a rollback.
    */
-  Outcome refusalOfPlainCall(long id) {
-    boolean isSafe =
-        reliesOnUndoneCall()
-            ? madeBefore.contains(id) && !asksAfresh(/* canRollBack= */ false)
-            : madeBefore.contains(id) || made.containsAll(owed);
-    if (!hasStrayed && (applied.containsKey(id) || isSafe)) {
-      return null;
-    }
-    return firstFailure != null ? firstFailure : AWAITS_UPGRADE;
+  boolean hasLoggedWanted(CallJournal journal) {
+    long id = idOfWanted(journal);
+    return log.getAppliedList().stream()
+        .filter(it -> it.getId() == id)
+        .anyMatch(it -> it.getFingerprint() == Fingerprints.unorderedOf(journal.wanted()));
   }
 
   /**
@@ -271,7 +259,6 @@ public final class EarlierAttempts {
     }
     if (inputs == Inputs.AS_BEFORE) {
       firstFailure = failure;
-      madeBefore.addAll(made);
       for (long id : repeated) {
         // A call between a failure and its rethrow is no fallback for it, and may be left out.
         if (fatalCall >= 0

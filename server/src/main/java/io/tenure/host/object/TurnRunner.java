@@ -250,7 +250,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
                 it.work instanceof Work.Restore
                     && it.call.getArguments().isEmpty()
                     && it.queuedNanos() - askedBeforeNanos < 0)
-        .forEach(it -> it.reply(RestoreRows.reportOf(durable, tenancy.shared.context().layout())));
+        .forEach(it -> it.reply(RestoreRows.reportOf(durable, tenancy)));
     resume();
   }
 
@@ -554,7 +554,13 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       var _ = committer().save(request, notice, calls.writeNotice(notice));
     }
     phase = Phase.CALLING;
-    calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
+    Runnable giveUpIfNeeded =
+        () -> {
+          if (calls.awaitsUpgrade()) {
+            commit(live.newTurn(), CallingTurn.AWAITS_UPGRADE);
+          }
+        };
+    calls.callOut(() -> resumeAfterCalls(calls, giveUpIfNeeded));
   }
 
   /** Concludes the turn, unless it is to be repeated. */
