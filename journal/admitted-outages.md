@@ -9,3 +9,5 @@
 | [An idle standby swamps a restarted host](bugs/idle-standby-swamps-a-restarted-host.md) | Fixed for handovers. Objects without an owner still go to a cold host at once |
 | [A full heir takes every object](bugs/full-heir-takes-every-object.md) | Open. Its script took 12.1 s. Time ran out |
 | [A loss at peak takes over 10 s](bugs/region-lost-at-peak-comes-back-late.md) | Open, with an account and leads. Time ran out |
+| A starved host is handed objects | Open. `busy-object-goes-to-a-cold-host` passed once before handovers were paced, with 3.6 s. It failed once afterwards, on shared cores: under 1% of the load was held up, for 17.9 s or more. The cause is not known, and the pacing has not been ruled out |
+| A burst with certificates | Open. One run of the burst's script with certificates, on shared cores, lost no tenancy and recovered by itself. But a write waited 21 s, where 20 are allowed |
