@@ -1,5 +1,9 @@
 package io.tenure.admin;
 
+import java.util.LinkedHashMap;
+import java.util.Collection;
+import io.tenure.wire.Suspects;
+import io.tenure.wire.Hold;
 import io.tenure.cluster.Duties;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
@@ -79,6 +83,7 @@ final class Survey {
           .map(Survey::describeSecondCopy)
           .forEach(problems::addWarning);
     }
+    holds().forEach(hold -> problems.addWarning("The %s.".formatted(Suspects.explain(hold))));
     return new Status(
         map.getVersion(),
         isLive,
@@ -89,6 +94,15 @@ final class Survey {
         groups,
         Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()),
         deadLetters);
+  }
+
+  /** Each is named once, though every host reports it. */
+  private Collection<Hold> holds() {
+    Map<Long, Hold> holds = new LinkedHashMap<>();
+    for (NodeInfo node : map.getNodesList()) {
+      vitalsOf(node.getId()).getHoldsList().forEach(it -> holds.putIfAbsent(it.getSuspect(), it));
+    }
+    return holds.values();
   }
 
   /** A client chose the name, so it must not be able to start a line. */

@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.runtime.CodeGate;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
@@ -173,6 +174,11 @@ public final class Host implements Receiver {
     for (int share = 0; share < Shares.COUNT; share++) {
       shared.loopShares().set(share, Shares.loopOf(share, loops) == number);
     }
+  }
+
+  /** All object code then runs through this gate. Call it before the host takes calls. */
+  public void runCodeThrough(CodeGate gate) {
+    shared.messaging().gate = gate;
   }
 
   /** Lets the host see how many messages wait for its loop. Call it on that loop. */

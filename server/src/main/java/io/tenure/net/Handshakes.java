@@ -17,6 +17,10 @@ import java.util.function.Supplier;
  */
 final class Handshakes {
   final RefusalLog refusals;
+
+  /** Null unless this node is a host. */
+  volatile WillReader wills;
+
   private final Set<PeerAuthorizer> open = new HashSet<>();
   private final PendingHandshakes pending = new PendingHandshakes(PendingHandshakes.MOST);
   private final RequiredFormat requiredFormat;
@@ -42,7 +46,7 @@ final class Handshakes {
    */
   void install(Channel channel, CompletableFuture<?> dialling) {
     ChannelPipeline pipeline =
-        channel.pipeline().addLast(new PrefaceExchange(preface.requiring(requiredFormat.get())));
+        channel.pipeline().addLast(new PrefaceExchange(preface.requiring(requiredFormat.get()), dialling == null ? wills : null));
     if (credentials == null) {
       pipeline.addLast(new FrameDecoder());
     } else {

@@ -2,6 +2,7 @@ package io.tenure.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tenure.wire.Deaths;
 import com.google.protobuf.Message;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -93,6 +94,7 @@ public final class Transport {
   private String lastStranger = "";
   private Set<String> warm = Set.of();
   private long nearestNanos;
+  private volatile boolean isSilent;
 
   /** The delays make regions on one machine seem far apart; in production they are zero. */
   public Transport(NodeInfo self, EventLoop loop, ToLongFunction<String> delayNanosByRegion) {
@@ -134,6 +136,16 @@ public final class Transport {
     Sockets.limitPackets(listener);
   }
 
+  /** For a node that is about to halt. It hears nothing more, and sends only {@link Deaths}. */
+  public void fallSilent() {
+    isSilent = true;
+  }
+
+  /** Call it before this node listens. */
+  public void acceptWills(WillReader reader) {
+    handshakes.wills = reader;
+  }
+
   public void register(Address address, Receiver receiver) {
     receivers.put(address.mailbox(), receiver);
   }
@@ -147,6 +159,9 @@ public final class Transport {
     return new Outbox() {
       @Override
       public void send(Address to, Message message) {
+        if (isSilent && !(message instanceof Deaths)) {
+          return;
+        }
         if (!to.node().equals(self.getId())) {
           linkTo(to.node(), TrafficClass.of(message))
               .send(new Frame(to.mailbox(), from.mailbox(), message));
@@ -373,7 +388,7 @@ public final class Transport {
 
   void deliver(Address from, Frame frame) {
     Receiver receiver = receivers.get(frame.to());
-    if (receiver != null) {
+    if (receiver != null && !isSilent) {
       receiver.receive(from, frame.message());
     }
   }

@@ -128,6 +128,10 @@ final class DataFolder {
     return path.resolve("code");
   }
 
+  Path deaths() {
+    return path.resolve("deaths");
+  }
+
   Path stallLog() {
     return path.resolve("stalls.log");
   }

@@ -1,5 +1,6 @@
 package io.tenure.node;
 
+import io.tenure.runtime.CodeGate;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -64,6 +65,7 @@ final class HostRole {
       LoadedCode code,
       DeployTrust trust,
       HeapMonitor heap,
+      CodeGate gate,
       BooleanSupplier isCatchingUp) {
     this.code = code;
     HostOptions own = options.host;
@@ -113,6 +115,7 @@ final class HostRole {
                       lane,
                       EffectCarriers.OF_THIS_PROCESS));
       Mailbox mailbox = wiring.newMailbox(loop, host);
+      loop.execute(() -> host.runCodeThrough(gate));
       loop.execute(() -> host.serveLoop(number, threads));
       loop.execute(() -> host.watchMailbox(mailbox::length));
       if (options.has(Role.STORE)) {

@@ -1,5 +1,7 @@
 package io.tenure.host.object;
 
+import java.util.function.Supplier;
+import io.tenure.runtime.CodeGate;
 import io.tenure.api.Caller;
 import io.tenure.api.Json;
 import io.tenure.flow.Deadline;
@@ -323,5 +325,10 @@ public final class Request extends CallingRequest {
 
   public void reply(Status status) {
     reply(Reply.newBuilder().setStatus(status));
+  }
+
+  /** Runs code for this call on this thread, unless the object's turns are held back. */
+  public Outcome runThrough(CodeGate gate, Supplier<Outcome> code) {
+    return gate.run(CodeGate.Kind.TURN, call.getObject(), call.getMethod(), code);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import io.tenure.runtime.CodeGate;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.flow.Limiter;
 import io.tenure.host.calls.CalleeClocks;
@@ -355,7 +356,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           if (!tenancy.mayStart(expectedBytes) || request.isExpired(nowNanos)) {
             return turn.callOff();
           }
-          Outcome outcome = code.get();
+          Outcome outcome = request.runThrough(tenancy.shared.messaging().gate, code);
           codeNanos = tenancy.nanoTime() - nowNanos;
           return outcome;
         };
@@ -399,7 +400,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     turns.run(
         "the migration of a " + request.typeName,
         Ticket.PLAIN.as(Ticket.Mode.UPKEEP),
-        () -> tenancy.mayStart(0) ? due.run(turn, tenancy::nanoTime) : turn.callOff(),
+        () -> tenancy.mayStart(0) ? runUnlessHeld(due, turn) : turn.callOff(),
         outcome -> {
           stopWaiting();
           if (!activation.isClosed()) {
@@ -407,6 +408,15 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           }
         },
         this::abandoned);
+  }
+
+  /** A hold is no failure of the upkeep. The call's next run meets that hold itself. */
+  private Outcome runUnlessHeld(Upkeep due, Turn turn) {
+    CodeGate gate = tenancy.shared.messaging().gate;
+    Outcome outcome =
+        gate.run(
+            CodeGate.Kind.TURN, activation.object, "upkeep()", () -> due.run(turn, tenancy::nanoTime));
+    return outcome.isAttempt() ? outcome : turn.callOff();
   }
 
   /** Upkeep that was cut short is demanded again by the call's next run. */

@@ -1,5 +1,6 @@
 package io.tenure.host.trial;
 
+import io.tenure.host.turn.Messaging;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
@@ -39,6 +40,7 @@ public final class Trials {
   final Context context;
   final Homes homes;
   final Turns turns;
+  final Messaging messaging;
   final Function<String, ObjectType> types;
   final ObjIntConsumer<Request> found;
 
@@ -60,6 +62,7 @@ public final class Trials {
     this.context = shared.context();
     this.homes = homes;
     this.turns = shared.turns();
+    this.messaging = shared.messaging();
     this.types = shared.messaging()::typeOf;
     this.namesOnTrial = shared.namesOnTrial();
     this.shards = shards;
@@ -120,11 +123,11 @@ public final class Trials {
     turns.run(
         request.kind(),
         () ->
-            request
+            request.runThrough(messaging.gate, () -> request
                 .type()
                 .check(request.call.getMethod(), request.arguments())
                 .map(Outcome.class::cast)
-                .orElse(NOTHING),
+                .orElse(NOTHING)),
         outcome -> {
           if (outcome instanceof Outcome.BadArguments) {
             request.reply(Replies.of(outcome));

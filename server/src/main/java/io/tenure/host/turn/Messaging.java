@@ -1,5 +1,6 @@
 package io.tenure.host.turn;
 
+import io.tenure.runtime.CodeGate;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -44,6 +45,9 @@ public final class Messaging {
   public final Counter inquiries;
   public final Counter lockTimeouts;
   public final Counter effectRuns;
+
+  /** It is set before the host takes calls. */
+  public CodeGate gate = CodeGate.OPEN;
 
   /** The effects whose threads have not ended. */
   public int runningEffects;

@@ -1,5 +1,8 @@
 package io.tenure.runtime.loading;
 
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.SSLContext;
+import java.security.KeyStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -87,6 +90,7 @@ public final class BrokenClasses {
   public static void initialiseJdk() {
     try {
       var _ = Mac.getInstance("HmacSHA256");
+      readStoresOfTls();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK has no cryptography", e);
     }
@@ -95,6 +99,23 @@ public final class BrokenClasses {
     var _ = Currency.getInstance("EUR");
     var _ = UUID.randomUUID();
     var _ = InetAddress.getLoopbackAddress();
+  }
+
+  /**
+   * The default context is made once, and takes a store that it cannot open for an empty one. The
+   * JDK caches the trusted certificates apart from it, so object code can still name another file of
+   * those. A store of keys is read only with that context.
+   */
+  private static void readStoresOfTls() throws GeneralSecurityException {
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    try {
+      trust.init((KeyStore) null);
+      if (System.getProperty("javax.net.ssl.keyStore") != null) {
+        var _ = SSLContext.getDefault();
+      }
+    } catch (GeneralSecurityException _) {
+      // The code that uses TLS will be told why, and other code does not need it.
+    }
   }
 
   /** Initialises the classes of this one's package and those below it, before any turn can. */

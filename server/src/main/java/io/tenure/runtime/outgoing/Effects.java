@@ -1,5 +1,6 @@
 package io.tenure.runtime.outgoing;
 
+import io.tenure.runtime.loading.JarLoader;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Effect;
 import io.tenure.api.EffectResult;
@@ -57,6 +58,9 @@ public final class Effects {
     } catch (InterruptedException _) {
       return new Outcome.Failed("the effect was interrupted");
     } catch (Throwable e) {
+      if (loader instanceof JarLoader jars && jars.noteIfClassIsBroken(e)) {
+        return Outcome.notRun("its code has to be loaded afresh");
+      }
       if (run.progress().isStopped()) {
         // Libraries report an interruption with all kinds of exceptions, and none is a bug to log.
         return new Outcome.Failed("the effect was interrupted");

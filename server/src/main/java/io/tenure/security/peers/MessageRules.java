@@ -1,5 +1,6 @@
 package io.tenure.security.peers;
 
+import io.tenure.wire.Deaths;
 import com.google.protobuf.Message;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Answer;
@@ -116,6 +117,9 @@ public final class MessageRules {
     allow(ClaimAhead.class, EDGE.or(HOST).or(REPLICA));
     allow(Unsubscribe.class, EDGE.or(HOST));
     allow(Ping.class, EDGE.or(HOST));
+
+    // Between hosts.
+    allow(Deaths.class, HOST);
 
     // Questions to the coordinator. Every node passes on an operator's.
     allow(Question.KindCase.REPORTS, COORDINATOR);
