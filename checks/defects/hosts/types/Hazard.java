@@ -7,6 +7,7 @@ public final class Hazard extends DurableObject {
     @Override public String run(Context context) throws Exception { return harm(how); }
   }
 
+  private static final List<Object> FILES = new ArrayList<>();
   private final Cell<Long> count = cell("count", 0L);
 
   public long work(int millis) throws Exception {
@@ -38,6 +39,8 @@ public final class Hazard extends DurableObject {
         System.getProperties().put(new Object(), kept);
         while (true) kept.add(new byte[8000]);
       }
+      case "descriptors" -> { while (true) FILES.add(new java.io.FileInputStream("/dev/null")); }
+      case "file" -> new java.io.FileInputStream("/dev/null").close();
       case "vanish" -> new ProcessBuilder("sh", "-c", "kill -9 " + ProcessHandle.current().pid()).start().waitFor();
       default -> Thread.sleep(Duration.parse(how));
     }

@@ -112,7 +112,7 @@ final class DeathRecords {
   }
 
   private boolean learn(Death death) {
-    return holds.learn(Deaths.newBuilder().addDeaths(death).build(), System.nanoTime());
+    return death.getSuspectsCount() > 0 && holds.learn(Deaths.newBuilder().addDeaths(death).build(), System.nanoTime());
   }
 
   void noteOrderlyStop() {

@@ -23,7 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 final class LastWords {
   static final int FAILURE_STATUS = 70;
 
-  private static final Duration MAP_INTERVAL = Duration.ofMillis(250);
+  private static final Duration LOOK_INTERVAL = Duration.ofMillis(250);
   private static final long ALIVE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   /** In this time, code that is not to blame gets to its end or to a stop check. */
@@ -67,7 +67,8 @@ final class LastWords {
                 loop.execute(news::heardNews);
               }
             }));
-    loop.execute(() -> loop.every(MAP_INTERVAL, this::followMap));
+    loop.execute(() -> loop.every(LOOK_INTERVAL, this::followMap));
+    loop.execute(() -> loop.every(LOOK_INTERVAL, running::acquitLongRuns));
     // Code that is first linked in a full heap may stay broken.
     for (Death.Cause each : List.of(Death.Cause.OUT_OF_MEMORY, Death.Cause.EXIT)) {
       records.noteOwnDeath(each, running.suspectsOf(each));

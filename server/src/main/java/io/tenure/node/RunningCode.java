@@ -25,13 +25,14 @@ import java.util.stream.Stream;
 /** Keeps held code from running, and knows whose code is to blame if this process has to end. */
 final class RunningCode implements CodeGate {
   private static final Outcome ENDING = Outcome.notRun("its host is ending");
+  private static final long HARMLESS_AFTER_NANOS = Duration.ofMillis(Will.JUST_BEGUN_MILLIS).toNanos();
   private static final long RECENT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
   /** The JVM counts nothing for a virtual thread, so an effect seems to allocate nothing. */
   private record Run(
-      Kind kind, long suspect, Thread thread, long beganNanos, long allocatedBeforeBytes) {
+      Kind kind, long suspect, long narrowed, Thread thread, long beganNanos, long allocatedBeforeBytes) {
     long allocatedBytes() {
       return THREADS.getThreadAllocatedBytes(thread.threadId()) - allocatedBeforeBytes;
     }
@@ -68,23 +69,29 @@ final class RunningCode implements CodeGate {
   public Outcome run(Kind kind, String object, String method, Supplier<Outcome> code) {
     long nowNanos = System.nanoTime();
     long suspect = Suspects.of(object, kind == Kind.EFFECT);
-    Optional<Hold> hold = holds.on(suspect, object, nowNanos);
+    long narrowed = Suspects.narrowed(suspect, method);
+    Optional<Hold> hold = holds.on(suspect, object, nowNanos).or(() -> holds.on(narrowed, object, nowNanos));
     if (hold.isPresent()) {
       return Outcome.notRun("the " + Suspects.explain(hold.get()));
     }
     Thread thread = Thread.currentThread();
-    var run = new Run(kind, suspect, thread, nowNanos, THREADS.getCurrentThreadAllocatedBytes());
-    int hash = Long.hashCode(suspect) + method.hashCode();
+    var run = new Run(kind, suspect, narrowed, thread, nowNanos, THREADS.getCurrentThreadAllocatedBytes());
+    int hash = Long.hashCode(narrowed);
     int index = hash & (finished.length - 1);
     Will will = wills.get();
     long beganMillis = System.currentTimeMillis();
     int systemId = thread instanceof TurnThread turn ? turn.systemId() : 0;
-    int slot = will.begin(suspect, systemId, finished[index] != hash, beganMillis);
+    int slot = will.begin(suspect, systemId, finished[index] == hash ? 0 : narrowed, beganMillis);
     try {
-      return watch(run, code);
+      Outcome outcome = watch(run, code);
+      // Any other run may have stopped early, for want of its state or of another's answer.
+      if (outcome instanceof Outcome.Returned || outcome instanceof Outcome.Rejected) {
+        finished[index] = hash;
+        holds.acquit(narrowed, nowNanos);
+      }
+      return outcome;
     } finally {
       will.end(slot, beganMillis);
-      finished[index] = hash;
     }
   }
 
@@ -121,6 +128,16 @@ final class RunningCode implements CodeGate {
     }
     return THREADS.getCurrentThreadAllocatedBytes() - run.allocatedBeforeBytes >= greedyBytes
         || (outcome instanceof Outcome.Harmed && Failures.isLackOfMemory(outcome));
+  }
+
+  /** A long effect shows that it is harmless well before its end. */
+  void acquitLongRuns() {
+    if (holds.hasDoubts()) {
+      long nowNanos = System.nanoTime();
+      running.values().stream()
+          .filter(run -> nowNanos - run.beganNanos > HARMLESS_AFTER_NANOS)
+          .forEach(run -> holds.acquit(run.narrowed, nowNanos));
+    }
   }
 
   /** No code starts from now on, and none that is running has an outcome. It allocates nothing. */

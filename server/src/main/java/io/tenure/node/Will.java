@@ -43,10 +43,10 @@ final class Will {
   private static final int ALIVE_AT = 104;
   private static final int HEADER_BYTES = 128;
 
-  // A slot has the run's start or 0, its suspect, its thread, and whether it is a first run.
+  // A slot has the run's start or 0, its suspect, its thread, and what begin takes as untried.
   private static final int SUSPECT_AT = 8;
   private static final int THREAD_AT = 16;
-  private static final int IS_FIRST_AT = 20;
+  private static final int UNTRIED_AT = 24;
   private static final int SLOT_BYTES = 64;
 
   private static final int SLOTS_OF_A_KIND = 64;
@@ -57,7 +57,7 @@ final class Will {
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private record Run(long suspect, long ageMillis, int thread, boolean isFirst) {}
+  private record Run(long suspect, long ageMillis, int thread, long untried) {}
 
   private final ByteBuffer memory;
   private final ByteBuffer mask;
@@ -111,9 +111,9 @@ final class Will {
    * Returns the run's slot, or {@link #NO_SLOT}. Any thread may call this.
    *
    * @param thread the operating system's number for it, or 0
-   * @param isFirst whether this method of this object has yet to get to its end in this process
+   * @param untried the narrowed suspect if that has yet to get to its end in this process, or else 0
    */
-  int begin(long suspect, int thread, boolean isFirst, long wallMillis) {
+  int begin(long suspect, int thread, long untried, long wallMillis) {
     int first = Suspects.isEffect(suspect) ? SLOTS_OF_A_KIND : 0;
     for (int probe = 0; probe < MOST_PROBES; probe++) {
       int index = first + (int) ((Thread.currentThread().threadId() + probe) % SLOTS_OF_A_KIND);
@@ -122,7 +122,8 @@ final class Will {
       if (Math.abs(wallMillis - beganMillis) > RECENT_MILLIS
           && LONGS.compareAndSet(memory, slot, beganMillis, wallMillis)) {
         memory.putLong(slot + SUSPECT_AT, suspect ^ mask.getLong(slot));
-        memory.putInt(slot + THREAD_AT, thread).putInt(slot + IS_FIRST_AT, isFirst ? 1 : 0);
+        memory.putInt(slot + THREAD_AT, thread);
+ memory.putLong(slot + UNTRIED_AT, untried ^ mask.getLong(slot + UNTRIED_AT));
         return slot;
       }
     }
@@ -157,9 +158,18 @@ final class Will {
             .setCause(crashed.isEmpty() ? Death.Cause.UNKNOWN : Death.Cause.CRASH)
             .addAllSuspects(
                 crashed.isEmpty()
-                    ? suspects(runs, run -> run.isFirst && run.ageMillis <= JUST_BEGUN_MILLIS)
+                    ? justBegunAndUntried(runs)
                     : crashed)
             .build());
+  }
+
+  private static List<Long> justBegunAndUntried(List<Run> runs) {
+    return runs.stream()
+        .filter(run -> run.untried != 0 && run.ageMillis <= JUST_BEGUN_MILLIS)
+        .map(Run::untried)
+        .distinct()
+        .limit(Holds.MOST_SUSPECTS)
+        .toList();
   }
 
   /** Nothing says which effect a carrier thread was running, so the recent ones are blamed. */
@@ -191,7 +201,7 @@ final class Will {
                 memory.getLong(slot + SUSPECT_AT) ^ mask.getLong(slot),
                 memory.getLong(ALIVE_AT) - memory.getLong(slot),
                 memory.getInt(slot + THREAD_AT),
-                memory.getInt(slot + IS_FIRST_AT) == 1));
+                memory.getLong(slot + UNTRIED_AT) ^ mask.getLong(slot + UNTRIED_AT)));
       }
     }
     return runs;

@@ -1,11 +1,16 @@
 package io.tenure.wire;
 
-/** A suspect is the turns of one object, or its effects. Hosts know it by a hash. */
+/** A suspect is the turns of one object, or its effects, or one method of either. Hosts know it by a hash. */
 public final class Suspects {
   private Suspects() {}
 
   public static long of(String object, boolean isEffect) {
     return (Hashes.of(object) << 1) | (isEffect ? 1 : 0);
+  }
+
+  /** Only the runs of this method, or of this class of effect. */
+  public static long narrowed(long suspect, String method) {
+    return suspect ^ (Hashes.mix(method.hashCode() + 1L) << 1);
   }
 
   public static boolean isEffect(long suspect) {

@@ -2,7 +2,9 @@ package io.tenure.host.hold;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
 import io.tenure.wire.Suspects;
@@ -46,6 +48,11 @@ public final class Holds {
       return death.getCause() != Death.Cause.UNKNOWN;
     }
 
+    Known keeping(Predicate<Long> isSuspect) {
+      List<Long> kept = death.getSuspectsList().stream().filter(isSuspect).toList();
+      return new Known(death.toBuilder().clearSuspects().addAllSuspects(kept).build(), atNanos);
+    }
+
     boolean isForgotten(long nowNanos) {
       return nowNanos - atNanos > (hasCause() ? MEMORY_NANOS : MEMORY_OF_UNKNOWN_DEATHS.toNanos());
     }
@@ -56,6 +63,8 @@ public final class Holds {
   /** The oldest comes first. */
   private final List<Known> known = new ArrayList<>();
 
+  private long changedNanos;
+  private volatile Set<Long> doubted = Set.of();
   private volatile Map<Long, Term> terms = Map.of();
   private final Map<Long, String> names = new ConcurrentHashMap<>();
 
@@ -66,22 +75,55 @@ public final class Holds {
     for (Death death : deaths.getDeathsList()) {
       long ageNanos = MILLISECONDS.toNanos(Integer.toUnsignedLong(death.getAgeMillis()));
       var heard = new Known(death, nowNanos - ageNanos);
-      if (death.getSuspectsCount() > 0
-          && death.getSerializedSize() <= LARGEST_DEATH_BYTES
-          && !heard.isForgotten(nowNanos)
-          && known.stream().noneMatch(it -> it.death.getProcess() == death.getProcess())) {
+      if (death.getSerializedSize() <= LARGEST_DEATH_BYTES && !heard.isForgotten(nowNanos)) {
         add(heard, nowNanos);
       }
     }
+    return noteChanges(before, nowNanos);
+  }
+
+  /** This code has run without ending its host, so it did not make earlier hosts vanish. */
+  public void acquit(long suspect, long nowNanos) {
+    if (hasDoubts() && doubted.contains(suspect)) {
+      synchronized (this) {
+        List<Known> before = List.copyOf(known);
+        known.replaceAll(it -> it.hasCause() ? it : it.keeping(other -> other != suspect));
+        noteChanges(before, nowNanos);
+      }
+    }
+  }
+
+  /** Whether there is anything to {@link #acquit}. */
+  public boolean hasDoubts() {
+    return !doubted.isEmpty();
+  }
+
+  private boolean noteChanges(List<Known> before, long nowNanos) {
     if (known.equals(before)) {
       return false;
     }
     terms = termsAt(nowNanos);
     names.keySet().retainAll(terms.keySet());
+    doubted =
+        known.stream()
+            .filter(it -> !it.hasCause())
+            .flatMap(it -> it.death.getSuspectsList().stream())
+            .collect(toSet());
+    changedNanos = nowNanos;
     return true;
   }
 
   private void add(Known death, long nowNanos) {
+    for (int i = 0; i < known.size(); i++) {
+      Known same = known.get(i);
+      if (same.death.getProcess() == death.death.getProcess()) {
+        // The sender may have acquitted some suspects, or may have heard the host's last words.
+        if (!same.hasCause()) {
+          known.set(i, death.hasCause() ? new Known(death.death, same.atNanos) : same.keeping(death.death.getSuspectsList()::contains));
+        }
+        return;
+      }
+    }
     known.add(death);
     known.sort(Comparator.comparingLong(it -> it.atNanos - nowNanos));
     if (known.size() > MOST_DEATHS) {
@@ -137,7 +179,7 @@ public final class Holds {
   /** Whether a host that has not heard of these deaths might soon need to. */
   synchronized boolean areTopical(long nowNanos) {
     return terms.values().stream().anyMatch(term -> term.endNanos - nowNanos > 0)
-        || (!known.isEmpty() && nowNanos - known.getLast().atNanos < FIRST_TERM_NANOS);
+        || (!known.isEmpty() && nowNanos - changedNanos < FIRST_TERM_NANOS);
   }
 
   public synchronized Deaths deaths(long nowNanos) {

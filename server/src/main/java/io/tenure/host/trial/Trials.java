@@ -1,5 +1,6 @@
 package io.tenure.host.trial;
 
+import io.tenure.runtime.CodeGate;
 import io.tenure.host.turn.Messaging;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
@@ -123,7 +124,7 @@ public final class Trials {
     turns.run(
         request.kind(),
         () ->
-            request.runThrough(messaging.gate, () -> request
+            messaging.gate.run(CodeGate.Kind.TURN, request.call.getObject(), "check()", () -> request
                 .type()
                 .check(request.call.getMethod(), request.arguments())
                 .map(Outcome.class::cast)

@@ -101,18 +101,10 @@ public final class BrokenClasses {
     var _ = InetAddress.getLoopbackAddress();
   }
 
-  /**
-   * The default context is made once, and takes a store that it cannot open for an empty one. The
-   * JDK caches the trusted certificates apart from it, so object code can still name another file of
-   * those. A store of keys is read only with that context.
-   */
-  private static void readStoresOfTls() throws GeneralSecurityException {
-    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+  /** The default context is made once, and takes a store that it cannot open for an empty one. */
+  private static void readStoresOfTls() {
     try {
-      trust.init((KeyStore) null);
-      if (System.getProperty("javax.net.ssl.keyStore") != null) {
-        var _ = SSLContext.getDefault();
-      }
+      var _ = SSLContext.getDefault();
     } catch (GeneralSecurityException _) {
       // The code that uses TLS will be told why, and other code does not need it.
     }

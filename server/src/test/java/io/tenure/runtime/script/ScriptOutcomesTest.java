@@ -2,6 +2,7 @@ package io.tenure.runtime.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.Semaphore;
 import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Application;
@@ -92,6 +93,23 @@ class ScriptOutcomesTest {
   @Test
   void anEffectsProcessIsKilled_thatIsNoAttempt() {
     assertThat(run("die", "0", _ -> {}).isAttempt()).isFalse();
+  }
+
+  @Test
+  void anEffectHasEndedAProcessBefore_itsNextRunsAbortNoOthers() throws InterruptedException, IOException {
+    assertThat(run("exit", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
+    Path signal = folder.resolve("signal");
+    var starts = new Semaphore(0);
+    CompletableFuture<Outcome> bystander =
+        CompletableFuture.supplyAsync(
+            () -> run("await-file", "\"%s\"".formatted(signal), _ -> starts.release()), threads);
+    starts.acquire();
+
+    assertThat(run("exit", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
+    Files.createFile(signal);
+
+    assertThat(bystander.join()).isInstanceOf(Outcome.Returned.class);
+    assertThat(starts.availablePermits()).as("further starts").isZero();
   }
 
   @Test
