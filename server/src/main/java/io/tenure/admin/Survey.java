@@ -1,22 +1,22 @@
 package io.tenure.admin;
 
-import java.util.LinkedHashMap;
-import java.util.Collection;
-import io.tenure.wire.Suspects;
-import io.tenure.wire.Hold;
 import io.tenure.cluster.Duties;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
+import io.tenure.wire.Hold;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Overview.Sighting;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Role;
+import io.tenure.wire.Suspects;
 import io.tenure.wire.Vitals;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

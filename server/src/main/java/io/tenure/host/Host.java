@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.runtime.CodeGate;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
@@ -30,6 +29,7 @@ import io.tenure.host.usage.HotObjects;
 import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.payload.WebCalls;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.EffectThreads;

@@ -46,7 +46,11 @@ final class Handshakes {
    */
   void install(Channel channel, CompletableFuture<?> dialling) {
     ChannelPipeline pipeline =
-        channel.pipeline().addLast(new PrefaceExchange(preface.requiring(requiredFormat.get()), dialling == null ? wills : null));
+        channel
+            .pipeline()
+            .addLast(
+                new PrefaceExchange(
+                    preface.requiring(requiredFormat.get()), dialling == null ? wills : null));
     if (credentials == null) {
       pipeline.addLast(new FrameDecoder());
     } else {

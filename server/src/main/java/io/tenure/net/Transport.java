@@ -2,7 +2,6 @@ package io.tenure.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tenure.wire.Deaths;
 import com.google.protobuf.Message;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -15,6 +14,7 @@ import io.netty.util.AttributeKey;
 import io.tenure.flow.Limiter;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
+import io.tenure.wire.Deaths;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;

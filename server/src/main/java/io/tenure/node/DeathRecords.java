@@ -1,12 +1,12 @@
 package io.tenure.node;
 
-import io.tenure.wire.NodeAddresses;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.host.hold.DeathNews;
 import io.tenure.host.hold.Holds;
 import io.tenure.wire.Death;
 import io.tenure.wire.Deaths;
+import io.tenure.wire.NodeAddresses;
 import io.tenure.wire.SavedDeaths;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -112,7 +112,8 @@ final class DeathRecords {
   }
 
   private boolean learn(Death death) {
-    return death.getSuspectsCount() > 0 && holds.learn(Deaths.newBuilder().addDeaths(death).build(), System.nanoTime());
+    return death.getSuspectsCount() > 0
+        && holds.learn(Deaths.newBuilder().addDeaths(death).build(), System.nanoTime());
   }
 
   void noteOrderlyStop() {

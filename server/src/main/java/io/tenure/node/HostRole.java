@@ -1,6 +1,5 @@
 package io.tenure.node;
 
-import io.tenure.runtime.CodeGate;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -20,6 +19,7 @@ import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.EffectCarriers;
 import io.tenure.runtime.scheduling.HostLoop;

@@ -1,16 +1,15 @@
 package io.tenure.node;
 
+import io.tenure.cluster.Layout;
 import io.tenure.host.hold.DeathNews;
-import io.tenure.host.hold.Holds;
 import io.tenure.loop.ThreadLoop;
+import io.tenure.net.WillReader;
 import io.tenure.runtime.sandbox.StopCheck;
 import io.tenure.wire.Address;
 import io.tenure.wire.Death;
 import io.tenure.wire.Deaths;
 import io.tenure.wire.Hold;
 import io.tenure.wire.Outbox;
-import io.tenure.net.WillReader;
-import io.tenure.cluster.Layout;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -18,7 +17,8 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Has a host that must end first tell the others whose code it was running. They then hold that
  * code back, before its lease has run out here. The node takes no further part in its cluster
- * meanwhile, since it can no longer be trusted. One that cannot speak has a {@link Witness}. See journal/holding-back.md.
+ * meanwhile, since it can no longer be trusted. One that cannot speak has a {@link Witness}. See
+ * journal/holding-back.md.
  */
 final class LastWords {
   static final int FAILURE_STATUS = 70;
@@ -58,7 +58,9 @@ final class LastWords {
     var loop = new ThreadLoop("death-news");
     DeathNews news =
         wiring.start(
-            Address.deathNews(self), loop, context -> new DeathNews(context, records.holds, records::save));
+            Address.deathNews(self),
+            loop,
+            context -> new DeathNews(context, records.holds, records::save));
     wiring.transport.acceptWills(
         new WillReader(
             Will.BYTES,

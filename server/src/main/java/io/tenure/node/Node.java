@@ -134,7 +134,7 @@ final class Node implements NodeControls {
                     () -> replicas.stream().flatMap(roles -> roles.shares.largestObjects())),
                 () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
                 () -> code.map(LoadedCode::description).orElse(""),
- () -> lastWords.map(LastWords::holds).orElse(List.of())));
+                () -> lastWords.map(LastWords::holds).orElse(List.of())));
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -150,7 +150,13 @@ final class Node implements NodeControls {
         code.map(
             it ->
                 new HostRole(
-                    options, wiring, it, security.deployTrust, heap, lastWords.orElseThrow().running, catchUp::isCatchingUp));
+                    options,
+                    wiring,
+                    it,
+                    security.deployTrust,
+                    heap,
+                    lastWords.orElseThrow().running,
+                    catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));

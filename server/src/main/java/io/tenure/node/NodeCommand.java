@@ -1,10 +1,10 @@
 package io.tenure.node;
 
-import io.tenure.wire.Death;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.ObjectLog;
+import io.tenure.wire.Death;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

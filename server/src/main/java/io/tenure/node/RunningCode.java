@@ -18,21 +18,26 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Keeps held code from running, and knows whose code is to blame if this process has to end. */
 final class RunningCode implements CodeGate {
   private static final Outcome ENDING = Outcome.notRun("its host is ending");
-  private static final long HARMLESS_AFTER_NANOS = Duration.ofMillis(Will.JUST_BEGUN_MILLIS).toNanos();
+  private static final long HARMLESS_AFTER_NANOS =
+      Duration.ofMillis(Will.JUST_BEGUN_MILLIS).toNanos();
   private static final long RECENT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
   /** The JVM counts nothing for a virtual thread, so an effect seems to allocate nothing. */
   private record Run(
-      Kind kind, long suspect, long narrowed, Thread thread, long beganNanos, long allocatedBeforeBytes) {
+      Kind kind,
+      long suspect,
+      long narrowed,
+      Thread thread,
+      long beganNanos,
+      long allocatedBeforeBytes) {
     long allocatedBytes() {
       return THREADS.getThreadAllocatedBytes(thread.threadId()) - allocatedBeforeBytes;
     }
@@ -70,12 +75,15 @@ final class RunningCode implements CodeGate {
     long nowNanos = System.nanoTime();
     long suspect = Suspects.of(object, kind == Kind.EFFECT);
     long narrowed = Suspects.narrowed(suspect, method);
-    Optional<Hold> hold = holds.on(suspect, object, nowNanos).or(() -> holds.on(narrowed, object, nowNanos));
+    Optional<Hold> hold =
+        holds.on(suspect, object, nowNanos).or(() -> holds.on(narrowed, object, nowNanos));
     if (hold.isPresent()) {
       return Outcome.notRun("the " + Suspects.explain(hold.get()));
     }
     Thread thread = Thread.currentThread();
-    var run = new Run(kind, suspect, narrowed, thread, nowNanos, THREADS.getCurrentThreadAllocatedBytes());
+    var run =
+        new Run(
+            kind, suspect, narrowed, thread, nowNanos, THREADS.getCurrentThreadAllocatedBytes());
     int hash = Long.hashCode(narrowed);
     int index = hash & (finished.length - 1);
     Will will = wills.get();
@@ -175,7 +183,8 @@ final class RunningCode implements CodeGate {
   private Stream<Run> takersOfMemory(long nowNanos) {
     return Stream.concat(
         running.values().stream()
-            .filter(it -> it.kind == Kind.TURN ? it.allocatedBytes() >= greedyBytes : it.computes()),
+            .filter(
+                it -> it.kind == Kind.TURN ? it.allocatedBytes() >= greedyBytes : it.computes()),
         greedy.stream().filter(it -> nowNanos - it.atNanos < RECENT_NANOS).map(Ended::run));
   }
 

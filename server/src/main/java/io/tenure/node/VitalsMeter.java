@@ -1,11 +1,11 @@
 package io.tenure.node;
 
-import io.tenure.wire.Hold;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.wire.Hold;
 import io.tenure.wire.Vitals;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -46,8 +46,8 @@ final class VitalsMeter {
       TrafficMeter traffic,
       Supplier<List<String>> obstacles,
       Supplier<String> application,
- Supplier<List<Hold>> holds) {
- this.holds = holds;
+      Supplier<List<Hold>> holds) {
+    this.holds = holds;
     this.application = application;
     this.cores = cores;
     this.unusableFiles = unusableFiles;
@@ -98,7 +98,7 @@ final class VitalsMeter {
         .setObjects((int) objects)
         .setDetours(lastingDetours())
         .setObstacle(shortened(obstacle))
-.addAllHolds(holds.get())
+        .addAllHolds(holds.get())
         .addAllUnusableFiles(unusableFiles.get().stream().map(VitalsMeter::shortened).toList())
         .build();
   }

@@ -25,8 +25,8 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * A table of the code that a host is running, in memory that outlives its process. A {@link
- * Witness} sends it to the other hosts without TLS. So it is signed and masked with keys that follow
- * from the cluster's secret, and it holds hashes instead of names.
+ * Witness} sends it to the other hosts without TLS. So it is signed and masked with keys that
+ * follow from the cluster's secret, and it holds hashes instead of names.
  */
 final class Will {
   static final int NO_SLOT = -1;
@@ -111,7 +111,8 @@ final class Will {
    * Returns the run's slot, or {@link #NO_SLOT}. Any thread may call this.
    *
    * @param thread the operating system's number for it, or 0
-   * @param untried the narrowed suspect if that has yet to get to its end in this process, or else 0
+   * @param untried the narrowed suspect if that has yet to get to its end in this process, or else
+   *     0
    */
   int begin(long suspect, int thread, long untried, long wallMillis) {
     int first = Suspects.isEffect(suspect) ? SLOTS_OF_A_KIND : 0;
@@ -123,7 +124,7 @@ final class Will {
           && LONGS.compareAndSet(memory, slot, beganMillis, wallMillis)) {
         memory.putLong(slot + SUSPECT_AT, suspect ^ mask.getLong(slot));
         memory.putInt(slot + THREAD_AT, thread);
- memory.putLong(slot + UNTRIED_AT, untried ^ mask.getLong(slot + UNTRIED_AT));
+        memory.putLong(slot + UNTRIED_AT, untried ^ mask.getLong(slot + UNTRIED_AT));
         return slot;
       }
     }
@@ -156,10 +157,7 @@ final class Will {
             .setProcess(memory.getLong(0))
             .setNode(new String(bytes, NODE_AT, SIGNATURE_AT - NODE_AT, US_ASCII).trim())
             .setCause(crashed.isEmpty() ? Death.Cause.UNKNOWN : Death.Cause.CRASH)
-            .addAllSuspects(
-                crashed.isEmpty()
-                    ? justBegunAndUntried(runs)
-                    : crashed)
+            .addAllSuspects(crashed.isEmpty() ? justBegunAndUntried(runs) : crashed)
             .build());
   }
 

@@ -1,6 +1,9 @@
 package io.tenure.wire;
 
-/** A suspect is the turns of one object, or its effects, or one method of either. Hosts know it by a hash. */
+/**
+ * A suspect is the turns of one object, or its effects, or one method of either. Hosts know it by a
+ * hash.
+ */
 public final class Suspects {
   private Suspects() {}
 

@@ -2,9 +2,9 @@ package io.tenure.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.runtime.outgoing.Outgoing;
-import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.api.DurableObject;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Outgoing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +49,8 @@ class HostFaultsTest {
     private WithoutDescriptors() {}
 
     public static void main(String[] arguments) throws IOException {
-      System.setProperty("javax.net.ssl.keyStore", System.getProperty("java.home") + "/lib/security/cacerts");
+      System.setProperty(
+          "javax.net.ssl.keyStore", System.getProperty("java.home") + "/lib/security/cacerts");
       Application application = Application.load(List.of(Path.of(arguments[0])));
       var job = new TestObject(application.type("job").orElseThrow());
       // A class of the tests is a file of its own, and so has to be loaded before.

@@ -4,14 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import java.util.function.Predicate;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.tenure.wire.Suspects;
 import io.tenure.wire.Death;
 import io.tenure.wire.Deaths;
 import io.tenure.wire.Hold;
-import java.util.concurrent.ConcurrentHashMap;
+import io.tenure.wire.Suspects;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The deaths of hosts that this process has heard of, and the holds that follow from them. Hosts
@@ -119,7 +119,11 @@ public final class Holds {
       if (same.death.getProcess() == death.death.getProcess()) {
         // The sender may have acquitted some suspects, or may have heard the host's last words.
         if (!same.hasCause()) {
-          known.set(i, death.hasCause() ? new Known(death.death, same.atNanos) : same.keeping(death.death.getSuspectsList()::contains));
+          known.set(
+              i,
+              death.hasCause()
+                  ? new Known(death.death, same.atNanos)
+                  : same.keeping(death.death.getSuspectsList()::contains));
         }
         return;
       }

@@ -1,7 +1,5 @@
 package io.tenure.host.object;
 
-import java.util.function.Supplier;
-import io.tenure.runtime.CodeGate;
 import io.tenure.api.Caller;
 import io.tenure.api.Json;
 import io.tenure.flow.Deadline;
@@ -13,6 +11,7 @@ import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
@@ -29,6 +28,7 @@ import io.tenure.wire.TurnKeys;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * A call that the host has taken on, and owes exactly one reply. Its {@link Work} says what it is

@@ -1,6 +1,5 @@
 package io.tenure.host.object;
 
-import io.tenure.runtime.CodeGate;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.flow.Limiter;
 import io.tenure.host.calls.CalleeClocks;
@@ -16,6 +15,7 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.Upkeep;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
@@ -415,7 +415,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     CodeGate gate = tenancy.shared.messaging().gate;
     Outcome outcome =
         gate.run(
-            CodeGate.Kind.TURN, activation.object, "upkeep()", () -> due.run(turn, tenancy::nanoTime));
+            CodeGate.Kind.TURN,
+            activation.object,
+            "upkeep()",
+            () -> due.run(turn, tenancy::nanoTime));
     return outcome.isAttempt() ? outcome : turn.callOff();
   }
 

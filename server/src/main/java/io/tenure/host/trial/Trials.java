@@ -1,7 +1,5 @@
 package io.tenure.host.trial;
 
-import io.tenure.runtime.CodeGate;
-import io.tenure.host.turn.Messaging;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Homes;
@@ -10,6 +8,8 @@ import io.tenure.host.object.Quarantine;
 import io.tenure.host.object.Request;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.shard.ShardClient;
+import io.tenure.host.turn.Messaging;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
@@ -124,11 +124,16 @@ public final class Trials {
     turns.run(
         request.kind(),
         () ->
-            messaging.gate.run(CodeGate.Kind.TURN, request.call.getObject(), "check()", () -> request
-                .type()
-                .check(request.call.getMethod(), request.arguments())
-                .map(Outcome.class::cast)
-                .orElse(NOTHING)),
+            messaging.gate.run(
+                CodeGate.Kind.TURN,
+                request.call.getObject(),
+                "check()",
+                () ->
+                    request
+                        .type()
+                        .check(request.call.getMethod(), request.arguments())
+                        .map(Outcome.class::cast)
+                        .orElse(NOTHING)),
         outcome -> {
           if (outcome instanceof Outcome.BadArguments) {
             request.reply(Replies.of(outcome));

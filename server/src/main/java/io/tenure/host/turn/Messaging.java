@@ -1,6 +1,5 @@
 package io.tenure.host.turn;
 
-import io.tenure.runtime.CodeGate;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -8,6 +7,7 @@ import io.tenure.cluster.Context;
 import io.tenure.flow.Limiter;
 import io.tenure.host.code.CodeSource;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;

@@ -1,8 +1,5 @@
 package io.tenure.runtime.loading;
 
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.SSLContext;
-import java.security.KeyStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -21,6 +18,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
+import javax.net.ssl.SSLContext;
 
 /**
  * A class is initialised by the first turn that uses it. If that turn happens to overflow its

@@ -1,6 +1,5 @@
 package io.tenure.runtime.outgoing;
 
-import io.tenure.runtime.loading.JarLoader;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Effect;
 import io.tenure.api.EffectResult;
@@ -10,6 +9,7 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
+import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.values.UnfitValue;
 import java.util.Optional;
 

@@ -15,7 +15,7 @@ public final class StopCheck {
 
   private static final int ARRAY_HEADER_BYTES = 16;
 
-  /** It is made ahead, since it is thrown in a full heap. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It is thrown in a full heap.
   private static final Error HOST_IS_ENDING = new Error("the host is ending");
 
   private static volatile boolean isAllStopped;

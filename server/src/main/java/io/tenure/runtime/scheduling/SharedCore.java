@@ -115,7 +115,9 @@ public final class SharedCore {
     private static MethodHandle link(
         String name, FunctionDescriptor type, Linker.Option... options) {
       Linker linker = Linker.nativeLinker();
-      return IS_LINUX ? linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options) : null;
+      return IS_LINUX
+          ? linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options)
+          : null;
     }
   }
 }

@@ -35,7 +35,8 @@ final class SideLanes {
 
   /**
    * From then on, those kinds get none for a while after each further loss. This pause doubles with
-   * every few losses, beyond those of a full lane, so a loop has lost fewer than 512 threads after a year.
+   * every few losses, beyond those of a full lane, so a loop has lost fewer than 512 threads after
+   * a year.
    */
   static final long FIRST_PAUSE_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -212,9 +213,11 @@ final class SideLanes {
 
   private boolean hasRoom(Lane lane) {
     if (!lane.abandoned.isEmpty() && isExhausted()) {
-      int doublings = (abandonedTurns.get() - MAX_ABANDONED_TURNS - MAX_LANE_THREADS) / ASSURED_THREADS;
+      int doublings =
+          (abandonedTurns.get() - MAX_ABANDONED_TURNS - MAX_LANE_THREADS) / ASSURED_THREADS;
       long pauseNanos = FIRST_PAUSE_NANOS << Math.clamp(doublings, 0, MOST_DOUBLINGS);
-      return lane.threads < limits.assuredThreads() && loop.nanoTime() - lastAbandonedNanos >= pauseNanos;
+      return lane.threads < limits.assuredThreads()
+          && loop.nanoTime() - lastAbandonedNanos >= pauseNanos;
     }
     return lane.threads < limits.assuredThreads()
         || (lane.threads < limits.laneThreads() && threads < limits.sharedThreads());

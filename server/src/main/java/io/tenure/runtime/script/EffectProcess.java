@@ -1,6 +1,5 @@
 package io.tenure.runtime.script;
 
-import java.util.function.Consumer;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.outgoing.EffectRun;
 import java.io.DataInputStream;
@@ -15,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -59,7 +59,7 @@ final class EffectProcess {
   private volatile boolean isHeldUp;
 
   private EffectProcess(Worker worker, Semaphore roomForBlocked, Consumer<String> blame) {
- this.blame = blame;
+    this.blame = blame;
     this.worker = worker;
     this.roomForBlocked = roomForBlocked;
   }

@@ -1,8 +1,5 @@
 package io.tenure.runtime.script;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.Map;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.Failures;
@@ -12,12 +9,16 @@ import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.outgoing.EffectRun;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Runs one bundle's effects. Most of them wait for the network, so they share one process, which is
- * started when the first needs it. Those of a name that has once cost the others their process share a second one. Any thread may use this.
+ * started when the first needs it. Those of a name that has once cost the others their process
+ * share a second one. Any thread may use this.
  */
 final class EffectWorkers {
   private static final int MOST_BLOCKED_PROCESSES = 8;

@@ -1,6 +1,5 @@
 package io.tenure.security.peers;
 
-import io.tenure.wire.Deaths;
 import com.google.protobuf.Message;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Answer;
@@ -11,6 +10,7 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.CodeReply;
 import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Contested;
+import io.tenure.wire.Deaths;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Events;

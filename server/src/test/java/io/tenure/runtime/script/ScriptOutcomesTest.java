@@ -2,7 +2,6 @@ package io.tenure.runtime.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.Semaphore;
 import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Application;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -96,7 +96,8 @@ class ScriptOutcomesTest {
   }
 
   @Test
-  void anEffectHasEndedAProcessBefore_itsNextRunsAbortNoOthers() throws InterruptedException, IOException {
+  void anEffectHasEndedAProcessBefore_itsNextRunsAbortNoOthers()
+      throws InterruptedException, IOException {
     assertThat(run("exit", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
     Path signal = folder.resolve("signal");
     var starts = new Semaphore(0);
