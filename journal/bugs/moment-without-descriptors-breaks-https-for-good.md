@@ -12,7 +12,8 @@ The JDK takes a trust store that it cannot open for an empty one, and keeps the 
 
 ## Fix
 
-A host makes the default context before it loads any jar. Reading only the trusted certificates was tried first, so that code could still name another store. The script failed as before, so the JDK does not keep them.
+A host makes one `HttpClient` before any object code runs. That makes the default context, and initialises the JDK's sockets, which broke in the same way.
+Reading only the trusted certificates was tried first, so that code could still name another store. The script failed as before, so the JDK does not keep them.
 
 ## Cost
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URISyntaxException;
+import java.net.http.HttpClient;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -18,7 +19,6 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
-import javax.net.ssl.SSLContext;
 
 /**
  * A class is initialised by the first turn that uses it. If that turn happens to overflow its
@@ -88,7 +88,6 @@ public final class BrokenClasses {
   public static void initialiseJdk() {
     try {
       var _ = Mac.getInstance("HmacSHA256");
-      readStoresOfTls();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK has no cryptography", e);
     }
@@ -97,13 +96,14 @@ public final class BrokenClasses {
     var _ = Currency.getInstance("EUR");
     var _ = UUID.randomUUID();
     var _ = InetAddress.getLoopbackAddress();
+    initialiseSocketsAndTls();
   }
 
-  /** The default context is made once, and takes a store that it cannot open for an empty one. */
-  private static void readStoresOfTls() {
+  /** The default SSLContext is made once, and takes a store that it cannot open as empty. */
+  private static void initialiseSocketsAndTls() {
     try {
-      var _ = SSLContext.getDefault();
-    } catch (GeneralSecurityException _) {
+      HttpClient.newHttpClient().shutdownNow();
+    } catch (UncheckedIOException _) {
       // The code that uses TLS will be told why, and other code does not need it.
     }
   }
