@@ -13,6 +13,7 @@ Only turns reported a class that an accident had broken, so the jars were never 
 ## Fix
 
 `Effects` reports it too, and that run is no attempt.
+That alone left the script failing: the reload came within the fault, the class broke again, and the next reload was a minute away. A reload without a free descriptor may now be repeated after 5 s.
 
 ## Cost
 
