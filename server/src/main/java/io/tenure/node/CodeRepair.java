@@ -1,8 +1,8 @@
 package io.tenure.node;
 
-import java.io.IOException;
-import java.io.FileInputStream;
 import io.tenure.runtime.Application;
+import java.io.FileInputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
