@@ -1,5 +1,5 @@
 const path = require('path');
-const { defect, control, tmp, say, sleep, until, together, Cluster, THREE_NODES, jar, write, read, request, must, show } = require('.');
+const { defect, control, tmp, say, sleep, together, Cluster, THREE_NODES, jar, write, read, request, must, show } = require('.');
 
 const EDGE_APART = { ...THREE_NODES, a9: 'edge' };
 const HOSTS_APART = { a9: 'edge,store,coordinator', b9: 'store,coordinator', c9: 'store,coordinator', a: 'host', b: 'host', c: 'host' };
