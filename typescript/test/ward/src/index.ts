@@ -11,7 +11,7 @@ function dieFor(file: string): void {
 }
 
 effect("die", () => process.kill(process.pid, "SIGKILL"));
-effect("exit", () => process.exit(1));
+effect("abort", () => process.abort());
 effect("await-file", async (file: string, context) => {
   await context.emit("started");
   while (!existsSync(file)) {

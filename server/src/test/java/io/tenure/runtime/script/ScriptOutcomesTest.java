@@ -98,7 +98,7 @@ class ScriptOutcomesTest {
   @Test
   void anEffectHasEndedAProcessBefore_itsNextRunsAbortNoOthers()
       throws InterruptedException, IOException {
-    assertThat(run("exit", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
+    assertThat(run("abort", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
     Path signal = folder.resolve("signal");
     var starts = new Semaphore(0);
     CompletableFuture<Outcome> bystander =
@@ -106,7 +106,7 @@ class ScriptOutcomesTest {
             () -> run("await-file", "\"%s\"".formatted(signal), _ -> starts.release()), threads);
     starts.acquire();
 
-    assertThat(run("exit", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
+    assertThat(run("abort", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
     Files.createFile(signal);
 
     assertThat(bystander.join()).isInstanceOf(Outcome.Returned.class);
