@@ -40,7 +40,6 @@ public final class Hazard extends DurableObject {
         while (true) kept.add(new byte[8000]);
       }
       case "descriptors" -> { while (true) FILES.add(new java.io.FileInputStream("/dev/null")); }
-      case "file" -> new java.io.FileInputStream("/dev/null").close();
       case "vanish" -> new ProcessBuilder("sh", "-c", "kill -9 " + ProcessHandle.current().pid()).start().waitFor();
       default -> Thread.sleep(Duration.parse(how));
     }
