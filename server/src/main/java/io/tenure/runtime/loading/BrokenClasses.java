@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URISyntaxException;
+import java.net.http.HttpClient;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -95,6 +96,16 @@ public final class BrokenClasses {
     var _ = Currency.getInstance("EUR");
     var _ = UUID.randomUUID();
     var _ = InetAddress.getLoopbackAddress();
+    initialiseSocketsAndTls();
+  }
+
+  /** The default SSLContext is made once, and takes a store that it cannot open as empty. */
+  private static void initialiseSocketsAndTls() {
+    try {
+      HttpClient.newHttpClient().shutdownNow();
+    } catch (UncheckedIOException _) {
+      // The code that uses TLS will be told why, and other code does not need it.
+    }
   }
 
   /** Initialises the classes of this one's package and those below it, before any turn can. */
