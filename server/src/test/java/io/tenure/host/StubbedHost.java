@@ -32,6 +32,7 @@ import io.tenure.wire.Load;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Page;
+import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Roster;
@@ -158,6 +159,10 @@ public final class StubbedHost {
 
   public void take(Call call) {
     host.receive(EDGE, call);
+  }
+
+  void take(PresenceReport report) {
+    host.receive(EDGE, report);
   }
 
   /** Announces the calls first, as a mailbox does. */

@@ -148,6 +148,12 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   void add(Request request, long nowNanos) {
+    Subscriptions.Id subscription = request.subscription();
+    if (subscription != null && tenancy.shared.subscriptions().hasEnded(subscription)) {
+      // Earlier calls may have been dropped since the host took this one, and will be sent again.
+      request.reply(Status.NOT_HERE);
+      return;
+    }
     boolean isRecovered = live != null && live.isRecovered;
     if (request.work instanceof Work.Signalled && isRecovered) {
       answerSignal(request);

@@ -93,6 +93,10 @@ public final class Subscriptions {
     return false;
   }
 
+  public boolean hasEnded(Id id) {
+    return !all.containsKey(id);
+  }
+
   public void pace(Id id, int eventsPerSecond) {
     State state = all.get(id);
     if (state != null) {
