@@ -38,17 +38,17 @@ final class StateVector {
     return clocks.getOrDefault(client, 0L);
   }
 
-  /** Rises to what Yjs must have before it applies the update's structs. */
+  /** Rises to what Yjs must have before it applies the update's structs and its deletions. */
   StateVector addNeedsOf(ByteString update) {
-    var _ =
-        UpdateReader.readStructs(
-            update,
-            struct -> {
-              clocks.merge(struct.id().client(), struct.start(), Math::max);
-              include(struct.left());
-              include(struct.right());
-              include(struct.parentId());
-            });
+    UpdateReader.read(
+        update,
+        struct -> {
+          clocks.merge(struct.id().client(), struct.start(), Math::max);
+          include(struct.left());
+          include(struct.right());
+          include(struct.parentId());
+        },
+        deletion -> clocks.merge(deletion.client(), deletion.end(), Math::max));
     return this;
   }
 

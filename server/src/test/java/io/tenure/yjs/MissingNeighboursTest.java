@@ -20,7 +20,8 @@ class MissingNeighboursTest {
         insertion(letter, null, ByteString.EMPTY),
         insertion(null, letter, ByteString.EMPTY),
         insertion(null, null, new Encoder().number(0).number(1).number(1).finish()),
-        letter(2));
+        letter(2),
+        deletionOfTwoLetters());
   }
 
   @ParameterizedTest
@@ -91,6 +92,10 @@ class MissingNeighboursTest {
 
   private static String letter(int clock) {
     return Base64.getEncoder().encodeToString(Updates.typing(1, clock, 1, 0).toByteArray());
+  }
+
+  private static String deletionOfTwoLetters() {
+    return Base64.getEncoder().encodeToString(Updates.typing(1, 2, 0, 2).toByteArray());
   }
 
   private static String insertion(Struct.Id left, Struct.Id right, ByteString parent) {
