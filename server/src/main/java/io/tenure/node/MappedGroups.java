@@ -56,4 +56,9 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   public boolean hasFormat(int format) {
     return layout.get().hasFormat(format);
   }
+
+  @Override
+  public boolean holdsAlarms() {
+    return layout.get().map().getRestore().getHoldsWork();
+  }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -40,6 +41,9 @@ final class AlarmScheduler {
   /** A clock may be set right, or the object may get another owner or an earlier alarm. */
   private static final long LONGEST_DEFERRAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Each search has to pass over all alarms that are held, so searches are rarer meanwhile. */
+  private static final long HELD_SEARCH_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** Hosts are asked in turn, and with many of them the first would be asked again for ever. */
   private static final int MOST_DECLINES = 12;
 
@@ -49,12 +53,15 @@ final class AlarmScheduler {
   private final Machine.Parts parts;
   private final Loop loop;
   private final Tenancies tenancies;
+  private final Leases leases;
+  private final BooleanSupplier holdsAlarms;
   private final WakeUpTargets targets;
   private final OutboxSweep sweep;
   private final Map<String, Open> open = new LinkedHashMap<>();
   private final BackgroundWindow window = new BackgroundWindow();
   private final DueObjects due = new DueObjects();
   private long tickedNanos;
+  private long searchedNanos;
 
   /**
    * Objects whose owner's clock is far behind this one's. They wait outside the window, or they
@@ -64,10 +71,14 @@ final class AlarmScheduler {
 
   private final AlarmSearches searches;
 
-  AlarmScheduler(Machine.Parts parts, Ledger ledger, HostChooser hosts) {
+  AlarmScheduler(
+      Machine.Parts parts, Ledger ledger, HostChooser hosts, BooleanSupplier holdsAlarms) {
     this.parts = parts;
     this.loop = parts.loop();
     this.tenancies = ledger.tenancies;
+    this.leases = ledger.leases;
+    this.holdsAlarms = holdsAlarms;
+    this.searchedNanos = loop.nanoTime();
     this.sweep = new OutboxSweep(loop, parts.table(), ledger.alarms, ledger.leases);
     this.searches =
         new AlarmSearches(
@@ -96,7 +107,13 @@ final class AlarmScheduler {
     if (!searches.isUnderWay() && open.size() <= window.size() / 2) {
       sweep.tick(objects -> found(objects, due.oldest));
     }
-    searches.advance();
+    if (!holdsAlarms.getAsBoolean()
+        || searches.isUnderWay()
+        || searches.isBehind()
+        || nowNanos - searchedNanos > HELD_SEARCH_PAUSE_NANOS) {
+      searchedNanos = nowNanos;
+      searches.advance();
+    }
     searches.lookAtThePresent();
   }
 
@@ -164,6 +181,12 @@ final class AlarmScheduler {
     parts.outbox().send(Address.host(target.host()), wakeUp);
   }
 
+  /** Any thread may ask. */
+  private boolean hasOutboxDue(String object, long nowMillis) {
+    long outboxMillis = leases.readPastTheCache(object).getOutboxMillis();
+    return outboxMillis != 0 && outboxMillis <= nowMillis;
+  }
+
   private final class Line implements AlarmSearches.Line {
     private final Set<String> objects;
 
@@ -180,7 +203,12 @@ final class AlarmScheduler {
     public Predicate<String> alreadyFound() {
       Set<String> found = new HashSet<>(open.keySet());
       due.addAllTo(found);
-      return object -> found.contains(object) || deferred.contains(object);
+      boolean wakesOnlyOutboxes = holdsAlarms.getAsBoolean();
+      long nowMillis = loop.wallMillis();
+      return object ->
+          found.contains(object)
+              || deferred.contains(object)
+              || (wakesOnlyOutboxes && !hasOutboxDue(object, nowMillis));
     }
 
     @Override

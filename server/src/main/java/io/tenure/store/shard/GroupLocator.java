@@ -71,4 +71,9 @@ public interface GroupLocator {
   default int generatedHome(String object) {
     return 0;
   }
+
+  /** Whether the map says that this is a restored cluster whose alarms must wait. */
+  default boolean holdsAlarms() {
+    return false;
+  }
 }

@@ -97,7 +97,7 @@ public final class Shard implements Machine {
     this.keyClock = new KeyClockKeeper(loop, keyWindow);
     this.batcher = new ProposalBatcher(parts.log(), loop, leadership);
     this.rosterWatchers = new Watchers(loop);
-    this.alarms = new AlarmScheduler(parts, ledger, hosts);
+    this.alarms = new AlarmScheduler(parts, ledger, hosts, groups::holdsAlarms);
     this.backups = new BackupRequests(parts, leadership, ledger, batcher);
     this.moves = new Moves(parts, leadership, ledger, batcher, groups, backups::holdsMessages);
     this.homes = new HomeProofs(parts.group(), ledger, groups, moves.peers);
