@@ -12,7 +12,7 @@ The number of uploads at once did not depend on the link.
 
 ## Fix
 
-`UploadRoom` begins with 1 MiB, and follows the time that uploads take. An object of 20 MB was then restored through a proxy of 300 KB/s in 93 s.
+`TransferRoom` begins with 1 MiB, and follows the time that uploads take. An object of 20 MB was then restored through a proxy of 300 KB/s in 93 s.
 
 ## Cost
 
@@ -20,4 +20,4 @@ A fast link takes about four more round trips to reach its rate. One part of 768
 
 ## Test
 
-`UploadRoomTest`.
+`TransferRoomTest`.

@@ -32,6 +32,9 @@ final class BackupWriter {
   /** For each group. Compressing a file takes longer than reading its pages. */
   private static final int FILES_AT_ONCE = 4;
 
+  /** For all groups. A node closes connections that hold too much, which may be only 32 MiB. */
+  private static final int MOST_DOWNLOADING_BYTES = 24 << 20;
+
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(UTC);
 
@@ -39,6 +42,7 @@ final class BackupWriter {
   private final BackupStorage storage;
   private final Throttle throttle;
   private final Consumer<String> progress;
+  private final TransferRoom downloads = new TransferRoom(MOST_DOWNLOADING_BYTES, System::nanoTime);
   private final Instant takenAt = Instant.now().truncatedTo(SECONDS);
   private final String id =
       "%s-%08x".formatted(ID_TIME.format(takenAt), ThreadLocalRandom.current().nextInt());
@@ -113,8 +117,7 @@ final class BackupWriter {
       throws BackupException, IOException, InterruptedException {
     List<Manifest.Chunk> chunks = new ArrayList<>();
     long objects = 0;
-    boolean mayReadRanges = layout.hasFormat(Formats.THIRD);
-    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, mayReadRanges);
+    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, downloads, layout);
         var files = new Pipeline<Manifest.Chunk>(FILES_AT_ONCE)) {
       Optional<ExportPage> page = pages.next();
       for (int number = 1; page.isPresent(); number++) {

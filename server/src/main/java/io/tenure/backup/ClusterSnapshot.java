@@ -106,10 +106,10 @@ final class ClusterSnapshot implements AutoCloseable {
   }
 
   /** A page that says only where the pages after the one at this position begin. */
-  ExportPage findStarts(int group, ByteString from, int pages)
+  ExportPage findStarts(int group, ByteString from, int pages, boolean wantsPageBytes)
       throws BackupException, InterruptedException {
     Question.Builder question = readOf(group, from);
-    question.getReadSnapshotBuilder().setStartsWanted(pages);
+    question.getReadSnapshotBuilder().setStartsWanted(pages).setWantsPageBytes(wantsPageBytes);
     return ask(group, question);
   }
 

@@ -1,6 +1,7 @@
 package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
+import io.tenure.admin.BackupRelay;
 import io.tenure.admin.StallWatch;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Formats;
@@ -32,7 +33,10 @@ final class HttpRelay {
   /** Well within the limit on a request's body. */
   private static final int PART_BYTES = 768 << 10;
 
-  private final UploadRoom room = new UploadRoom(System::nanoTime);
+  /** The rest of what a node keeps is for the parts of questions that have been given up. */
+  private static final long MOST_UPLOADING_BYTES = BackupRelay.MOST_UPLOADED_BYTES * 3L / 4;
+
+  private final TransferRoom room = new TransferRoom(MOST_UPLOADING_BYTES, System::nanoTime);
   private final List<URI> urls;
   private final HttpClient client;
   private final Optional<String> token;
@@ -63,7 +67,7 @@ final class HttpRelay {
             .setNode(node)
             .setTotalBytes(bytes.size())
             .setUpload(ThreadLocalRandom.current().nextLong());
-    return room.upload(request, bytes.size(), it -> sendInParts(it, bytes));
+    return room.transfer(request, bytes.size(), it -> sendInParts(it, bytes));
   }
 
   private Answer sendInParts(RelayRequest.Builder request, ByteString bytes)

@@ -69,7 +69,7 @@ public interface Exporter {
                 endAt.accept(key);
                 return false;
               } else if (bytes[0] >= PAGE_BYTES) {
-                plan.addStarts(ByteString.copyFrom(key));
+                plan.addStarts(ByteString.copyFrom(key)).addPageBytes(Math.toIntExact(bytes[0]));
                 bytes[0] = 0;
               }
               bytes[0] += key.length + value.length;
@@ -78,6 +78,10 @@ public interface Exporter {
             endAt);
     if (!plan.getNext().isEmpty()) {
       plan.addStarts(plan.getNext());
+    }
+    plan.addPageBytes(Math.toIntExact(bytes[0]));
+    if (!wanted.getWantsPageBytes()) {
+      plan.clearPageBytes();
     }
     return wasOpen ? Optional.of(plan.build()) : Optional.empty();
   }

@@ -11,12 +11,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** How many of a restore's 32 uploads share the link. */
-class UploadRoomTest {
+class TransferRoomTest {
   private static final int UPLOADS = 32;
   private static final int BYTES = 512 << 10;
 
   private final AtomicLong nanos = new AtomicLong();
-  private final UploadRoom room = new UploadRoom(nanos::get);
+  private final TransferRoom room = new TransferRoom(36 << 20, nanos::get);
 
   @Test
   void eachUploadTakesFiveSeconds_noMoreThanTwoRunAtOnce() throws Exception {
@@ -49,6 +49,8 @@ class UploadRoomTest {
 
   private <R> Iterable<R> uploadAll(Parallel.Task<Integer, R> sending) throws Exception {
     return Parallel.map(
-        Collections.nCopies(UPLOADS, BYTES), UPLOADS, bytes -> room.upload(bytes, bytes, sending));
+        Collections.nCopies(UPLOADS, BYTES),
+        UPLOADS,
+        bytes -> room.transfer(bytes, bytes, sending));
   }
 }

@@ -1,6 +1,5 @@
 package io.tenure.backup;
 
-import io.tenure.admin.BackupRelay;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.locks.Condition;
@@ -8,22 +7,20 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the bytes that are on their way to a node. Uploads share the link, so with too many on a
- * slow one each would time out, and so would its repeats. The limit therefore follows the time that
- * uploads take. Any thread may use it.
+ * Limits the bytes that are on their way to or from a node. Transfers share the link, so with too
+ * many on a slow one each would time out, and so would its repeats. The limit therefore follows the
+ * time that transfers take. Any thread may use it.
  */
-final class UploadRoom {
-  /** The rest of what a node keeps is for the parts of questions that have been given up. */
-  private static final long MOST_BYTES = BackupRelay.MOST_UPLOADED_BYTES * 3L / 4;
-
+final class TransferRoom {
   private static final long FIRST_BYTES = 1 << 20;
 
-  /** Smaller questions load no link, and their time says nothing of it. */
+  /** Smaller transfers load no link, and their time says nothing of it. */
   private static final int LEAST_COUNTED_BYTES = 16 << 10;
 
   /** Well within the timeout of a request. */
   private static final long AIMED_NANOS = Duration.ofSeconds(4).toNanos();
 
+  private final long mostBytes;
   private final LongSupplier nanoClock;
   private final ReentrantLock queue = new ReentrantLock(/* fair= */ true);
   private final ReentrantLock lock = new ReentrantLock();
@@ -31,26 +28,27 @@ final class UploadRoom {
   private long limitBytes = FIRST_BYTES;
   private long usedBytes;
 
-  UploadRoom(LongSupplier nanoClock) {
+  TransferRoom(long mostBytes, LongSupplier nanoClock) {
+    this.mostBytes = mostBytes;
     this.nanoClock = nanoClock;
   }
 
-  /** Waits for room. An upload that exceeds the limit by itself runs alone. */
-  <T, R> R upload(T item, int bytes, Parallel.Task<T, R> sending)
+  /** Waits for room. A transfer that exceeds the limit by itself runs alone. */
+  <T, R> R transfer(T item, int bytes, Parallel.Task<T, R> moving)
       throws BackupException, IOException, InterruptedException {
     if (bytes < LEAST_COUNTED_BYTES) {
-      return sending.run(item);
+      return moving.run(item);
     }
     enter(bytes);
     long startNanos = nanoClock.getAsLong();
     try {
-      return sending.run(item);
+      return moving.run(item);
     } finally {
       leave(bytes, nanoClock.getAsLong() - startNanos);
     }
   }
 
-  /** Uploads enter in order, or small ones could keep a large one waiting for ever. */
+  /** Transfers enter in order, or small ones could keep a large one waiting for ever. */
   private void enter(int bytes) throws InterruptedException {
     queue.lockInterruptibly();
     try {
@@ -68,14 +66,14 @@ final class UploadRoom {
     }
   }
 
-  /** A round of fast uploads doubles the limit, and slow ones lower it. */
+  /** A round of fast transfers doubles the limit, and slow ones lower it. */
   private void leave(int bytes, long tookNanos) {
     lock.lock();
     try {
       if (tookNanos > AIMED_NANOS) {
         limitBytes = Math.max(0, Math.min(limitBytes, 2 * usedBytes) - bytes / 2);
       } else if (tookNanos < AIMED_NANOS / 2) {
-        limitBytes = Math.min(MOST_BYTES, limitBytes + bytes);
+        limitBytes = Math.min(mostBytes, limitBytes + bytes);
       }
       usedBytes -= bytes;
       freed.signal();
