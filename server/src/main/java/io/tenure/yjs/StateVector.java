@@ -41,15 +41,20 @@ final class StateVector {
   /** Rises to what Yjs must have before it applies the update's structs and its deletions. */
   StateVector addNeedsOf(ByteString update) {
     UpdateReader.read(
-        update,
-        struct -> {
-          clocks.merge(struct.id().client(), struct.start(), Math::max);
-          include(struct.left());
-          include(struct.right());
-          include(struct.parentId());
-        },
-        deletion -> clocks.merge(deletion.client(), deletion.end(), Math::max));
+        update, this::addNeedsOf, it -> clocks.merge(it.client(), it.end(), Math::max));
     return this;
+  }
+
+  StateVector addNeedsOfStructsIn(ByteString update) {
+    var _ = UpdateReader.readStructs(update, this::addNeedsOf);
+    return this;
+  }
+
+  private void addNeedsOf(Struct struct) {
+    clocks.merge(struct.id().client(), struct.start(), Math::max);
+    include(struct.left());
+    include(struct.right());
+    include(struct.parentId());
   }
 
   private void include(Struct.Id id) {

@@ -140,7 +140,10 @@ public final class Yjs extends DurableObject {
       return Optional.empty();
     }
     ByteString bytes = ByteString.copyFrom(update);
-    StateVector needs = new StateVector().addNeedsOf(bytes);
+    StateVector needs =
+        refusesGaps
+            ? new StateVector().addNeedsOf(bytes)
+            : new StateVector().addNeedsOfStructsIn(bytes);
     StateVector state = takeClocks();
     state.advanceOver(bytes);
     if (!state.covers(needs)) {

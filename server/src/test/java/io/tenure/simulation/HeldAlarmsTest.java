@@ -20,14 +20,14 @@ class HeldAlarmsTest {
   private static final Restore HOLD =
       Restore.newBuilder().setIsComplete(true).setHoldsWork(true).build();
 
-  private final Workbench bench = new Workbench(1, Trader.class);
+  private final Workbench bench = new Workbench(1, Trader.class, Reminders.class);
   private final Set<String> woken = new HashSet<>();
 
   @BeforeEach
   void leaveWorkInObjectsThatNoHostHas() {
     setRestore(HOLD);
     for (int i = 0; i < 300; i++) {
-      bench.call("trader/clock" + i, "consultLater", Map.of("token", "late"));
+      bench.call("reminders/" + i, "setMany", Map.of("count", 1, "at", bench.nowMillis()));
     }
     bench.call("trader/from", "consultLater", Map.of("token", "late"));
     bench.cluster.network.loses = it -> it instanceof Call call && call.hasOrigin();
@@ -53,7 +53,7 @@ class HeldAlarmsTest {
 
     setRestore(HOLD.toBuilder().clearHoldsWork().build());
     bench.world.runFor(120_000);
-    assertThat(diaryOf(bench, "clock0")).extracting(Note::kind).containsOnlyOnce("rang");
+    assertThat(woken).filteredOn(it -> it.startsWith("reminders/")).hasSize(300);
     assertThat(diaryOf(bench, "from")).extracting(Note::kind).containsOnlyOnce("rang");
   }
 

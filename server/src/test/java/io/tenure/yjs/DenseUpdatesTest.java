@@ -83,7 +83,6 @@ class DenseUpdatesTest {
 
   @Test
   void editHasVeryManyDeletions_savingItTakesLittleMemory() {
-    run("edit", update(Updates.typing(1, 0, PIECES, 0)));
     ByteString deletions = Updates.everyOtherDeleted(1, PIECES / 2);
 
     assertThat(megabytesToRun("edit", update(deletions), "null")).isLessThan(180);

@@ -7,6 +7,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -14,14 +15,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MissingNeighboursTest {
   private final TestObject room = new TestObject(new YjsType(() -> true));
 
-  static List<String> updates() {
+  static Stream<String> updates() {
+    return Stream.concat(insertions().stream(), Stream.of(deletionOfTwoLetters()));
+  }
+
+  static List<String> insertions() {
     var letter = new Struct.Id(1, 1);
     return List.of(
         insertion(letter, null, ByteString.EMPTY),
         insertion(null, letter, ByteString.EMPTY),
         insertion(null, null, new Encoder().number(0).number(1).number(1).finish()),
-        letter(2),
-        deletionOfTwoLetters());
+        letter(2));
   }
 
   @ParameterizedTest
@@ -66,7 +70,7 @@ class MissingNeighboursTest {
   }
 
   @ParameterizedTest
-  @MethodSource("updates")
+  @MethodSource("insertions")
   void callerHasNoSocket_itIsToldThatItsEditWaitsForAnother(String update) {
     edit(letter(0));
 
