@@ -7,6 +7,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TestObject;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -14,7 +15,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MissingNeighboursTest {
   private final TestObject room = new TestObject(new YjsType(() -> true));
 
-  static List<String> updates() {
+  static Stream<String> updates() {
+    return Stream.concat(insertions().stream(), Stream.of(deletionOfTwoLetters()));
+  }
+
+  static List<String> insertions() {
     var letter = new Struct.Id(1, 1);
     return List.of(
         insertion(letter, null, ByteString.EMPTY),
@@ -65,7 +70,7 @@ class MissingNeighboursTest {
   }
 
   @ParameterizedTest
-  @MethodSource("updates")
+  @MethodSource("insertions")
   void callerHasNoSocket_itIsToldThatItsEditWaitsForAnother(String update) {
     edit(letter(0));
 
@@ -91,6 +96,10 @@ class MissingNeighboursTest {
 
   private static String letter(int clock) {
     return Base64.getEncoder().encodeToString(Updates.typing(1, clock, 1, 0).toByteArray());
+  }
+
+  private static String deletionOfTwoLetters() {
+    return Base64.getEncoder().encodeToString(Updates.typing(1, 2, 0, 2).toByteArray());
   }
 
   private static String insertion(Struct.Id left, Struct.Id right, ByteString parent) {
