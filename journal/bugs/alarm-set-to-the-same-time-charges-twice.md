@@ -18,6 +18,10 @@ An alarm that keeps its name and its time keeps its key. Its failures are still 
 
 None.
 
+## What is open
+
+`clearAlarm` removes the key with the alarm, so one that is cleared and then set to the same time is another. The tester of the keys of independent calls found that. No fix has been tried, and `TurnOutputTest` has the expected failure.
+
 ## Tests
 
 `TurnOutputTest.aHalfDoneAlarmIsSetToItsOwnTime_itsIndependentCallAppliesOnce`. `anAlarmThatThrowsIsSetToItsOwnTime_eachAttemptMakesANewCall` guards the renewal, and passes without the fix.

@@ -70,6 +70,11 @@ public final class Cashier extends DurableObject {
           setAlarm("play", now());
         }
         case "set again" -> setAlarm("play", alarmTime("play").orElseThrow());
+        case "clear and set" -> {
+          var time = alarmTime("play").orElseThrow();
+          clearAlarm("play");
+          setAlarm("play", time);
+        }
         case "hook" -> {
           planned.set(deed.script());
           startEffect(new Errand());

@@ -17,6 +17,7 @@ import io.tenure.wire.Methods;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
 import io.tenure.wire.StateKeys;
+import io.tenure.wire.Status;
 import io.tenure.wire.TransactionState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -315,6 +316,9 @@ class TurnOutputTest {
         it ->
             (it instanceof Reply reply
                     && reply.getTransactionState() == TransactionState.TRANSACTION_OPEN)
+                || (it instanceof Reply abort
+                    && abort.getStatus() == Status.ABORTED
+                    && !abort.getProgress().getWantsRootKeys())
                 || (it instanceof Call call && call.getObject().equals("cashier/gate"));
     assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
     assertThat(notes()).hasSize(1);
@@ -366,6 +370,19 @@ class TurnOutputTest {
 
     assertThat(play("gate", TOTAL)).isEqualTo("1");
     assertThat(notes()).hasSize(1);
+  }
+
+  /** The wanted outcome is one note. */
+  @Test
+  void aHalfDoneAlarmIsClearedAndSetAgain_itsIndependentCallAppliesOnce_expectedToFail() {
+    holdCallsTo("gate");
+    play("root", deed("alarm", TICKET, GATE));
+    bench.world.runFor(2000);
+    play("root", deed("clear and set"));
+    holdCallsTo("nobody");
+    bench.world.runFor(30_000);
+
+    assertThat(notes()).hasSize(2);
   }
 
   @Test
