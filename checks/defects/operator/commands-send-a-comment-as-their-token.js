@@ -1,7 +1,7 @@
 // Happens: the file of admin tokens starts with a comment, which nodes now allow. `tenure status --admin-token-file` with that file sends "#", and is refused.
 // Should: it sends "the first token in this file". (With --control the comment comes second.)
 const fs = require('fs');
-const { check, defect, control, tmp, sleep, run, Cluster, THREE_NODES, request, must } = require('./lib');
+const { check, defect, control, tmp, sleep, run, Cluster, THREE_NODES, request, must } = require('../typescript/lib');
 
 check(async () => {
   const file = `${tmp}/admin.token`, token = require('crypto').randomBytes(32).toString('hex'), comment = '# replaced in January';

@@ -154,10 +154,11 @@ final class OutgoingCall {
    */
   void deriveKeysOfCaller(
       Transaction.Builder transaction, TurnKeys own, List<OutgoingCall> earlier) {
+    // Two roots may have the same key.
+    String root = transaction.getId().getRoot();
+    String names = root.equals(caller.object()) ? root : root + "\0" + caller.object();
     List<String> alike = earlier.stream().filter(this::isLike).map(it -> it.call.getKey()).toList();
-    setKeys(
-        IndependentCalls.nextKeys(
-            transaction, alike.stream(), caller.object(), wanted, fingerprint));
+    setKeys(IndependentCalls.nextKeys(transaction, alike.stream(), names, wanted, fingerprint));
     // A call that may only read has no use for its key, and takes its random ids from the spare
     // one.
     TurnKeys spare =
