@@ -16,6 +16,7 @@ At first the sender named the term of its first entry instead. If the peer's ent
 
 So whenever a file of the log begins with a new term, the replica now notes the term before it (`PrecedingTerms`). It takes that term from the older file, or from the checkpoint that has replaced the log. Each start makes any note that is missing, which covers the files that d105f5d5 wrote.
 A peer whose later entries were never committed is also offered the log from its very beginning. The peer's check is unchanged.
+[A later fix](bad-entry-before-a-new-term-hides-the-rest.md) makes such a note at every change of term.
 
 ## Cost
 

@@ -44,6 +44,38 @@ class LastCopyTest extends GroupTestBase {
   }
 
   @Test
+  void lastEntryOfATermIsDamaged_theThirdEndsWithThatOne_andIsLentTheRest() throws IOException {
+    beginATermWhereTheLogOfCEnds();
+    group.stop("a", "b");
+    group.wipe("b");
+    damageTheLastEntryOfCOnA();
+
+    group.start("a", "b", "c");
+
+    group.awaitAllSavedOn("c", "b", "a");
+  }
+
+  /** Expected to fail: see journal/bugs/bad-entry-before-a-new-term-hides-the-rest.md. */
+  @Test
+  void lastEntryOfATermWasDamagedUnderAnEarlierRelease_theRestIsLent_expectedToFail()
+      throws IOException {
+    beginATermWhereTheLogOfCEnds();
+    group.stop("a", "b");
+    group.wipe("b");
+    damageTheLastEntryOfCOnA();
+    for (Path file : Folders.list(group.folder("a").resolve("meta"))) {
+      if (file.getFileName().toString().contains("follows-term")) {
+        Files.delete(file);
+      }
+    }
+
+    group.start("a", "b", "c");
+
+    group.awaitWaitingFor("c", "Waiting for the disks of a and b,");
+    group.assertNobodyLeads("a", "b", "c");
+  }
+
+  @Test
   void twoLogsAreDamagedInDifferentEntries_togetherTheyAreWhole() throws IOException {
     writeTwoLinesToAllAndThreeWithoutC();
     group.stop("a", "b");
@@ -209,6 +241,22 @@ class LastCopyTest extends GroupTestBase {
     group.awaitAllSavedOn("b", "c");
     group.stop("c");
     writeWithoutC(3);
+  }
+
+  private void beginATermWhereTheLogOfCEnds() {
+    group.write("a", 2);
+    group.awaitAllSavedOn("b", "c");
+    group.stop("c");
+    group.network.isolate("a");
+    await().until(() -> !group.leads("a"));
+    group.network.rejoin("a");
+    group.awaitLeader("a");
+    writeWithoutC(3);
+  }
+
+  private void damageTheLastEntryOfCOnA() throws IOException {
+    Path file = Folders.list(group.folder("c").resolve("log")).getLast();
+    flip(group.folder("a").resolve("log").resolve(file.getFileName()), (int) Files.size(file) - 1);
   }
 
   private void writeWithoutC(int lines) {

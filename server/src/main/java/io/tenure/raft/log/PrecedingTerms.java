@@ -1,20 +1,22 @@
 package io.tenure.raft.log;
 
+import com.alipay.sofa.jraft.entity.LogId;
 import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Remembers the term of the entry before each of a log's files, for when the older files are gone.
- * A {@link SetAsideLog} needs it to show that it continues a log which ends with that entry.
+ * Remembers the term of the entry before each of a log's entries, for when that one is deleted or
+ * damaged. A {@link SetAsideLog} needs it to show that it continues a log which ends there.
  *
- * <p>That is nearly always the term of the file's own first entry. Otherwise it is noted in the
- * name of an empty file, with that entry's index and term. Those two determine all the entries
- * before it, so a note stays true whatever happens to the log later.
+ * <p>That is the entry's own term, unless it begins one. Then it is noted in the name of an empty
+ * file, with that entry's index and term. Those two determine all the entries before it, so a note
+ * stays true whatever happens to the log later.
  */
 public record PrecedingTerms(Path folder) {
   private static final Pattern NOTE =
@@ -22,11 +24,40 @@ public record PrecedingTerms(Path folder) {
 
   private record Note(long index, long term, long precedingTerm) {}
 
-  /** The entry with this index and term begins a file. A term of 0 is not known. */
-  void note(long index, long term, long precedingTerm) throws IOException {
-    Path file = fileOf(new Note(index, term, precedingTerm));
-    if (precedingTerm > 0 && precedingTerm < term && Files.notExists(file)) {
-      Folders.sync(Files.createFile(file).getParent());
+  /** Finds where the term rises in consecutive entries. */
+  static final class Rises {
+    private final List<Note> notes = new ArrayList<>();
+    private long lastTerm;
+
+    /**
+     * @param precedingTerm of the entry before the first, or 0 if that is not known
+     */
+    Rises(long precedingTerm) {
+      this.lastTerm = precedingTerm;
+    }
+
+    void add(LogId entry) {
+      if (lastTerm > 0 && lastTerm < entry.getTerm()) {
+        notes.add(new Note(entry.getIndex(), entry.getTerm(), lastTerm));
+      }
+      lastTerm = entry.getTerm();
+    }
+  }
+
+  void note(Rises rises) throws IOException {
+    save(rises.notes);
+  }
+
+  private void save(List<Note> notes) throws IOException {
+    boolean isChanged = false;
+    for (Note note : notes) {
+      if (Files.notExists(fileOf(note))) {
+        Files.createFile(fileOf(note));
+        isChanged = true;
+      }
+    }
+    if (isChanged) {
+      Folders.sync(folder);
     }
   }
 
@@ -42,9 +73,7 @@ public record PrecedingTerms(Path folder) {
   /** Puts the same notes into a new folder. */
   public void copyTo(Path other) throws IOException {
     Folders.create(other);
-    for (Note note : notes()) {
-      new PrecedingTerms(other).note(note.index, note.term, note.precedingTerm);
-    }
+    new PrecedingTerms(other).save(notes());
   }
 
   void forgetBefore(long index) throws IOException {

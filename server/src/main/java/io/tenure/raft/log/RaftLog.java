@@ -66,18 +66,17 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     this.latch = latch;
     this.background = background;
     this.syncs = syncs;
+    var rises = new PrecedingTerms.Rises(0);
     try {
-      segments.load(committedIndex, this::loaded);
+      segments.load(committedIndex, entry -> loaded(entry, rises));
     } catch (IOException | DiskException e) {
       close();
       throw failure(e);
     }
     try {
       segments.saveAgain();
-      // A crash may have come before a note, and d105f5d5 made none.
-      for (long index : segments.firstIndexes()) {
-        precedingTerms.note(index, termAt(index), termAt(index - 1));
-      }
+      // A crash may have come before a note, and earlier releases made few or none.
+      precedingTerms.note(rises);
     } catch (IOException e) {
       notSaved = e;
     }
@@ -176,15 +175,21 @@ public final class RaftLog implements LogStorage, AutoCloseable {
   }
 
   private void append(List<LogEntry> entries) throws IOException {
+    long firstIndex = entries.getFirst().getId().getIndex();
+    var rises = new PrecedingTerms.Rises(termBefore(firstIndex));
+    entries.forEach(entry -> rises.add(entry.getId()));
     segments.append(entries, syncs);
-    LogId first = entries.getFirst().getId();
-    if (segments.firstIndexes().contains(first.getIndex())) {
-      LogId checkpoint = checkpointEnd;
-      long previous = first.getIndex() - 1;
-      long term = checkpoint.getIndex() == previous ? checkpoint.getTerm() : termAt(previous);
-      precedingTerms.note(first.getIndex(), first.getTerm(), term);
+    precedingTerms.note(rises);
+    if (segments.firstIndexes().contains(firstIndex)) {
       precedingTerms.forgetBefore(segments.firstIndex());
     }
+  }
+
+  /** 0 if neither the log nor the checkpoint shows it. */
+  private long termBefore(long index) {
+    long term = termAt(index - 1);
+    LogId checkpoint = checkpointEnd;
+    return term == 0 && checkpoint.getIndex() == index - 1 ? checkpoint.getTerm() : term;
   }
 
   /** Only whole files go, and not at once, so older entries may be back after a restart. */
@@ -267,7 +272,8 @@ public final class RaftLog implements LogStorage, AutoCloseable {
     }
   }
 
-  private void loaded(LogEntry entry) {
+  private void loaded(LogEntry entry, PrecedingTerms.Rises rises) {
+    rises.add(entry.getId());
     keepAsLast(entry);
     LogRecords.votersIn(entry).ifPresent(configurationsAtOpen::add);
   }

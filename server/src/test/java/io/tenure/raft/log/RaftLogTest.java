@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log starts with entries 1 to 6, two to a file. Entries 1 and 4 name voters. */
@@ -277,6 +278,58 @@ class RaftLogTest {
     assertThat(termBeforeTheNewestFile()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 1", "8, 3", "9, 3", "10, 4"})
+  void termsChangeWithinOneAppend_theTermOfADamagedEntryIsStillKnown(long index, long term)
+      throws IOException {
+    log.appendEntries(List.of(data(7, 1), data(8, 3), data(9, 3), data(10, 4), data(11, 7)));
+
+    assertThat(termToMatchOnceDamaged(index)).isEqualTo(term);
+  }
+
+  @Test
+  void anAppendBeginsATermWithinAFile_theTermOfTheDamagedEntryBeforeIsKnown() throws IOException {
+    log.appendEntry(data(7, 2));
+    log.appendEntry(data(8, 3));
+
+    assertThat(termToMatchOnceDamaged(7)).isEqualTo(2);
+  }
+
+  @Test
+  void anEarlierVersionHasBegunATermWithinAFile_theNextStartNotesTheTermBefore()
+      throws IOException {
+    log.appendEntries(List.of(data(7, 2), data(8, 3)));
+    for (Path note : Folders.list(meta)) {
+      Files.delete(note);
+    }
+
+    reopen();
+
+    assertThat(termToMatchOnceDamaged(7)).isEqualTo(2);
+  }
+
+  @Test
+  void aDamagedEntryHadReplacedAnother_aPeerThatHasTheOtherDoesNotMatch() throws IOException {
+    log.appendEntries(List.of(data(7, 1), data(8, 2)));
+    log.truncateSuffix(6);
+    log.appendEntries(List.of(data(7, 3), data(8, 4)));
+
+    assertThat(termToMatchOnceDamaged(7)).isEqualTo(3);
+  }
+
+  @Test
+  void prefixIsTruncated_theNotesOfItsTermsGoWhenTheNextFileBegins() throws IOException {
+    log.appendEntries(List.of(data(7, 2), data(8, 3)));
+    log.appendEntries(List.of(data(9, 3), data(10, 4)));
+    log.truncatePrefix(9);
+    background.forEach(Runnable::run);
+
+    log.appendEntry(data(11, 4));
+
+    assertThat(Folders.list(meta))
+        .containsExactly(meta.resolve("entry-10-of-term-4-follows-term-3"));
+  }
+
   @Test
   void anOlderFileIsDamaged_theLogThatIsSetAsideBeginsAfterIt() throws IOException {
     log.close();
@@ -325,6 +378,20 @@ class RaftLogTest {
     }
     try (SetAsideLog setAside = SetAsideLog.open(folder, new PrecedingTerms(meta))) {
       return setAside.termToMatchAt(setAside.firstIndex() - 1);
+    }
+  }
+
+  /** The entry must be in the newest file, and not its last. */
+  private long termToMatchOnceDamaged(long index) throws IOException {
+    Path newest = Folders.list(folder).getLast();
+    long firstIndex = Segments.firstIndexOf(newest).orElseThrow();
+    byte[] bytes = Files.readAllBytes(newest);
+    long recordBytes = bytes.length / (log.getLastLogIndex() - firstIndex + 1);
+    log.close();
+    Files.write(newest, flipped(bytes, (int) ((index - firstIndex + 1) * recordBytes - 1)));
+    try (SetAsideLog setAside = SetAsideLog.open(folder, new PrecedingTerms(meta))) {
+      assertThat(setAside.firstIndex()).isEqualTo(index + 1);
+      return setAside.termToMatchAt(index);
     }
   }
 
