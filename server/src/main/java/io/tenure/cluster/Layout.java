@@ -103,6 +103,14 @@ public final class Layout {
     return nodes.getOrDefault(node, NodeInfo.getDefaultInstance()).getRegion();
   }
 
+  /** Why a node may not join under its id, if there is a reason. */
+  public Optional<String> objectionTo(NodeInfo node) {
+    String region = regionOf(node.getId());
+    return region.isEmpty() || region.equals(node.getRegion())
+        ? Optional.empty()
+        : Optional.of("the id %s belongs to a node in region %s".formatted(node.getId(), region));
+  }
+
   /** Whether the node may be given duties: it is in the map, and neither draining nor removed. */
   public boolean isServing(String node) {
     NodeInfo info = nodes.get(node);

@@ -136,7 +136,7 @@ public final class Coordinator implements Machine {
     Optional<String> objection =
         ReportCheck.objectionTo(report)
             .or(() -> operatorRequests.objectionToReturnOf(report.getNode().getId(), layout))
-            .or(() -> census.objectionTo(report.getNode(), layout));
+            .or(() -> layout.objectionTo(report.getNode()));
     if (objection.isPresent()) {
       return answer.setRefusal(objection.get());
     }

@@ -91,7 +91,7 @@ public final class Host implements Receiver {
   private final Context context;
 
   private final HostContext shared;
-  private final HostAdmission admission;
+  final HostAdmission admission;
   private final GuessCheck guesses;
   private final WakeUps wakeUps;
   private final MethodMeters.Index methodMeters;

@@ -202,6 +202,8 @@ final class HostAdmission {
         // The edge is told so too, for it ignores the refusal of a call that it has given up on.
         subscriptions.end(new Subscriptions.Id(edge, call.getOrder().getSubscription()));
       }
+    } else if (status == Status.INTERRUPTED && call.hasOrder()) {
+      subscriptions.refuseFurtherCalls(edge, call.getOrder());
     }
   }
 }

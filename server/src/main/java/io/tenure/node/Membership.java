@@ -262,10 +262,11 @@ final class Membership implements Member.Owner {
     use(map);
   }
 
-  private static Optional<String> objectionTo(ClusterMap map) {
+  /** The coordinators may be down, and a replica in the wrong region must not vote meanwhile. */
+  private Optional<String> objectionTo(ClusterMap map) {
     return map.getRequiredFormat() > Formats.NEWEST
         ? Optional.of(Formats.tooNew("the cluster", map.getRequiredFormat()))
-        : Optional.empty();
+        : new Layout(map).objectionTo(wiring.self);
   }
 
   private void locateNodesOf(ClusterMap map) {

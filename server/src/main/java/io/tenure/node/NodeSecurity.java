@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,7 +138,11 @@ final class NodeSecurity {
 
   /** Names each file of credentials that cannot be used just now, and says why. */
   List<String> troubles() {
-    return watched.stream().flatMap(credential -> credential.trouble().stream()).toList();
+    return Stream.concat(
+            watched.stream().map(Reloading::trouble),
+            links.stream().map(it -> it.get().revocations.trouble()))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** A full disk must not stop a node of an existing cluster. */

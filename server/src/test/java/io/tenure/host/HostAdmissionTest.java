@@ -11,9 +11,11 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
+import io.tenure.wire.Order;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import io.tenure.wire.Subscribe;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +77,27 @@ class HostAdmissionTest {
       tickets.add(ticket);
       run(kind, code, then, lost);
     }
+  }
+
+  @Test
+  void aSocketsCallIsInterrupted_theNextDoesNotOvertakeItsResend() {
+    loop.runFor(500);
+    Call base = call("counter/room", "").build();
+    host.take(base.toBuilder().setId(7).setSubscribe(Subscribe.getDefaultInstance()).build());
+    loop.runFor(500);
+    Call.Builder add = base.toBuilder().setMethod("add").setArguments(ADD);
+    Order.Builder order = Order.newBuilder().setSubscription(7);
+    Call first = add.setId(8).setOrder(order.setNumber(1)).build();
+    host.take(first);
+    loop.runFor(500);
+
+    host.interrupt(first);
+    host.take(add.setId(9).setOrder(order.setNumber(2)).build());
+    loop.runFor(500);
+
+    assertThat(replies)
+        .extracting(Reply::getStatus)
+        .containsExactly(Status.OK, Status.OK, Status.INTERRUPTED, Status.NOT_HERE);
   }
 
   @Test

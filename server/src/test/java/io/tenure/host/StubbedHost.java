@@ -36,6 +36,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Roster;
 import io.tenure.wire.Shares;
+import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -158,6 +159,11 @@ public final class StubbedHost {
 
   public void take(Call call) {
     host.receive(EDGE, call);
+  }
+
+  /** Answers as the host does when it turns a call away half done. */
+  void interrupt(Call call) {
+    host.admission.send(EDGE, call, Reply.newBuilder().setStatus(Status.INTERRUPTED));
   }
 
   /** Announces the calls first, as a mailbox does. */

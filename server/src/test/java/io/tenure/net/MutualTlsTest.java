@@ -151,6 +151,25 @@ class MutualTlsTest {
   }
 
   @Test
+  void aRevocationCannotBeSaved_aRenewedCertificateIsStillLoaded_andItIsSavedLater()
+      throws Exception {
+    Path data = folder.resolve("unwritable");
+    storeCredentials.get().revocations.keepIn(data);
+    Path own = issue(authority, edge, DAY);
+    Files.copy(authority.revoke(own.resolve("tls.crt")), folder.resolve("store/ca.crl"));
+    storeCredentials.reloadIfChanged();
+
+    Path renewed = issue(authority, store, Duration.ofHours(2));
+    storeCredentials.reloadIfChanged();
+
+    assertThat(storeCredentials.get().certificate)
+        .isEqualTo(CertifiedKey.readFrom(renewed).certificate());
+    assertRefused(connect(own), edge);
+    Files.createDirectory(data);
+    await().atMost(30, SECONDS).until(() -> Files.exists(data.resolve("revoked.crl")));
+  }
+
+  @Test
   void aNodesOwnKeyCannotBeUsed_aRevocationStillClosesTheLink() throws Exception {
     Path own = issue(authority, edge, DAY);
     try (RawPeer peer = connect(own)) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
+import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.host.outbox.DeadLetterRows;
@@ -15,9 +16,11 @@ import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.wire.Call;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterHead;
 import io.tenure.wire.Formats;
+import io.tenure.wire.Generations;
 import io.tenure.wire.StateKeys;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,32 @@ class DeadLettersTest {
     Mailer.HAS_BUG.set(true);
     Mailer.EFFECT_KEYS.remove();
     operator.setFormat(Formats.SECOND);
+  }
+
+  @Test
+  void aDiscardIsRepeatedAfterARestore_itTakesNoLetterOfTheNewCluster() {
+    ClusterMap.Builder map =
+        bench.cluster.layoutAt(bench.cluster.hosts.getFirst()).map().toBuilder();
+    map.setGeneration(Generations.foundedAt(bench.nowMillis()));
+    map.getRestoreBuilder().setIsComplete(true);
+    var restored = new Layout(map.build());
+    bench
+        .cluster
+        .network
+        .nodes
+        .keySet()
+        .forEach(id -> bench.cluster.laterLayouts.put(id, restored));
+    post("bad1");
+    world.runFor(5000);
+    List<DeadLetter> letters = operator.lettersOf("from");
+    assertThat(letters).isNotEmpty();
+
+    // The lost cluster had a letter 1 after its backup was made.
+    operator.complete("from", DISCARD, 0, 1);
+
+    assertThat(operator.lettersOf("from")).isEqualTo(letters);
+    operator.complete("from", DISCARD, 0, letters.getLast().getNumber());
+    assertThat(operator.lettersOf("from")).isEmpty();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,30 @@ class LateRetryTest {
     bench.cluster.network.loses = _ -> false;
     assertThat(forward().code()).isEqualTo(Code.OK);
     assertThat(bench.call("till/y", "total", Map.of()).asInt()).isEqualTo(2);
+  }
+
+  /** The answer should be {@code KEY_EXPIRED}: see journal/admitted-leads.md. */
+  @Test
+  void theWindowEndsBetweenATurnsStartAndItsCall_theKeyHasExpired_expectedToFail() {
+    var stage = new Stage();
+    long millis = stage.bench.nowMillis();
+    String key = "%08x-%04x-7000-8000-000000000001".formatted(millis >> 16, millis & 0xffff);
+    // This is the answer of a callee whose shard's key clock has just passed the key.
+    Set<List<Object>> ids = new HashSet<>();
+    stage.network.forger =
+        (from, to, message) -> {
+          if (message instanceof Call call && call.hasOrigin()) {
+            ids.add(List.of(from, call.getId()));
+          }
+          return message instanceof Reply reply && ids.contains(List.of(to, reply.getId()))
+              ? reply.toBuilder().setStatus(Status.KEY_EXPIRED).build()
+              : message;
+        };
+
+    Result result = stage.await("a", key, Actor.deed("call independently", "b"));
+
+    assertThat(result.code()).isEqualTo(Code.OBJECT_FAILED);
+    assertThat(result.mayHaveApplied()).isTrue();
   }
 
   private Result forward() {

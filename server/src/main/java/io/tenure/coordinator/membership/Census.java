@@ -1,7 +1,5 @@
 package io.tenure.coordinator.membership;
 
-import io.tenure.cluster.Layout;
-import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import java.time.Duration;
 import java.util.Collection;
@@ -62,16 +60,6 @@ public final class Census {
   long unheardNanos(String node) {
     return nowNanos
         - heardNanos.getOrDefault(node, forgottenHeardNanos.getOrDefault(node, startedNanos));
-  }
-
-  /** Why a node may not join under its id, if there is a reason. */
-  public Optional<String> objectionTo(NodeInfo node, Layout layout) {
-    String region = layout.regionOf(node.getId());
-    if (!region.isEmpty() && !region.equals(node.getRegion())) {
-      return Optional.of(
-          "the id %s belongs to a node in region %s".formatted(node.getId(), region));
-    }
-    return Optional.empty();
   }
 
   public Collection<Report> reports() {

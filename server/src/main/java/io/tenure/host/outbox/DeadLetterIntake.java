@@ -52,7 +52,7 @@ final class DeadLetterIntake {
           OutboxItem.newBuilder()
               .setEffectClass(OutboxRows.PARKED_CLASS)
               .setJson(letter.toByteString()));
-    } else if (!new DeadLetterRows(turn).add(letter)) {
+    } else if (!new DeadLetterRows(turn).add(letter, outbox.context.layout())) {
       logFailure(
           letter, "It waits until some of the object's dead letters are resent or discarded");
       return false;
@@ -123,7 +123,7 @@ final class DeadLetterIntake {
       for (OutboxItem item : parked) {
         if (count == LETTERS_PER_TURN
             || bytes >= BYTES_PER_TURN
-            || !new DeadLetterRows(turn).add(letterIn(item, rows))) {
+            || !new DeadLetterRows(turn).add(letterIn(item, rows), outbox.context.layout())) {
           break;
         }
         rows.remove(List.of(item));

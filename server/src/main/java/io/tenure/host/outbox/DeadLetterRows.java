@@ -1,10 +1,12 @@
 package io.tenure.host.outbox;
 
 import com.google.protobuf.ByteString;
+import io.tenure.cluster.Layout;
 import io.tenure.host.turn.OutboxRows;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterHead;
+import io.tenure.wire.Generations;
 import io.tenure.wire.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,13 +38,19 @@ public record DeadLetterRows(TurnState state) {
     return OutboxRows.parse(DeadLetterHead.parser(), state.get(StateKeys.DEAD_LETTER_HEAD));
   }
 
-  /** Gives the letter the next number. Returns false, and writes nothing, if there is no room. */
-  boolean add(DeadLetter letter) {
+  /**
+   * Gives the letter the next number. Returns false, and writes nothing, if there is no room.
+   *
+   * <p>Numbers start at the generation's floor, as epochs do. The cluster that was backed up may
+   * have gone on to number letters, and a request that names those must not take others.
+   */
+  boolean add(DeadLetter letter, Layout layout) {
     DeadLetterHead head = head();
     if (head.getIsFull()) {
       return false;
     }
-    long number = head.getLastNumber() + 1;
+    long floor = Generations.epochFloor(layout.map().getGeneration());
+    long number = Math.max(head.getLastNumber(), floor) + 1;
     ByteString row = letter.toBuilder().setNumber(number).build().toByteString();
     state.put(keyOf(number), row);
     putHead(

@@ -51,7 +51,7 @@ public record DeadLetterWork(OutboxOwner activation, Call call) implements TurnP
       // A repeat of such a request would take letters that nobody has seen.
       return Replies.error(
           Status.BAD_REQUEST,
-          "the object has had no dead letter %d; it has had %d in all"
+          "the object has had no dead letter %d; its last id is %d"
               .formatted(request.getThroughNumber(), lastNumber));
     }
     List<DeadLetter> letters = pageOf(request, rows);

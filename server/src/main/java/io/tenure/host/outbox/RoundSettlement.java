@@ -56,7 +56,7 @@ final class RoundSettlement implements TurnPlan {
       if (each.hasFailed()) {
         DeadLetter letter =
             outbox.deadLetters.letterOf(withPayload(each.message, rows), each.answer);
-        if (!new DeadLetterRows(turn).add(letter)) {
+        if (!new DeadLetterRows(turn).add(letter, outbox.context.layout())) {
           break;
         }
         kept.add(letter);

@@ -28,6 +28,7 @@ public final class Subscriptions {
   private static final class State {
     final RoomOwner activation;
     long lastCall;
+    boolean refusesCalls;
 
     /** What its last report has left the host holding. */
     long presenceBytes;
@@ -85,12 +86,23 @@ public final class Subscriptions {
   public boolean takeInOrder(Address edge, Order order) {
     var id = new Id(edge, order.getSubscription());
     State state = all.get(id);
-    if (state != null && order.getNumber() == state.lastCall + 1) {
+    if (state != null && !state.refusesCalls && order.getNumber() == state.lastCall + 1) {
       state.lastCall++;
       return true;
     }
     end(id);
     return false;
+  }
+
+  /**
+   * The edge will resend this call, so no later one may run first. Unlike {@link #end}, this starts
+   * no turn of the object, whose tenancy may be in the middle of ending.
+   */
+  public void refuseFurtherCalls(Address edge, Order order) {
+    State state = all.get(new Id(edge, order.getSubscription()));
+    if (state != null) {
+      state.refusesCalls = true;
+    }
   }
 
   public void pace(Id id, int eventsPerSecond) {

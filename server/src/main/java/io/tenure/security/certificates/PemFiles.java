@@ -98,14 +98,18 @@ final class PemFiles {
   static void write(Path file, List<?> contents) throws IOException {
     boolean isSecret = contents.stream().anyMatch(PrivateKey.class::isInstance);
     Path next = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".next");
-    try (var writer = new JcaPEMWriter(Files.newBufferedWriter(next, ISO_8859_1))) {
-      for (Object each : contents) {
-        writer.writeObject(
-            each instanceof PrivateKey key ? new JcaPKCS8Generator(key, null) : each);
+    try {
+      try (var writer = new JcaPEMWriter(Files.newBufferedWriter(next, ISO_8859_1))) {
+        for (Object each : contents) {
+          writer.writeObject(
+              each instanceof PrivateKey key ? new JcaPKCS8Generator(key, null) : each);
+        }
       }
+      Files.setPosixFilePermissions(
+          next, PosixFilePermissions.fromString(isSecret ? "rw-------" : "rw-r--r--"));
+      Files.move(next, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(next);
     }
-    Files.setPosixFilePermissions(
-        next, PosixFilePermissions.fromString(isSecret ? "rw-------" : "rw-r--r--"));
-    Files.move(next, file, ATOMIC_MOVE);
   }
 }
