@@ -16,3 +16,13 @@ Every run carried about 100,000 requests a second, with no failure and no wrong 
 
 The cold writes here are first writes of new names. Their shard now [asks the directory before it grants a lease](bugs/aborted-transfer-leaves-a-second-copy.md), which is the likely cause, but the fixes were not measured one by one.
 The further commits in calls between objects were not measured.
+
+## With holds and the node's budget
+
+The same command ran on ac941e04 and on d309dddc. No request failed. The machine's cores were partly taken from outside in the first three runs, most of all in the first.
+
+| | ac941e04 | d309dddc |
+|---|---|---|
+| Server CPU per request, µs | 155, 165, 151 | 154, 150, 161 |
+| Warm write above the floor, p99, ms | 8,225, 244, 42 | 298, 18, 38 |
+| Cold write above the floor, p99, ms | 8,577, 448, 143 | 570, 277, 306 |

@@ -48,6 +48,7 @@ The messages wait for format 4. Somebody who can alter traffic between nodes can
 - Code that makes a host vanish costs two hosts, which on three nodes is the quorum until one restarts. It costs three if the method had finished on the first host. Objects that failed over with it twice are then held too.
 - Code that takes longer than 0.5 s to make its host vanish, as through the kernel's limit on memory, is never held. It cannot be told from a slow turn whose hosts an operator kills. `RunningCodeTest` has the expected failure.
 - The news races the failover, and takes no detour after a crash. If it loses, a second host dies.
+- The tester of holds showed that 32 innocent objects can be held in place of the guilty one. With 150 sleeping effects, the will's 64 slots are taken when one crashes. With 100 effects that loop, `wasGreedy` blames them all for a slow leak, and only the last 32 are kept. Either costs a second host.
 - When a hold ends, the code can end another host. No command ends a hold early.
 
 ## Tests
