@@ -1,0 +1,28 @@
+// Run the scripts from the root of a built checkout.
+const fs = require('fs'), path = require('path');
+const lib = { ...require(path.resolve('checks/defects/values/lib')), ...require(path.resolve('checks/defects/sql/lib/deploy')) };
+/** «x» is only in the second version, and ‹x› only in the first. */
+const version = (text, n) => text.replace(/«(.*?)»/gs, n === 2 ? '$1' : '').replace(/‹(.*?)›/gs, n === 1 ? '$1' : '');
+function javaJar(name, text, tree) {
+  const file = path.join(fs.mkdtempSync(`${lib.tmp}/src-`), `${name}.java`);
+  fs.writeFileSync(file, `import io.tenure.api.*; import java.util.*; import java.time.*;\n${text}`);
+  return lib.jar(file, tree);
+}
+module.exports = { ...lib, version, javaJar };
+
+/** Stores a value of class T, deploys the second version, and compares that value with one that is made alike afterwards. --old runs the former release. */
+module.exports.added = ({ kotlin, type, make, text, mustOpen }) => lib.check(async () => {
+  const tree = process.argv.includes('--old') ? process.env.OLD_TREE ?? path.resolve('../old') : '.', { write, must, show } = lib;
+  const source = kotlin
+    ? `${type}\nclass Box : DurableObject() { private val c = cell("c", T::class.java)\n fun put() { c.set(${make}) }\n fun touch(): String { val v = c.get()!!; c.set(v); return ${text} } }`
+    : `public class Box extends DurableObject { static ${type} private final Cell<T> c = cell("c", T.class); public void put() { c.set(${make}); } public String touch() { var v = c.get(); c.set(v); return ${text}; } }`;
+  const [first, second] = await Promise.all([1, 2].map(async n => kotlin ? lib.kotlinJars(`v${n}`, version(source, n)) : [await javaJar('Box', version(source, n))]));
+  const { a } = await lib.Cluster.start(lib.THREE_NODES, { tree, apps: first, flags: ['--accept-unsigned-deploys', '--warm-up=false'] });
+  await must(write(a, 'box/stored/put'));
+  await lib.deploy(a, ...second);
+  await must(write(a, 'box/fresh/put'));
+  const stored = await write(a, 'box/stored/touch'), fresh = await must(write(a, 'box/fresh/touch'));
+  if (stored.status !== 200 && !lib.refused(stored)) throw new Error(show(stored));
+  if (stored.status === 200 ? stored.body !== fresh : mustOpen) lib.defect(`the stored value gives ${stored.text}, and the same one made now "${fresh}"`);
+  return `the stored value gives ${show(stored)}`;
+});
