@@ -4,7 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URISyntaxException;
-import java.net.http.HttpClient;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
+import javax.net.ssl.SSLContext;
 
 /**
  * A class is initialised by the first turn that uses it. If that turn happens to overflow its
@@ -102,8 +104,10 @@ public final class BrokenClasses {
   /** The default SSLContext is made once, and takes a store that it cannot open as empty. */
   private static void initialiseSocketsAndTls() {
     try {
-      HttpClient.newHttpClient().shutdownNow();
-    } catch (UncheckedIOException _) {
+      Selector.open().close();
+      SocketChannel.open().close();
+      var _ = SSLContext.getDefault();
+    } catch (IOException | GeneralSecurityException _) {
       // The code that uses TLS will be told why, and other code does not need it.
     }
   }
