@@ -48,7 +48,7 @@ final class DeathRecords {
         Math.clamp(System.currentTimeMillis() - saved.getWallMillis(), 0, Integer.MAX_VALUE);
     holds.learn(saved.getKnown(), System.nanoTime() - Duration.ofMillis(downMillis).toNanos());
     earlierWill = Witness.takeWillOf(sharedMemory, saved.getProcess());
-    witness = startWitness(sharedMemory);
+    witness = Halting.IS_PROCESS_SHARED ? null : startWitness(sharedMemory);
     memory = witness != null ? witness.memory : ByteBuffer.allocateDirect(Will.BYTES);
     will = Will.drawUp(memory, process, node, secret);
     save();

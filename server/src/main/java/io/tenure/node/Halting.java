@@ -12,11 +12,18 @@ import org.slf4j.LoggerFactory;
  * blocks, like any other that waits for ever.
  */
 final class Halting {
+  // Leaves halts alone and starts no Witness. Off because a node has its process to itself. The
+  // schedules turn it on, since they run many nodes in one JVM. See journal/holding-back.md.
+  static final boolean IS_PROCESS_SHARED = Boolean.getBoolean("tenure.shared-process");
+
   private static final Semaphore PERMISSION = new Semaphore(0);
 
   private Halting() {}
 
   static void reserve() {
+    if (IS_PROCESS_SHARED) {
+      return;
+    }
     try {
       Object lock = lockOfTheJdk();
       var held = new CompletableFuture<Void>();
