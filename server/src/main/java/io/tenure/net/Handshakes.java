@@ -17,10 +17,6 @@ import java.util.function.Supplier;
  */
 final class Handshakes {
   final RefusalLog refusals;
-
-  /** Null unless this node is a host. */
-  volatile WillReader wills;
-
   private final Set<PeerAuthorizer> open = new HashSet<>();
   private final PendingHandshakes pending = new PendingHandshakes(PendingHandshakes.MOST);
   private final RequiredFormat requiredFormat;
@@ -46,11 +42,7 @@ final class Handshakes {
    */
   void install(Channel channel, CompletableFuture<?> dialling) {
     ChannelPipeline pipeline =
-        channel
-            .pipeline()
-            .addLast(
-                new PrefaceExchange(
-                    preface.requiring(requiredFormat.get()), dialling == null ? wills : null));
+        channel.pipeline().addLast(new PrefaceExchange(preface.requiring(requiredFormat.get())));
     if (credentials == null) {
       pipeline.addLast(new FrameDecoder());
     } else {

@@ -27,11 +27,7 @@ final class PrefaceExchange extends ByteToMessageDecoder {
 
   private final Preface own;
 
-  /** Null if no will is taken here. */
-  private final WillReader wills;
-
-  PrefaceExchange(Preface own, WillReader wills) {
-    this.wills = wills;
+  PrefaceExchange(Preface own) {
     this.own = own;
   }
 
@@ -61,15 +57,6 @@ final class PrefaceExchange extends ByteToMessageDecoder {
       return;
     }
     String line = length < 0 ? "" : in.toString(in.readerIndex(), length, US_ASCII);
-    if (wills != null && line.startsWith(WillReader.START)) {
-      if (in.readableBytes() >= length + 1 + wills.bytes()) {
-        byte[] will = ByteBufUtil.getBytes(in, in.readerIndex() + length + 1, wills.bytes());
-        in.skipBytes(in.readableBytes());
-        context.close();
-        wills.reader().accept(will, line.substring(WillReader.START.length()));
-      }
-      return;
-    }
     String objection =
         Preface.parse(line)
             .map(peer -> own.objectionTo(peer).orElse(""))

@@ -132,10 +132,6 @@ final class DataFolder {
     return path.resolve("deployment");
   }
 
-  Path deaths() {
-    return path.resolve("deaths");
-  }
-
   Path stallLog() {
     return path.resolve("stalls.log");
   }

@@ -54,9 +54,6 @@ final class Node implements NodeControls {
   private static final Duration WARMING_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(250);
 
-  /** Only a host has any. */
-  final Optional<LastWords> lastWords;
-
   private final NodeOptions options;
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -113,7 +110,6 @@ final class Node implements NodeControls {
             .map(export -> export.tracing(telemetry.traceRatio, telemetry.tracesPerSecond))
             .orElse(Tracing.OFF);
     wiring = new Wiring(self, transport, meters, tracing, stalls);
-    lastWords = application.map(_ -> new LastWords(wiring, folder));
     var registry = new Registry(security.deployTrust, () -> wiring.layout().map().getCluster());
     var yjs = new YjsType(() -> wiring.layout().hasFormat(Formats.THIRD));
     code = application.map(own -> new LoadedCode(own, folder.code(), reloader, registry, yjs));
@@ -133,8 +129,7 @@ final class Node implements NodeControls {
                     () -> host.stream().flatMap(HostRole::costliestObjects),
                     () -> replicas.stream().flatMap(roles -> roles.shares.largestObjects())),
                 () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
-                () -> code.map(LoadedCode::description).orElse(""),
-                () -> lastWords.map(LastWords::holds).orElse(List.of())));
+                () -> code.map(LoadedCode::description).orElse("")));
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -151,17 +146,7 @@ final class Node implements NodeControls {
             security.deployTrust,
             folder.acceptedDeployment(),
             task -> Thread.ofPlatform().name("deployment-note").start(task));
-    host =
-        code.map(
-            it ->
-                new HostRole(
-                    options,
-                    wiring,
-                    it,
-                    trust,
-                    heap,
-                    lastWords.orElseThrow().running,
-                    catchUp::isCatchingUp));
+    host = code.map(it -> new HostRole(options, wiring, it, trust, heap, catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
@@ -186,10 +171,6 @@ final class Node implements NodeControls {
     return refusal
         .whenCompleteAsync((_, _) -> handOver())
         .applyToEither(wiring.transport.dismissal(), why -> why);
-  }
-
-  boolean isOnThreadOfLinks() {
-    return sockets.links.inEventLoop();
   }
 
   /** Returns once the process may end. */

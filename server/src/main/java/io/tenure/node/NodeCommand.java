@@ -4,7 +4,6 @@ import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.ObjectLog;
-import io.tenure.wire.Death;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -26,9 +25,6 @@ final class NodeCommand implements Callable<Integer> {
       description = "Shows this help.")
   boolean help;
 
-  /** Null until it has been made. */
-  private volatile Node node;
-
   @Override
   public Integer call() {
     if (options.telemetry.logFormat == TelemetryOptions.LogFormat.JSON) {
@@ -36,13 +32,11 @@ final class NodeCommand implements Callable<Integer> {
     } else {
       ObjectLog.install();
     }
-    Thread.setDefaultUncaughtExceptionHandler(this::uncaught);
+    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::uncaught);
     try {
       return fail(start().join());
     } catch (IllegalArgumentException | UncheckedIOException | ApplicationException e) {
       return fail(e.getMessage());
-    } finally {
-      Halting.allow();
     }
   }
 
@@ -50,10 +44,9 @@ final class NodeCommand implements Callable<Integer> {
   private CompletableFuture<String> start() {
     try {
       options.check();
-      node = new Node(options);
+      Node node = new Node(options);
       CompletableFuture<String> refusal = node.start();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
-      node.lastWords.ifPresent(_ -> Halting.reserve());
       return refusal;
     } finally {
       EarlyStop.disable();
@@ -61,20 +54,10 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private static void stop(Node node, CompletableFuture<String> refusal) {
-    try {
-      if (refusal.isDone()) {
-        node.lastWords.ifPresent(LastWords::noteOrderlyStop);
-      } else if (node.lastWords.filter(it -> it.running.isExitCalled()).isPresent()) {
-        node.lastWords.get().begin(Death.Cause.EXIT);
-        LastWords.awaitEnd();
-      } else {
-        node.handOver();
-        node.lastWords.ifPresent(LastWords::noteOrderlyStop);
-        // A signal is how a node is meant to end, so it is no failure.
-        Halting.halt(0);
-      }
-    } finally {
-      Halting.allow();
+    if (!refusal.isDone()) {
+      node.handOver();
+      // A signal is how a node is meant to end, so it is no failure.
+      Runtime.getRuntime().halt(0);
     }
   }
 
@@ -83,7 +66,7 @@ final class NodeCommand implements Callable<Integer> {
     return 1;
   }
 
-  private void uncaught(Thread thread, Throwable bug) {
+  private static void uncaught(Thread thread, Throwable bug) {
     boolean isHarmless = false;
     try {
       isHarmless = OwnThreads.areToBlame(thread, bug);
@@ -97,24 +80,11 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** The cluster is built to survive a node that stops, and not one that is confused. */
-  private void halt(Thread thread, Throwable bug) {
-    boolean hasLastWords = false;
+  private static void halt(Thread thread, Throwable bug) {
     try {
-      if ((bug instanceof OutOfMemoryError || bug.getCause() instanceof OutOfMemoryError)
-          && node != null
-          && node.lastWords.isPresent()) {
-        node.lastWords.get().begin(Death.Cause.OUT_OF_MEMORY);
-        hasLastWords = true;
-      }
       LoggerFactory.getLogger(Node.class).error("Halting after a bug on {}", thread.getName(), bug);
     } finally {
-      if (!hasLastWords) {
-        Halting.halt(LastWords.FAILURE_STATUS);
-      } else if (!node.isOnThreadOfLinks()) {
-        // Only the thread that has to send those words goes on.
-        LastWords.awaitEnd();
-        Halting.halt(LastWords.FAILURE_STATUS);
-      }
+      Runtime.getRuntime().halt(70);
     }
   }
 }

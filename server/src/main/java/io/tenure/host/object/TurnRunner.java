@@ -16,7 +16,6 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.Upkeep;
-import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
@@ -388,8 +387,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
               || !room.tryToRaiseTo(expectedBytes)) {
             return turn.callOff();
           }
-          Outcome outcome =
-              turn.runWithin(room, () -> request.runThrough(tenancy.shared.messaging().gate, code));
+          Outcome outcome = turn.runWithin(room, code);
           codeNanos = tenancy.nanoTime() - nowNanos;
           return outcome;
         };
@@ -447,7 +445,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     turns.run(
         "the migration of a " + request.typeName,
         due.ticket(),
-        () -> tenancy.mayStart(0) ? runUnlessHeld(due, turn) : turn.callOff(),
+        () -> tenancy.mayStart(0) ? due.run(turn, tenancy::nanoTime) : turn.callOff(),
         outcome -> {
           stopWaiting();
           if (!activation.isClosed()) {
@@ -455,18 +453,6 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           }
         },
         this::abandoned);
-  }
-
-  /** A hold is no failure of the upkeep. The call's next run meets that hold itself. */
-  private Outcome runUnlessHeld(Upkeep due, Turn turn) {
-    CodeGate gate = tenancy.shared.messaging().gate;
-    Outcome outcome =
-        gate.run(
-            CodeGate.Kind.TURN,
-            activation.object,
-            "upkeep()",
-            () -> due.run(turn, tenancy::nanoTime));
-    return outcome.isAttempt() ? outcome : turn.callOff();
   }
 
   /** Upkeep that was cut short is demanded again by the call's next run. */

@@ -97,11 +97,6 @@ public final class TurnThread extends Thread {
     taken.run();
   }
 
-  /** The operating system's number for this thread, or 0 if that is not known. */
-  public int systemId() {
-    return systemId;
-  }
-
   /** From now on the turn's limits apply to this process too. Null ends that. */
   public void setDeputy(Deputy process) {
     deputy = process;
@@ -168,7 +163,7 @@ public final class TurnThread extends Thread {
   }
 
   /** To wait for its deep thread is to compute. */
-  public boolean isWaiting() {
+  boolean isWaiting() {
     return getState() != State.RUNNABLE && (deep == null || !deep.isInUse() || isAwaitingHost);
   }
 

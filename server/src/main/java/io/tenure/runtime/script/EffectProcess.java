@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -39,7 +38,6 @@ final class EffectProcess {
 
   private final Worker worker;
   private final Semaphore roomForBlocked;
-  private final Consumer<String> blame;
 
   /** The pipe to a blocked worker fills up, and then holds up only this thread. */
   private final ExecutorService sender =
@@ -58,15 +56,13 @@ final class EffectProcess {
   /** The host has no room for the next frame, so the silence is not the worker's fault. */
   private volatile boolean isHeldUp;
 
-  private EffectProcess(Worker worker, Semaphore roomForBlocked, Consumer<String> blame) {
-    this.blame = blame;
+  private EffectProcess(Worker worker, Semaphore roomForBlocked) {
     this.worker = worker;
     this.roomForBlocked = roomForBlocked;
   }
 
-  /** {@code blame} takes the name of an effect that has blocked or ended the process. */
-  static EffectProcess watch(Worker worker, Semaphore roomForBlocked, Consumer<String> blame) {
-    var process = new EffectProcess(worker, roomForBlocked, blame);
+  static EffectProcess watch(Worker worker, Semaphore roomForBlocked) {
+    var process = new EffectProcess(worker, roomForBlocked);
     Thread.ofPlatform().name("effects-in").daemon().start(process::listen);
     Thread.ofPlatform().name("effects-watch").daemon().start(process::watchForBlocking);
     return process;
@@ -76,11 +72,6 @@ final class EffectProcess {
   final class Attempt implements AutoCloseable {
     private final long id = ++lastId;
     private final BlockingQueue<EffectNews> news = new LinkedBlockingQueue<>();
-    private final String effectName;
-
-    private Attempt(String effectName) {
-      this.effectName = effectName;
-    }
 
     Frame.Builder frame(String kind) {
       return new Frame.Builder(kind).add(id);
@@ -120,11 +111,11 @@ final class EffectProcess {
   }
 
   /** Returns null if the process takes no more effects. */
-  synchronized Attempt admit(String effectName) {
+  synchronized Attempt admit() {
     if (!admitsMore) {
       return null;
     }
-    var attempt = new Attempt(effectName);
+    var attempt = new Attempt();
     attempts.put(attempt.id, attempt);
     return attempt;
   }
@@ -226,18 +217,9 @@ final class EffectProcess {
   private synchronized void ended(EffectNews forCulprit) {
     sender.shutdownNow();
     worker.close();
-    if (forCulprit instanceof EffectNews.Harm) {
-      blameRunningEffect();
-    }
     evictBystanders();
     attempts.values().forEach(culprit -> culprit.news.add(forCulprit));
     notifyAll();
-  }
-
-  private synchronized void blameRunningEffect() {
-    if (isCurrent(runningId)) {
-      blame.accept(attempts.get(runningId).effectName);
-    }
   }
 
   private synchronized void evictBystanders() {
@@ -256,7 +238,6 @@ final class EffectProcess {
         endOnceIdle();
         return;
       }
-      blameRunningEffect();
       evictBystanders();
       worker.lowerPriority(Worker.LOWEST_PRIORITY);
       if (!roomForBlocked.tryAcquire()) {

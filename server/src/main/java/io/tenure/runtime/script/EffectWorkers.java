@@ -9,16 +9,12 @@ import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.outgoing.EffectRun;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Runs one bundle's effects. Most of them wait for the network, so they share one process, which is
- * started when the first needs it. Those of a name that has once cost the others their process
- * share a second one. Any thread may use this.
+ * started when the first needs it. Any thread may use this.
  */
 final class EffectWorkers {
   private static final int MOST_BLOCKED_PROCESSES = 8;
@@ -27,12 +23,7 @@ final class EffectWorkers {
   private final Environment environment;
   private final Semaphore roomForBlocked = new Semaphore(MOST_BLOCKED_PROCESSES);
   private final ReentrantLock lock = new ReentrantLock();
-
-  /** The names of the effects that have blocked or ended a process. */
-  private final Set<String> unruly = ConcurrentHashMap.newKeySet();
-
-  /** By whether it is for the unruly ones. */
-  private final Map<Boolean, EffectProcess> shared = new ConcurrentHashMap<>();
+  private volatile EffectProcess shared;
 
   EffectWorkers(NodeProgram program, Environment environment) {
     this.program = program;
@@ -43,7 +34,7 @@ final class EffectWorkers {
   Outcome run(EffectRun run, Failures failures) {
     try {
       while (true) {
-        try (EffectProcess.Attempt attempt = begin(run.effect().className())) {
+        try (EffectProcess.Attempt attempt = begin()) {
           Outcome outcome = follow(attempt, run);
           if (outcome != null) {
             return outcome;
@@ -60,19 +51,19 @@ final class EffectWorkers {
   }
 
   void retire() {
-    shared.values().forEach(EffectProcess::endOnceIdle);
+    EffectProcess process = shared;
+    if (process != null) {
+      process.endOnceIdle();
+    }
   }
 
-  private EffectProcess.Attempt begin(String effectName) throws InterruptedException {
+  private EffectProcess.Attempt begin() throws InterruptedException {
     lock.lockInterruptibly();
     try {
-      boolean isUnruly = unruly.contains(effectName);
-      EffectProcess process = shared.get(isUnruly);
-      EffectProcess.Attempt attempt = process == null ? null : process.admit(effectName);
+      EffectProcess.Attempt attempt = shared == null ? null : shared.admit();
       while (attempt == null) {
-        process = EffectProcess.watch(program.start("effects"), roomForBlocked, unruly::add);
-        shared.put(isUnruly, process);
-        attempt = process.admit(effectName);
+        shared = EffectProcess.watch(program.start("effects"), roomForBlocked);
+        attempt = shared.admit();
       }
       return attempt;
     } finally {

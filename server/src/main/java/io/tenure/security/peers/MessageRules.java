@@ -10,7 +10,6 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.CodeReply;
 import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Contested;
-import io.tenure.wire.Deaths;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Events;
@@ -117,9 +116,6 @@ public final class MessageRules {
     allow(ClaimAhead.class, EDGE.or(HOST).or(REPLICA));
     allow(Unsubscribe.class, EDGE.or(HOST));
     allow(Ping.class, EDGE.or(HOST));
-
-    // Between hosts.
-    allow(Deaths.class, HOST);
 
     // Questions to the coordinator. Every node passes on an operator's.
     allow(Question.KindCase.REPORTS, COORDINATOR);

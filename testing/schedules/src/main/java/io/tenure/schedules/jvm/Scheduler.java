@@ -30,7 +30,6 @@ public final class Scheduler {
 
   /** Runs the script as the first thread of a first process, and returns once it has ended. */
   public static void run(long seed, Runnable script) {
-    System.setProperty("tenure.shared-process", "true");
     random = new SplittableRandom(seed);
     locksPerPreemption = random.nextBoolean() ? 50 : 5000;
     var harness = new SimulatedProcess("harness", code -> Runtime.getRuntime().halt(code));
