@@ -75,6 +75,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
           request(
               withHoldFor(purpose, wanted)
                   .setIdSecret(ByteString.fromHex(manifest.idSecret()))
+                  .setHasLostIdSecret(manifest.hasLostIdSecret())
                   .setSourceCluster(manifest.cluster())
                   .addAllAncestors(manifest.ancestorsOfItsRestore())
                   .addAllSourcePositions(manifest.positions())

@@ -233,14 +233,15 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
     if (!type.hasHook(ObjectType.ALARM_HOOK)) {
       throw new Violation("an object that sets an alarm must override onAlarm");
     }
-    AlarmTable.readFrom(state()).with(name, time).writeTo(state());
+    AlarmTable alarms = AlarmTable.readFrom(state());
+    state().changeAlarms(alarms, alarms.with(name, time));
   }
 
   @Override
   public void clearAlarm(String name) {
     AlarmTable alarms = AlarmTable.readFrom(state());
     if (alarms.find(name).isPresent()) {
-      alarms.without(name).writeTo(state());
+      state().changeAlarms(alarms, alarms.without(name));
     }
   }
 

@@ -75,6 +75,11 @@ public final class Cashier extends DurableObject {
           clearAlarm("play");
           setAlarm("play", time);
         }
+        case "postpone and set" -> {
+          var time = alarmTime("play").orElseThrow();
+          setAlarm("play", time.plusSeconds(1));
+          setAlarm("play", time);
+        }
         case "hook" -> {
           planned.set(deed.script());
           startEffect(new Errand());

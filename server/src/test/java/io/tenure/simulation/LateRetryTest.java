@@ -39,9 +39,8 @@ class LateRetryTest {
     assertThat(bench.call("till/y", "total", Map.of()).asInt()).isEqualTo(2);
   }
 
-  /** The answer should be {@code KEY_EXPIRED}: see journal/admitted-leads.md. */
   @Test
-  void theWindowEndsBetweenATurnsStartAndItsCall_theKeyHasExpired_expectedToFail() {
+  void theWindowEndsBetweenATurnsStartAndItsCall_theKeyHasExpired() {
     var stage = new Stage();
     long millis = stage.bench.nowMillis();
     String key = "%08x-%04x-7000-8000-000000000001".formatted(millis >> 16, millis & 0xffff);
@@ -59,8 +58,9 @@ class LateRetryTest {
 
     Result result = stage.await("a", key, Actor.deed("call independently", "b"));
 
-    assertThat(result.code()).isEqualTo(Code.OBJECT_FAILED);
+    assertThat(result.code()).isEqualTo(Code.KEY_EXPIRED);
     assertThat(result.mayHaveApplied()).isTrue();
+    assertThat(stage.await("a", key, Actor.deed("call independently", "b")).code()).isEqualTo(Code.KEY_EXPIRED);
   }
 
   private Result forward() {

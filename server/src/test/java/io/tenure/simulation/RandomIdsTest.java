@@ -1,5 +1,9 @@
 package io.tenure.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tenure.wire.Formats;
+import io.tenure.wire.ClusterMap;
+import io.tenure.edge.Result;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.Alarm;
@@ -30,9 +34,23 @@ class RandomIdsTest {
     public List<String> draw() {
       List<String> ids =
           List.of(randomId(), object(Drawer.class, "helper").call(Drawer::fresh), randomId());
+      holdAll(ids);
+      return ids;
+    }
+
+    public void drawForHelper() {
+      List<String> ids = List.of(randomId(), randomId(), randomId());
+      object(Drawer.class, "helper").call(Drawer::holdAll, ids);
+      ids.forEach(this::hold);
+    }
+
+    public void holdNames() {
+      holdAll(List.of("ann", "bob", "cyd"));
+    }
+
+    public void holdAll(List<String> ids) {
       ids.forEach(id -> object(Drawer.class, "budget").independently().call(Drawer::hold, id));
       ids.forEach(this::hold);
-      return ids;
     }
 
     public void drawLater() {
@@ -82,28 +100,47 @@ class RandomIdsTest {
   @CsvSource({"x, draw", "x, drawLater", "sender, drawByMessage"})
   void ownerIsLostAfterAnotherObjectHasKeptTheIds_theNextOwnerDrawsTheSame(
       String name, String method) {
-    loseOwnerAndRetry(name, method, () -> {});
+    assertThat(loseOwnerAndRetry(name, method, () -> {}).code()).isEqualTo(Code.OK);
 
     assertThat(heldBy("budget")).hasSize(3).isEqualTo(heldBy("x"));
   }
 
-  /** The secret changes in this way when a backup by release 0.3.0 is restored. */
-  @Test
-  void secretIsLostBeforeAClientsRetry_eachCallAppliesOnce_expectedToFail() {
-    var restored =
-        new Layout(
-            bench.cluster.layout.map().toBuilder().setIdSecret(RandomIds.newSecret()).build());
+  @ParameterizedTest
+  @ValueSource(strings = {"draw", "drawForHelper"})
+  void backupLacksTheSecret_aRetryThatPassesIdsIsRefused(String method) {
+    Result retry = retryAfterRestore(method);
 
-    loseOwnerAndRetry(
-        "x",
-        "draw",
-        () -> bench.cluster.hosts.forEach(it -> bench.cluster.laterLayouts.put(it.id(), restored)));
-
-    assertThat(heldBy("x")).hasSize(3);
-    assertThat(heldBy("budget")).hasSize(6);
+    assertThat(retry.code()).isEqualTo(Code.OBJECT_FAILED);
+    assertThat(retry.explanation().detail()).contains("before the restore");
+    assertThat(retry.mayHaveApplied()).isTrue();
+    assertThat(heldBy("x")).isEmpty();
+    assertThat(heldBy("budget")).hasSize(3);
   }
 
-  private void loseOwnerAndRetry(String name, String method, Runnable meanwhile) {
+  @Test
+  void backupLacksTheSecret_aRetryWithoutIdsAndNewRequestsSucceed() {
+    assertThat(retryAfterRestore("holdNames").code()).isEqualTo(Code.OK);
+    assertThat(bench.await("drawer/x", "draw", Map.of(), "another").code()).isEqualTo(Code.OK);
+
+    assertThat(heldBy("budget")).hasSize(6).isEqualTo(heldBy("x"));
+  }
+
+  /** The map changes in this way when a backup by release 0.3.0 is restored. */
+  private Result retryAfterRestore(String method) {
+    ClusterMap.Builder map = bench.cluster.layout.map().toBuilder();
+    map.setIdSecret(RandomIds.newSecret()).getRestoreBuilder().setHasLostIdSecret(true);
+    var restored = new Layout(map.build());
+    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
+    return loseOwnerAndRetry(
+        "x",
+        method,
+        () -> {
+          bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
+          bench.cluster.hosts.forEach(it -> bench.cluster.laterLayouts.put(it.id(), restored));
+        });
+  }
+
+  private Result loseOwnerAndRetry(String name, String method, Runnable meanwhile) {
     List<Object> lost = new ArrayList<>();
     bench.cluster.network.loses = it -> savesIdsOfX(it) && lost.add(it);
     bench.send("drawer/" + name, method, Map.of(), "key", _ -> {});
@@ -115,7 +152,7 @@ class RandomIdsTest {
     bench.cluster.hosts.forEach(bench::restart);
     bench.cluster.network.loses = _ -> false;
     bench.world.runFor(30_000);
-    assertThat(bench.await("drawer/" + name, method, Map.of(), "key").code()).isEqualTo(Code.OK);
+    return bench.await("drawer/" + name, method, Map.of(), "key");
   }
 
   @Test

@@ -216,9 +216,8 @@ class TurnOutputTest {
     assertThat(notes()).hasSize(4);
   }
 
-  /** The wanted outcome is one note. A retry is a fresh turn, and reads the clock anew. */
   @Test
-  void anIndependentCallPassesTheTime_aRetryAppliesItOnce_expectedToFail() {
+  void anIndependentCallPassesTheTime_aRetryAppliesItOnce() {
     Map<String, ?> script = script(deed("now"), NOTE, GATE);
     holdCallsTo("gate");
     assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
@@ -226,7 +225,7 @@ class TurnOutputTest {
     bench.restartHosts();
 
     assertThat(bench.await("cashier/root", "play", script, "key").code()).isEqualTo(Code.OK);
-    assertThat(notes()).hasSize(2);
+    assertThat(notes()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -372,17 +371,18 @@ class TurnOutputTest {
     assertThat(notes()).hasSize(1);
   }
 
-  /** The wanted outcome is one note. */
-  @Test
-  void aHalfDoneAlarmIsClearedAndSetAgain_itsIndependentCallAppliesOnce_expectedToFail() {
+  @ParameterizedTest
+  @ValueSource(strings = {"clear and set", "postpone and set"})
+  void aHalfDoneAlarmIsChangedAndSetBack_itsIndependentCallAppliesOnce(String way) {
     holdCallsTo("gate");
     play("root", deed("alarm", TICKET, GATE));
     bench.world.runFor(2000);
-    play("root", deed("clear and set"));
+    play("root", deed(way));
     holdCallsTo("nobody");
     bench.world.runFor(30_000);
 
-    assertThat(notes()).hasSize(2);
+    assertThat(play("gate", TOTAL)).isEqualTo("1");
+    assertThat(notes()).hasSize(1);
   }
 
   @Test

@@ -116,7 +116,9 @@ public abstract class PendingCall {
     boolean mayHaveApplied =
         reply.getMayHaveChangedOthers()
             || (code == Code.OK ? mayWrite() : hasUnknownAttempt && !isRecorded);
-    finish(new Result(code, reply.getValue(), owner, reply.getEpoch(), mayHaveApplied), reply);
+    // The host does not answer KEY_EXPIRED itself, since that tells an edge that nothing has run.
+    Code told = reply.getHasOutlivedKey() && code == Code.OBJECT_FAILED && !isEdgeKey ? Code.KEY_EXPIRED : code;
+    finish(new Result(told, reply.getValue(), owner, reply.getEpoch(), mayHaveApplied), reply);
   }
 
   public void fail(Code code, String detail) {

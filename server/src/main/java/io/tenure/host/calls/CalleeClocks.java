@@ -30,13 +30,13 @@ public final class CalleeClocks {
   public static CallJournal journalFor(Call call) {
     CallProgress progress = call.getOrigin().getTransaction().getProgress();
     return new CallJournal(
-        decode(
+        Readings.decode(
             progress.getClockReadingsOrDefault(turnOf(call), ClockReadings.getDefaultInstance())));
   }
 
   /** Adds the readings of the turn for this call. */
   static void report(Call call, CallJournal journal, CallProgress.Builder progress) {
-    ClockReadings readings = encode(journal.clockReadings());
+    ClockReadings readings = Readings.encode(journal.clockReadings());
     if (readings.getNanosCount() > 0
         && call.getOrigin().getTransaction().hasCalleeKeys()
         && progress.build().getSerializedSize() < MOST_BYTES) {
@@ -48,20 +48,13 @@ public final class CalleeClocks {
     return Hashes.of(call.getOrigin().getTransaction().getCalleeKeys().getKey());
   }
 
-  private static ClockReadings encode(List<Stretch> stretches) {
-    ClockReadings.Builder readings = ClockReadings.newBuilder();
-    stretches.forEach(it -> readings.addNanos(it.nanos()).addEnds(it.end()));
-    return readings.build();
-  }
-
-  private static List<Stretch> decode(ClockReadings readings) {
-    return IntStream.range(0, Math.min(readings.getNanosCount(), readings.getEndsCount()))
-        .mapToObj(i -> new Stretch(readings.getNanos(i), readings.getEnds(i)))
-        .toList();
-  }
-
   Map<Long, ClockReadings> kept() {
     return kept;
+  }
+
+  void replaceWith(Map<Long, ClockReadings> readings) {
+    kept.clear();
+    kept.putAll(readings);
   }
 
   /**
@@ -71,8 +64,8 @@ public final class CalleeClocks {
   boolean keep(Map<Long, ClockReadings> reported) {
     for (var turn : reported.entrySet()) {
       List<Stretch> earlier =
-          decode(kept.getOrDefault(turn.getKey(), ClockReadings.getDefaultInstance()));
-      List<Stretch> latest = decode(turn.getValue());
+          Readings.decode(kept.getOrDefault(turn.getKey(), ClockReadings.getDefaultInstance()));
+      List<Stretch> latest = Readings.decode(turn.getValue());
       if (TurnClock.startsWith(latest, earlier)) {
         kept.put(turn.getKey(), turn.getValue());
       } else if (!TurnClock.startsWith(earlier, latest)) {

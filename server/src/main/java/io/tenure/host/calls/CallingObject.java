@@ -1,5 +1,6 @@
 package io.tenure.host.calls;
 
+import java.util.function.Consumer;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.turn.HostedObject;
 import io.tenure.host.turn.Turn;
@@ -17,6 +18,11 @@ public interface CallingObject extends HostedObject {
 
   /** Sends the output once the claim and all commits so far are durable. */
   void onceDurable(OutputGate.Output output);
+
+  /**
+   * Commits these writes for the turn that is under way, with the record that its key is in use.
+   */
+  void saveUnfinished(Consumer<Turn> writes);
 
   long wallMillis();
 

@@ -1,5 +1,6 @@
 package io.tenure.host.calls;
 
+import io.tenure.wire.TimedCalls;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Context;
@@ -67,6 +68,10 @@ public final class CallingTurn {
           "calls of other objects' writing methods wait until the cluster's upgrade from format 1 is"
               + " finished. See ./tenure status");
 
+  private static final Outcome HAS_LOST_IDS =
+      new Outcome.Failed(
+          "an attempt at this turn before the restore made an independent call that may have been applied. The backup lacks its random ids, so repeating it could apply it twice");
+
   private static final Outcome TOO_MANY_CALLS =
       new Outcome.Failed(
           "a turn and its callees may make %d calls of methods that write"
@@ -94,6 +99,8 @@ public final class CallingTurn {
 
   private final CalleeClocks calleeClocks = new CalleeClocks();
 
+  private final RetryClock retryClock;
+
   private final IndependentCalls announced = new IndependentCalls();
 
   /** The independent calls that the journal has answers to. */
@@ -106,7 +113,7 @@ public final class CallingTurn {
 
   private boolean isAtomic;
   private boolean isAborted;
-  private boolean awaitsUpgrade;
+  private Outcome refusal;
   private long deadlineNanos;
   private long ballotNanos;
 
@@ -123,6 +130,7 @@ public final class CallingTurn {
   private CommitDecision decision;
 
   private boolean hasTimedOutCall;
+  private boolean hasOutlivedKey;
   private boolean hasSavedNotice;
   private boolean hasMistakenAWrite;
   private boolean callsIndependently;
@@ -139,6 +147,7 @@ public final class CallingTurn {
     this.messaging = activation.tenancy().messaging();
     this.origin = request.call.getOrigin();
     this.earlier = earlier;
+    this.retryClock = new RetryClock(earlier.timedCalls());
     this.journal = journal;
     this.hasChainedKeys = request.hasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
@@ -160,7 +169,7 @@ public final class CallingTurn {
   }
 
   /**
-   * For a turn that 0af4bc01 has left half done. Returns null for any other.
+   * For a turn of which an earlier attempt has left a log. Returns null for any other.
    *
    * @throws TurnState.NotLoaded if a row has to be fetched first
    */
@@ -196,9 +205,14 @@ public final class CallingTurn {
     return isAborted;
   }
 
-  /** Whether the turn has to end with {@link #AWAITS_UPGRADE}, and not run again. */
-  public boolean awaitsUpgrade() {
-    return awaitsUpgrade;
+  /** Null unless the turn has to end with this at a call, and not run again. */
+  public Outcome refusal() {
+    return refusal;
+  }
+
+  /** Whether a callee has refused one of the attempt's keys as expired. */
+  public boolean hasOutlivedKey() {
+    return hasOutlivedKey;
   }
 
   /** One that is gathering votes waits for no lock, so nobody needs to abort it. */
@@ -318,16 +332,15 @@ public final class CallingTurn {
     return isNeeded;
   }
 
-  /**
-   * An alarm's notice is a key, which goes into the turn. A client's is the record that is
-   * returned.
-   */
-  public KeyRecord writeNotice(Turn turn) {
+  /** An alarm's notice is a key. A client's is the record of its own key. */
+  public void saveNotice() {
     AlarmAttempt alarm = request.alarm();
-    if (alarm != null && alarm.callKey().isEmpty()) {
-      alarm.keyIn(turn, spareKey, hasChainedKeys);
-    }
-    return CallRecords.unfinished(request, activation.wallMillis());
+    activation.saveUnfinished(
+        turn -> {
+          if (alarm != null && alarm.callKey().isEmpty()) {
+            alarm.keyIn(turn, spareKey, hasChainedKeys);
+          }
+        });
   }
 
   /**
@@ -339,6 +352,9 @@ public final class CallingTurn {
     }
     if (!isRoot() && !earlier.setsTheClock()) {
       CalleeClocks.report(request.call, journal, transaction.getProgressBuilder());
+    }
+    if (request.hasRandomId()) {
+      transaction.getProgressBuilder().setHasRandomId(true);
     }
     ObjectCall wanted = journal.wanted();
     boolean isPart = isAtomic && !wanted.isIndependent();
@@ -353,7 +369,7 @@ public final class CallingTurn {
       journal.answer(ownAnswer);
       resume.run();
     } else if (mayOnlyReadUntilUpgrade(wanted) && writesHere(wanted)) {
-      awaitsUpgrade = true;
+      refusal = AWAITS_UPGRADE;
       resume.run();
     } else if (wanted.isIndependent() && mayWrite(wanted) && !transaction.hasRootKeys()) {
       transaction.getProgressBuilder().setWantsRootKeys(true);
@@ -392,17 +408,46 @@ public final class CallingTurn {
     held.addAll(transaction.getProgress().getStepsList());
     if (!mayCheckLocks()) {
       then.run();
-    } else if (isRoot() && !calleeClocks.keep(readings)) {
+      return;
+    }
+    KeyedCall announcement = outgoing.announcement(transaction.getProgress());
+    if (isRoot() && !(calleeClocks.keep(readings) && admits(announcement))) {
       isAborted = true;
       then.run();
     } else if (held.isEmpty()) {
       then.run();
     } else {
       checkLocks(
-          held,
-          Signal.newBuilder().putAllClockReadings(readings).setAnnounced(outgoing.keyed()),
-          then);
+          held, Signal.newBuilder().putAllClockReadings(readings).setAnnounced(announcement), then);
     }
+  }
+
+  /**
+   * Every independent call of a transaction passes here, at its root. Neither the call nor the
+   * answer to its announcement leaves before what this saves is durable.
+   */
+  private boolean admits(KeyedCall call) {
+    if (call.getFollowsRandomId() && hasLostIds()) {
+      refusal = HAS_LOST_IDS;
+      return false;
+    } else if (earlier.setsTheClock()) {
+      return true;
+    }
+    RetryClock.Verdict verdict =
+        retryClock.admit(call, Readings.of(journal.clockReadings(), calleeClocks.kept()));
+    if (verdict == RetryClock.Verdict.SAVE_AND_SEND) {
+      activation.saveUnfinished(turn -> earlier.save(retryClock.saved(), request, turn));
+    }
+    return verdict != RetryClock.Verdict.START_OVER;
+  }
+
+  /** A restored cluster has the fourth format, so a record without chained keys is the backup's. */
+  private boolean hasLostIds() {
+    KeyRecord attempt = request.earlierAttempt();
+    return attempt.getMayHaveChangedOthers()
+        && !attempt.getHasChainedKeys()
+        && !request.isSavedWork()
+        && context.layout().map().getRestore().getHasLostIdSecret();
   }
 
   /** Older hosts do not know the question. */
@@ -461,7 +506,9 @@ public final class CallingTurn {
     if (waits && question.hasAnnounced()) {
       announced.announce(question.getAnnounced());
     }
-    return waits && calleeClocks.keep(question.getClockReadingsMap());
+    return waits
+        && calleeClocks.keep(question.getClockReadingsMap())
+        && (!isRoot() || !question.hasAnnounced() || admits(question.getAnnounced()));
   }
 
   private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
@@ -518,13 +565,16 @@ public final class CallingTurn {
     call = null;
     transaction.setProgress(
         announced.moveInto(outgoing.progressAfter(transaction.getProgress(), reply)));
-    if (reply.getStatus() == Status.ABORTED) {
+    if (refusal != null || retryClock.wantsToStartOver()) {
+      // The callee was refused a call, but its abort may have been lost.
+      isAborted = true;
+    } else if (reply.getStatus() == Status.ABORTED) {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
         && mayOnlyReadUntilUpgrade(journal.wanted())) {
-      awaitsUpgrade = true;
+      refusal = AWAITS_UPGRADE;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
         && journal.wanted().isIndependent()
         && journal.wanted().mayWrite()
@@ -532,6 +582,7 @@ public final class CallingTurn {
       // The next run reaches the call again, and makes it as one that writes.
       hasMistakenAWrite = true;
     } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
+      hasOutlivedKey |= reply.getStatus() == Status.KEY_EXPIRED || reply.getHasOutlivedKey();
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
       if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(journal.wanted())) {
         earlier.noteOldFailure();
@@ -561,10 +612,26 @@ public final class CallingTurn {
     journal.rewind();
     journal = new CallJournal(keepsClock ? journal.clockReadings() : logged);
     independentCalls.clear();
+    retryClock
+        .startOver()
+        .ifPresent(
+            chosen -> {
+              journal = new CallJournal(chosen.ofRoot());
+              calleeClocks.replaceWith(chosen.ofCallees());
+            });
   }
 
   /** How the turn ends after a run that was not cut short. Null if it is to run again. */
   public Outcome judge(Outcome ran) {
+    if (retryClock.isInTrial()
+        && !(ran instanceof Outcome.Unavailable || ran instanceof Outcome.Harmed)) {
+      retryClock.giveUpTrial();
+      if (isOpen()) {
+        close(List.of());
+      }
+      renewJournal(/* keepsClock= */ false);
+      return null;
+    }
     Outcome outcome =
         excess()
             .filter(_ -> ran instanceof Outcome.Returned)
@@ -618,6 +685,19 @@ public final class CallingTurn {
     }
     if (request.isOverAfter(outcome)) {
       earlier.deleteRows(saved);
+    } else if (request.isSavedWork() && !(outcome instanceof Outcome.Unavailable)) {
+      forgetCallsThatRunAnew(saved);
+    }
+  }
+
+  /** After a throw, all of an alarm's calls are new ones, and a hook's failed calls run again. */
+  private void forgetCallsThatRunAnew(Turn saved) {
+    if (request.alarm() != null && retryClock.saved().getCallsCount() > 0) {
+      earlier.save(TimedCalls.getDefaultInstance(), request, saved);
+    } else if (!request.keepsIndependentFailures()
+        && isOpen()
+        && retryClock.forgetLastFailures(transaction.getProgress().getKeyedCallsList())) {
+      earlier.save(retryClock.saved(), request, saved);
     }
   }
 
@@ -720,6 +800,7 @@ public final class CallingTurn {
     decision = null;
     isAborted = false;
     hasTimedOutCall = false;
+    hasOutlivedKey = false;
   }
 
   /** Tells an object that nothing of it commits. This only saves time, since it would also ask. */

@@ -1,5 +1,7 @@
 package io.tenure.host.calls;
 
+import java.util.LinkedHashSet;
+import io.tenure.wire.TimedCalls;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -31,7 +33,8 @@ import java.util.stream.Stream;
 /**
  * Gets a turn past the plain calls of its earlier attempts, which cannot be rolled back. Those are
  * its independent calls, and all calls from before {@link Formats#SECOND}. This is the only class
- * that reads the call logs of 0af4bc01, and nothing writes them any more.
+ * that reads and writes call logs. Only 0af4bc01 has put more into them than a {@link RetryClock}
+ * saves.
  *
  * <p>A callee answers a repeat from its record of the call's key. So that the turn does repeat its
  * calls, it is first given all that led to them: the logged reads and readings of the clock, and
@@ -76,10 +79,10 @@ public final class EarlierAttempts {
     }
   }
 
-  private final CallLog log;
+  private CallLog log;
 
   /** The rows that go once the turn is over. */
-  private final List<ByteString> rows;
+  private final Set<ByteString> rows;
 
   /**
    * The calls that may have been applied, by the log or by their callees' word, in their first
@@ -112,7 +115,7 @@ public final class EarlierAttempts {
 
   EarlierAttempts(CallLog log, List<ByteString> rows) {
     this.log = log;
-    this.rows = rows;
+    this.rows = new LinkedHashSet<>(rows);
     this.clockReadings = log.getClockReadingsList();
     log.getAppliedList().forEach(it -> applied.put(it.getId(), it));
     // Code that has thrown knew that its calls stayed done, and was free to go another way.
@@ -122,7 +125,7 @@ public final class EarlierAttempts {
   }
 
   /**
-   * What 0af4bc01 has stored of the request's turn, or null if it has stored nothing.
+   * What earlier attempts have stored of the request's turn, or null if they have stored nothing.
    *
    * @throws TurnState.NotLoaded if a row has to be fetched first
    */
@@ -132,10 +135,7 @@ public final class EarlierAttempts {
       KeyRecord record = request.earlierAttempt();
       return record.hasCallLog() ? new EarlierAttempts(record.getCallLog(), List.of()) : null;
     }
-    ByteString row =
-        request.alarm() != null
-            ? rowOf(StateKeys.ALARMS_CALL_LOG, request.alarm().name())
-            : rowOf(StateKeys.CALL_LOG, key);
+    ByteString row = rowOf(request);
     CallLog log =
         parse(CallLog.parser(), state.get(row))
             .filter(it -> it.getCallKey().equals(key))
@@ -167,6 +167,21 @@ public final class EarlierAttempts {
     return Hashes.of(
         String.join(
             "\0", call.method(), Long.toString(journal.earlierCallsLikeWanted()), call.callee()));
+  }
+
+  TimedCalls timedCalls() {
+    return log.getTimedCalls();
+  }
+
+  /** Puts them into the log's row, or else into the next record of the request's key. */
+  void save(TimedCalls timedCalls, CallingRequest request, TurnState state) {
+    log = log.toBuilder().setTimedCalls(timedCalls).setRevision(log.getRevision() + 1).build();
+    if (request.isSavedWork()) {
+      rows.add(rowOf(request));
+      state.put(rowOf(request), log.toBuilder().setCallKey(request.keys().getKey()).build().toByteString());
+    } else {
+      request.noteCallLog(log);
+    }
   }
 
   void deleteRows(TurnState state) {
@@ -340,6 +355,12 @@ public final class EarlierAttempts {
     } catch (InvalidProtocolBufferException _) {
       return Optional.empty();
     }
+  }
+
+  private static ByteString rowOf(CallingRequest savedWork) {
+    return savedWork.alarm() != null
+        ? rowOf(StateKeys.ALARMS_CALL_LOG, savedWork.alarm().name())
+        : rowOf(StateKeys.CALL_LOG, savedWork.keys().getKey());
   }
 
   private static ByteString rowOf(byte kind, String name) {

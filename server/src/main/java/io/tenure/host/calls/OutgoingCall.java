@@ -167,10 +167,14 @@ final class OutgoingCall {
   }
 
   /** Names the record that the callee may have of this call. */
-  KeyedCall.Builder keyed() {
+  private KeyedCall.Builder keyed() {
     KeyedCall.Builder keyed =
         KeyedCall.newBuilder().setCallee(wanted.callee()).setKey(call.getKey());
     return wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed;
+  }
+
+  KeyedCall announcement(CallProgress progress) {
+    return keyed().setKind(CallForms.kindOf(wanted)).setWording(CallForms.wordingOf(wanted)).setFollowsRandomId(progress.getHasRandomId()).build();
   }
 
   private void setKeys(TurnKeys keys) {
@@ -198,7 +202,7 @@ final class OutgoingCall {
             ? reply.getIsRepeat()
             : !origin.getReadOnly() && !reply.getIsReadOnly();
     if (mayBeRecorded) {
-      after.addKeyedCalls(keyed().setAnswerBytes(reply.getValue().size()));
+      after.addKeyedCalls(keyed().setAnswerBytes(reply.getValue().size()).setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
     }
     return after;
   }

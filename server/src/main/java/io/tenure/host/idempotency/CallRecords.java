@@ -83,6 +83,7 @@ public final class CallRecords {
     boolean isFirstAnswer = reply.getStatus() != Status.KEY_REUSED;
     return reply
         .setIsRepeat(request.call.hasOrigin())
+        .setHasOutlivedKey(isFirstAnswer && first.getHasOutlivedKey())
         .setMayHaveChangedOthers(isFirstAnswer && first.getMayHaveChangedOthers());
   }
 
@@ -94,6 +95,7 @@ public final class CallRecords {
             .setKey(request.call.getKey())
             .setFingerprint(Fingerprints.of(request.call))
             .setValue(reply.getValue())
+            .setHasOutlivedKey(reply.getHasOutlivedKey())
             .setRecordedMillis(wallMillis);
     ObjectOrigin origin = request.call.getOrigin();
     if (origin.hasCallNumber()) {
@@ -103,7 +105,7 @@ public final class CallRecords {
       record.setUnorderedFingerprint(origin.getUnorderedFingerprint());
     }
     if (request.earlierAttempt().hasCallLog() && Keys.leavesKeyFree(reply.getStatus())) {
-      // This record replaces the one in which 0af4bc01 left its log.
+      // This record replaces the one in which an attempt has left its log.
       record.setCallLog(request.earlierAttempt().getCallLog());
     }
     record.setHasChainedKeys(request.mayHaveChangedOthers() && request.hasUsedChainedKeys());

@@ -1,5 +1,6 @@
 package io.tenure.host.idempotency;
 
+import io.tenure.wire.CallLog;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.KeyRecord;
@@ -91,12 +92,17 @@ public abstract class KeyedRequest {
     return earlierAttempt;
   }
 
+  /** The log goes into each further record that leaves the key free. */
+  public void noteCallLog(CallLog log) {
+    earlierAttempt = earlierAttempt.toBuilder().setCallLog(log).build();
+  }
+
   /** The call is to run, although its key or its rival key has this record. */
   public void takeOver(KeyRecord earlier) {
     boolean hasLaterLog =
         earlier.getCallLog().getRevision() > earlierAttempt.getCallLog().getRevision();
     if (hasLaterLog && Fingerprints.match(earlier, this)) {
-      earlierAttempt = earlierAttempt.toBuilder().setCallLog(earlier.getCallLog()).build();
+      noteCallLog(earlier.getCallLog());
     }
     if (earlier.getMayHaveChangedOthers()) {
       earlierAttempt =

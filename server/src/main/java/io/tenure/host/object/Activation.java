@@ -281,6 +281,11 @@ public final class Activation extends Resident
         || (turn != null && turn.confirm(check));
   }
 
+  @Override
+  public void saveUnfinished(Consumer<Turn> writes) {
+    runner.saveUnfinished(writes);
+  }
+
   boolean isLocked() {
     return attached.participant != null && attached.participant.isLocked();
   }

@@ -591,17 +591,17 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         request.setDecoyKey(null);
         return;
       }
-      Turn notice = live.newTurn();
-      var _ = committer().save(request, notice, calls.writeNotice(notice));
+      calls.saveNotice();
     }
     phase = Phase.CALLING;
-    Runnable giveUpIfNeeded =
-        () -> {
-          if (calls.awaitsUpgrade()) {
-            commit(live.newTurn(), CallingTurn.AWAITS_UPGRADE);
-          }
-        };
-    calls.callOut(() -> resumeAfterCalls(calls, giveUpIfNeeded));
+    calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
+  }
+
+  void saveUnfinished(Consumer<Turn> writes) {
+    Request request = waiting.first();
+    Turn turn = live.newTurn();
+    writes.accept(turn);
+    var _ = committer().save(request, turn, CallRecords.unfinished(request, activation.wallMillis()));
   }
 
   /** Concludes the turn, unless it is to be repeated. */
@@ -680,7 +680,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   private void resumeAfterCalls(CallingTurn calls, Runnable unlessAborted) {
     phase = Phase.READY;
-    if (calls.isAborted()) {
+    if (calls.refusal() != null) {
+      commit(live.newTurn(), calls.refusal());
+    } else if (calls.isAborted()) {
       interrupt();
     } else {
       unlessAborted.run();
@@ -725,6 +727,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     request.work.record(request, activation, turn, outcome, reply);
     if (request.calls() != null) {
       request.calls().record(turn, outcome);
+      reply.setHasOutlivedKey(outcome instanceof Outcome.Failed && request.calls().hasOutlivedKey());
     }
     if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.QueryDatabase)) {
       tenancy.shared.strikes().increment();

@@ -1,5 +1,7 @@
 package io.tenure.runtime.alarms;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.ByteString;
@@ -167,10 +169,25 @@ public final class AlarmTable {
     Instant bounded = time.isBefore(EARLIEST) ? EARLIEST : time.isAfter(LATEST) ? LATEST : time;
     // Rounded up, so that it never rings early.
     long millis = bounded.plusMillis(1).minusNanos(1).toEpochMilli();
-    // Its turn may be half done, and the next attempt must find the same independent calls.
-    String callKey =
-        find(name).filter(it -> it.setForMillis == millis).map(Entry::callKey).orElse("");
-    return with(new Entry(millis, millis, 0, name, callKey));
+    return with(new Entry(millis, millis, 0, name, ""));
+  }
+
+  /**
+   * Gives alarms the keys of those earlier ones that have the same name and time. Their turns may be
+   * half done, and a further attempt must find the same independent calls.
+   */
+  public AlarmTable withCallKeysOf(AlarmTable earlier) {
+    Map<String, Entry> keyed =
+        earlier.entries.stream()
+            .filter(it -> !it.callKey.isEmpty())
+            .collect(Collectors.toMap(Entry::name, it -> it, (first, _) -> first));
+    var changed = new ArrayList<>(entries);
+    changed.replaceAll(
+        entry -> {
+          Entry former = keyed.getOrDefault(entry.name, entry);
+          return former.setForMillis == entry.setForMillis ? entry.withCallKey(former.callKey) : entry;
+        });
+    return new AlarmTable(changed);
   }
 
   /** Replaces any alarm of the same name. Those set for the same time stay in the order set. */

@@ -1,5 +1,6 @@
 package io.tenure.runtime.fields;
 
+import io.tenure.runtime.alarms.AlarmTable;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Limits;
@@ -50,6 +51,9 @@ public final class GuardedState implements TurnState {
   /** The names of the fields so far; null except while the object is constructed. */
   private Set<String> declared;
 
+  /** Null until the object's code changes an alarm. */
+  private AlarmTable alarmsAtStart;
+
   public GuardedState(TurnState state) {
     this.state = state;
   }
@@ -82,6 +86,12 @@ public final class GuardedState implements TurnState {
   @Override
   public Error demandUpkeep(Consumer<TurnState> work) {
     return remember(state.demandUpkeep(work));
+  }
+
+  /** An alarm that ends the turn with the time that it began it with is still the same alarm. */
+  public void changeAlarms(AlarmTable from, AlarmTable to) {
+    alarmsAtStart = alarmsAtStart != null ? alarmsAtStart : from;
+    to.withCallKeysOf(alarmsAtStart).writeTo(this);
   }
 
   /** For an HTTP handler, whose author has marked nothing as read-only. */

@@ -51,7 +51,8 @@ public final class TurnClock {
     return firstOf(all, new TurnClock(start).settled).equals(start);
   }
 
-  private static List<Stretch> firstOf(List<Stretch> all, long count) {
+  /** What a turn had read when it had taken only so many readings. */
+  public static List<Stretch> firstOf(List<Stretch> all, long count) {
     var cut = new TurnClock(all);
     cut.settled = count;
     cut.rewind();
