@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 public abstract class CallingRequest extends KeyedRequest implements Turn.IdSource {
   private CallingTurn calls;
   private String spareKey;
+  private CallHistory history;
 
   protected CallingRequest(Call call) {
     super(call);
@@ -71,6 +72,18 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
           call.getOrigin().getSpareKey().isEmpty() ? draw.get() : call.getOrigin().getSpareKey();
     }
     return spareKey;
+  }
+
+  /** To be called before the first run of a turn that has no key. */
+  public void follow(CallHistory earlier) {
+    history = earlier;
+    spareKey = earlier.turnKey();
+    noteCallLog(earlier.log());
+  }
+
+  /** Null unless it {@linkplain #follow follows} one. */
+  CallHistory history() {
+    return history;
   }
 
   /** What runs next is another turn than before, and shares no call and no key with that. */

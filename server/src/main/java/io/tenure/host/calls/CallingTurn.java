@@ -149,7 +149,7 @@ public final class CallingTurn {
     this.earlier = earlier;
     this.retryClock = new RetryClock(earlier.timedCalls());
     this.journal = journal;
-    this.hasChainedKeys = request.hasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
+    this.hasChainedKeys = request.history() != null ? request.history().hasChainedKeys() : request.hasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =
@@ -258,7 +258,7 @@ public final class CallingTurn {
         isRoot()
             ? Transaction.newBuilder().setId(activation.decisions().begin())
             : origin.getTransaction().toBuilder();
-    transaction.getProgressBuilder().putAllClockReadings(calleeClocks.kept());
+    transaction.getProgressBuilder().putAllClockReadings(calleeClocks.kept()).addAllKeyedCalls(settledCalls());
     transaction.setFollowsPlainCalls(
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
     isAtomic = messaging.areCallsAtomic();
@@ -348,7 +348,7 @@ public final class CallingTurn {
    */
   public void callOut(Runnable resume) {
     if (hasSavedNotice) {
-      transaction.setRootKeys(independentKeys());
+      transaction.setRootKeys(rootKeys());
     }
     if (!isRoot() && !earlier.setsTheClock()) {
       CalleeClocks.report(request.call, journal, transaction.getProgressBuilder());
@@ -548,6 +548,35 @@ public final class CallingTurn {
 
   private TurnKeys independentKeys() {
     return orSpare(request.independentKeys());
+  }
+
+  private TurnKeys rootKeys() {
+    return request.history() == null
+        ? independentKeys()
+        : TurnKeys.newBuilder().setKey(request.history().rootKey()).build();
+  }
+
+  private List<KeyedCall> settledCalls() {
+    return request.history() == null ? List.of() : request.history().settled();
+  }
+
+  /**
+   * What a further turn at the same work has to follow. Null if no call of that work can stay done.
+   *
+   * @param isOver whether this turn's part of the work is never run again
+   */
+  public CallHistory history(boolean isOver) {
+    if (request.history() == null && !mayHaveChangedOthers()) {
+      return null;
+    }
+    List<KeyedCall> settled =
+        isOver && isOpen()
+            ? transaction.getProgress().getKeyedCallsList().stream()
+                .map(it -> KeyedCall.newBuilder().setKey(it.getKey()).build())
+                .toList()
+            : settledCalls();
+    return new CallHistory(
+        spareKey, rootKeys().getKey(), hasChainedKeys, request.earlierAttempt().getCallLog(), settled);
   }
 
   private TurnKeys orSpare(TurnKeys keys) {

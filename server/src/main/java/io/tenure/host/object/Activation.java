@@ -463,7 +463,9 @@ public final class Activation extends Resident
 
   @Override
   public void enqueueHook(Call call, Consumer<Reply.Builder> then) {
-    enqueue(Request.ofHost(call, new Work.TellPresence(presenceHook()), then));
+    Request request = Request.ofHost(call, new Work.TellPresence(presenceHook()), then);
+    presenceHook().history().ifPresent(request::follow);
+    enqueue(request);
   }
 
   /** Null unless the type has that hook, and the object has been called. */

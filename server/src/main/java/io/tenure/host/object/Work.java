@@ -234,12 +234,7 @@ public sealed interface Work {
     @Override
     public void record(
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
-      hook.setRefused(
-          outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && !hasCalledOut);
-      hook.setAwaitsUpgrade(outcome.equals(CallingTurn.AWAITS_UPGRADE));
-      hook.setThrewWithoutEffect(
-          (outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected)
-              && (request.calls() == null || !request.calls().mayHaveChangedOthers()));
+      hook.turnEnded(outcome, request.calls());
     }
   }
 

@@ -1,5 +1,11 @@
 package io.tenure.host.rooms;
 
+import java.util.Optional;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import io.tenure.runtime.Outcome;
+import io.tenure.host.calls.CallingTurn;
+import io.tenure.host.calls.CallHistory;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +30,9 @@ import java.util.Set;
 /**
  * Every socket's id, for an object with a presence hook. The hook has at most one turn under way,
  * and what happens meanwhile goes into the next, so a storm of joins cannot crowd out calls.
+ *
+ * <p>A change whose turn fails is told again in parts. Only an id for which the hook throws alone,
+ * or is stopped alone, is lost. A call's timeout loses nothing.
  */
 public final class PresenceHook {
   /** So that a hook which writes for each id stays well within a turn's limits. */
@@ -31,6 +40,7 @@ public final class PresenceHook {
 
   private static final Duration PAUSE = Duration.ofMillis(20);
   private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(30);
 
   private final RoomOwner activation;
 
@@ -42,18 +52,23 @@ public final class PresenceHook {
 
   private final SequencedSet<String> left = new LinkedHashSet<>();
 
-  /** The change that is being told, as the hook's arguments, or null. */
-  private ByteString change;
+  /** Ids whose turns have timed out alone. Each is tried again when nothing else is to be told. */
+  private final SequencedSet<String> slowJoins = new LinkedHashSet<>();
 
-  /** The ids in that change. */
-  private List<String> joinsInChange = List.of();
+  private final SequencedSet<String> slowLeaves = new LinkedHashSet<>();
 
-  private List<String> leavesInChange = List.of();
+  /** The change that is being told, and then the other parts of the one that it was split from. */
+  private final Deque<PresenceChange> due = new ArrayDeque<>(List.of(PresenceChange.FIRST));
 
-  /** It is halved after a throw, so that only the ids for which the hook throws are lost. */
-  private int mostInChange = MOST_PER_TURN;
+  /** Null unless a turn for those ids has made an independent call. */
+  private CallHistory history;
 
-  private boolean threwWithoutEffect;
+  /** How the change's turn has ended, until its reply comes. Null if it has had none. */
+  private Outcome outcome;
+
+  private long backoffNanos = LONG_PAUSE.toNanos();
+  private boolean isBackingOff;
+  private boolean prefersSlowJoin;
   private boolean isTellingFirst = true;
 
   /** The host had no room for the change, or would not run it, so it has to be told again. */
@@ -69,11 +84,10 @@ public final class PresenceHook {
     this.activation = activation;
 
     this.pacer = new Pacer(activation.tenancy().context().loop(), PAUSE, this::tell);
-    this.change = nextChange(true);
   }
 
   boolean isEmpty() {
-    return lanes.isEmpty() && left.isEmpty() && change == null;
+    return lanes.isEmpty() && left.isEmpty() && slowLeaves.isEmpty() && due.isEmpty();
   }
 
   /** Returns how many sockets the lane has now. */
@@ -85,12 +99,12 @@ public final class PresenceHook {
       here.stream().filter(id -> !staying.contains(id)).forEach(gone::add);
     }
     for (String id : gone) {
-      if (here.remove(id) && !joined.remove(id)) {
+      if (here.remove(id) && !joined.remove(id) && !slowJoins.remove(id)) {
         left.add(id);
       }
     }
     for (String id : report.getJoinedList()) {
-      if (SocketIds.isWellFormed(id) && here.add(id) && !left.remove(id)) {
+      if (SocketIds.isWellFormed(id) && here.add(id) && !left.remove(id) && !slowLeaves.remove(id)) {
         joined.add(id);
       }
     }
@@ -102,19 +116,24 @@ public final class PresenceHook {
   }
 
   void tell() {
-    if (change == null && !(joined.isEmpty() && left.isEmpty())) {
-      change = nextChange(false);
+    if (due.isEmpty()) {
+      nextChange().ifPresent(due::add);
     }
-    if (change != null && !isQueued && !activation.isClosed()) {
+    if (!due.isEmpty() && !isQueued && !activation.isClosed()) {
       isQueued = true;
       Call call =
           Call.newBuilder()
               .setObject(activation.object())
               .setMethod(ObjectType.PRESENCE_HOOK)
-              .setArguments(change)
+              .setArguments(due.getFirst().asArguments(count))
               .build();
       activation.enqueueHook(call, this::ended);
     }
+  }
+
+  /** What the change's turn has to follow, if earlier ones have made independent calls. */
+  public Optional<CallHistory> history() {
+    return Optional.ofNullable(history);
   }
 
   public boolean isTellingFirst() {
@@ -136,30 +155,74 @@ public final class PresenceHook {
     return awaitsUpgrade;
   }
 
-  public void setAwaitsUpgrade(boolean awaitsUpgrade) {
-    this.awaitsUpgrade = awaitsUpgrade;
+  /** The calls are null unless the turn has made any. */
+  public void turnEnded(Outcome ending, CallingTurn calls) {
+    outcome = ending;
+    isRefused = ending instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && !hasCalledOut;
+    awaitsUpgrade = ending.equals(CallingTurn.AWAITS_UPGRADE);
+    // No other code may run until the first change has been told.
+    isRefused |= isTellingFirst && ending instanceof Outcome.Unavailable;
+    history = calls == null ? history : calls.history(isOver());
   }
 
-  /**
-   * Whether the hook threw, and all of its turn was undone, so that it may hear of those ids again.
-   */
-  public void setThrewWithoutEffect(boolean threwWithoutEffect) {
-    this.threwWithoutEffect = threwWithoutEffect;
+  private boolean isOver() {
+    return switch (outcome) {
+      case null -> true;
+      case Outcome.Returned _ -> true;
+      case Outcome.Unavailable _ -> false;
+      default -> due.getFirst().size() <= 1;
+    };
   }
 
   private void ended(Reply.Builder reply) {
     isQueued = false;
     // A reply without an epoch comes from no turn: the change was turned away before that.
     isRefused |= reply.getEpoch() == 0 || reply.getStatus() == Status.OVERLOADED;
-    if (!isRefused) {
-      splitChangeIfItThrew();
-      change = null;
-      isTellingFirst = false;
+    boolean hasTimedOut = reply.getStatus() == Status.CALLEE_TIMED_OUT;
+    // Only the very same change is certain to repeat the independent calls that it has made.
+    boolean isToldAgain = isRefused || (hasTimedOut && history != null);
+    if (!isToldAgain) {
+      moveOn(hasTimedOut);
     }
-    if (reply.getStatus() == Status.POSTPONED || awaitsUpgrade) {
+    outcome = null;
+    if (reply.getStatus() == Status.POSTPONED || awaitsUpgrade || (isToldAgain && hasTimedOut)) {
       tellAfterLongPause();
     } else {
       pacer.request();
+    }
+  }
+
+  private void moveOn(boolean hasTimedOut) {
+    boolean isOver = isOver();
+    PresenceChange change = due.removeFirst();
+    isTellingFirst = false;
+    if (isOver) {
+      count = change.countAfter(count);
+    } else if (change.size() > 1) {
+      // Each stop earns a strike, so halving would end in a long quarantine.
+      int most = outcome instanceof Outcome.Harmed ? 1 : Math.ceilDiv(change.size(), 2);
+      change.inPartsOf(most).reversed().forEach(due::addFirst);
+    } else {
+      setAside(change.joined(), slowJoins, left);
+      setAside(change.left(), slowLeaves, joined);
+      backOff();
+    }
+    history = history == null || due.isEmpty() ? null : history.forAnotherTurn();
+    if (slowJoins.isEmpty() && slowLeaves.isEmpty()) {
+      backoffNanos = LONG_PAUSE.toNanos();
+    }
+  }
+
+  private void backOff() {
+    if (!isBackingOff) {
+      isBackingOff = true;
+      Runnable again =
+          () -> {
+            isBackingOff = false;
+            tell();
+          };
+      activation.tenancy().context().loop().after(backoffNanos, again);
+      backoffNanos = Math.min(2 * backoffNanos, LONGEST_BACKOFF.toNanos());
     }
   }
 
@@ -175,35 +238,24 @@ public final class PresenceHook {
     }
   }
 
-  private void splitChangeIfItThrew() {
-    int ids = joinsInChange.size() + leavesInChange.size();
-    if (!threwWithoutEffect) {
-      mostInChange = Math.min(2 * mostInChange, MOST_PER_TURN);
-    } else if (ids > 1) {
-      mostInChange = ids / 2;
-      count -= joinsInChange.size() - leavesInChange.size();
-      putBack(joinsInChange, joined, left);
-      putBack(leavesInChange, left, joined);
-    }
-    threwWithoutEffect = false;
-  }
-
   /** An id that has done the opposite meanwhile needs no telling. */
-  private static void putBack(List<String> ids, SequencedSet<String> untold, Set<String> opposite) {
-    for (String id : ids.reversed()) {
+  private static void setAside(List<String> ids, Set<String> slow, Set<String> opposite) {
+    for (String id : ids) {
       if (!opposite.remove(id)) {
-        untold.addFirst(id);
+        slow.add(id);
       }
     }
   }
 
-  private ByteString nextChange(boolean isFirst) {
-    leavesInChange = take(left, mostInChange);
-    joinsInChange = take(joined, mostInChange - leavesInChange.size());
-    count += joinsInChange.size() - leavesInChange.size();
-    return ByteString.copyFromUtf8(
-        "{\"change\":{\"first\":%b,\"joined\":%s,\"left\":%s,\"count\":%s}}"
-            .formatted(isFirst, asJson(joinsInChange), asJson(leavesInChange), count));
+  private Optional<PresenceChange> nextChange() {
+    List<String> leaves = take(left, MOST_PER_TURN);
+    List<String> joins = take(joined, MOST_PER_TURN - leaves.size());
+    if (leaves.isEmpty() && joins.isEmpty() && !isBackingOff) {
+      prefersSlowJoin = !prefersSlowJoin;
+      leaves = take(slowLeaves, prefersSlowJoin && !slowJoins.isEmpty() ? 0 : 1);
+      joins = take(slowJoins, 1 - leaves.size());
+    }
+    return Optional.of(new PresenceChange(false, joins, leaves)).filter(it -> it.size() > 0);
   }
 
   private static List<String> take(SequencedSet<String> ids, int most) {
@@ -212,10 +264,5 @@ public final class PresenceHook {
       taken.add(ids.removeFirst());
     }
     return taken;
-  }
-
-  /** Edges make the ids, of hexadecimal digits. */
-  private static String asJson(List<String> ids) {
-    return ids.stream().map(id -> '"' + id + '"').collect(joining(",", "[", "]"));
   }
 }
