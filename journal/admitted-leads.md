@@ -6,6 +6,6 @@
 | Dead letters' ids are used again after a restore | [Fixed](bugs/dead-letter-ids-are-reused-after-a-restore.md) |
 | A socket's interrupted call can be overtaken | [Fixed](bugs/interrupted-socket-call-is-overtaken.md) |
 | An interrupted alarm runs before the `first` change of presence | Cleared by reading. That turn began under the last owner, and must find the same state, or its independent call may get other arguments and apply twice. The hook's own changes still begin with `first` |
-| A callee refuses a derived key as expired, and the client gets `object_failed` | Open, with an expected failure in `LateRetryTest`. The answer says truly that it may have applied. Passing `key_expired` on is unsafe: an edge then renews a key of its own and runs the turn again, with its earlier independent calls. The store also keeps such a record differently. No fix was built |
+| A callee refuses a derived key as expired, and the client gets `object_failed` | [Fixed](bugs/late-retry-of-a-half-done-call-is-a-500.md) |
 | A full disk blocks reloads of certificates | [Fixed](bugs/full-disk-blocks-reloads-of-certificates.md) |
 | Revocations match by the issuer's name for good | Cleared by reading. In X.509 a name and a serial number identify one certificate, and an authority may sign its lists with another key. Matching by key would ignore those lists in silence, whereas a reused number is refused with a clear reason |

@@ -18,10 +18,12 @@ An alarm that keeps its name and its time keeps its key. Its failures are still 
 
 None.
 
-## What is open
+## Clearing it first
 
-`clearAlarm` removes the key with the alarm, so one that is cleared and then set to the same time is another. The tester of the keys of independent calls found that. No fix has been tried, and `TurnOutputTest` has the expected failure.
+The tester of the keys of independent calls found that `clearAlarm` removed the key with the alarm. So did setting it to another time and back. An alarm now keeps its key if it ends a turn with the time that it began it with.
+
+A turn that commits without the alarm has cancelled it, and a later one of that name and time is another. Remembering its key would be wrong: programs set alarms for `Instant.EPOCH` to mean "at once", and the next job's call would be taken for a repeat.
 
 ## Tests
 
-`TurnOutputTest.aHalfDoneAlarmIsSetToItsOwnTime_itsIndependentCallAppliesOnce`. `anAlarmThatThrowsIsSetToItsOwnTime_eachAttemptMakesANewCall` guards the renewal, and passes without the fix.
+`TurnOutputTest.aHalfDoneAlarmIsSetToItsOwnTime_itsIndependentCallAppliesOnce` and `aHalfDoneAlarmIsChangedAndSetBack_…`. `anAlarmThatThrowsIsSetToItsOwnTime_eachAttemptMakesANewCall` guards the renewal, and passes without the fix.

@@ -1,6 +1,6 @@
 # An independent call that passes the time applies twice after a failover
 
-The documents of 0.3.0 admitted it. It is still open.
+The documents of 0.3.0 admitted it.
 
 ## How it shows
 
@@ -23,8 +23,24 @@ The arguments were left out of the key, so that the callee refuses a repeat whos
 
 It also broke a sound program that passes no time at all. In `PlainCallsTest` a turn passes on a total that has changed before its retry, and that retry failed for good. A callee cannot tell such a call from a repeat, so the change was dropped.
 
-Saving the readings was not built. A retry hours later would get the old time, and might accept a bid after its deadline.
+## Fix
+
+The root saves the readings before each independent call. A retry uses them only if it comes to a call that differs by its time alone. [The design](../clock-of-a-retry.md) has the other options.
+
+## Cost
+
+- Each independent call that follows a reading of the clock waits for one more commit of its root. The first shares that of the notice.
+- A retry that uses the saved readings runs once more for each method that it passes them to. Its earlier calls are repeated for that.
+- Such a retry goes by an old time. A hook that throws because of that very reading goes on throwing, and should read `now()` again after its call.
+- An alarm that is cleared while it is half done leaves a row until its object is deleted, or another alarm of its name saves readings.
+- Format 4 brings `TimedCalls`, in keys' records and in the rows `e0` and `f6`.
+
+## What is open
+
+- A time that is passed as a word without a digit, such as the name of a weekday, looks like another decision. That call applies again.
+- A retry that has made a new call of another method with the present time forgets the saved calls that it has not yet repeated.
+- An attempt that ran before format 4 has saved no readings.
 
 ## Tests
 
-`TurnOutputTest.anIndependentCallPassesTheTime_aRetryAppliesItOnce_expectedToFail` asserts the two applications.
+`RetryClockTest`, which has the expected failure for the first of those, and `TurnOutputTest.anIndependentCallPassesTheTime_aRetryAppliesItOnce`.

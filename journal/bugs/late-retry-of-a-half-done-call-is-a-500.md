@@ -11,10 +11,16 @@ A client retried a call for 90 s. Its turn had called another object, and had ne
 
 The key of the turn's call expires at the callee a window after its first use. While the client keeps retrying, its own key does not expire at the same time, so the turn runs once more and fails on the callee's `key_expired`.
 
-## What is open
+## Fix
 
-No fix was tried. It would change how a turn's failures are reported, where four small fixes have each [charged twice](alarm-that-stumbles-in-rehearsals-never-ends.md#what-is-open). With the default window it takes an hour of retries.
+A turn that fails after a callee has refused one of its keys as expired says so in its reply and its record. The edge then tells the client `key_expired`.
+
+The host does not answer with that status itself. An edge would take it to mean that nothing has run, and would run the turn again under a new key of its own.
+
+## Cost
+
+An edge of 0.3.0 still says `object_failed`.
 
 ## Tests
 
-`LateRetryTest` is expected to fail.
+`LateRetryTest`.

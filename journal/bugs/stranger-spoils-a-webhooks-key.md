@@ -16,7 +16,7 @@ Strangers' keys belong to a path. A request that changes nothing leaves a record
 
 ## Cost
 
-It holds from format 4 on. Such a repeat costs a run. A handler that calls a writing method before it checks the sender still shows its first response.
+It holds from format 4 on. Such a repeat costs a run.
 
 ## Test
 

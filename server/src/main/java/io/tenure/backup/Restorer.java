@@ -101,7 +101,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
       throws BackupException, IOException, InterruptedException {
     if (backup.manifest.hasLostIdSecret()) {
       progress.accept(
-          "This backup lacks the secret behind randomId(). A call that was under way at %s draws other ids if its client repeats it."
+          "This backup lacks the secret behind randomId(). A call that was under way at %s draws other ids if its client repeats it, and fails if it then calls independently."
               .formatted(backup.manifest.takenAt()));
     }
     Optional<String> danger = UnfinishedCalls.dangerIn(backup);

@@ -29,6 +29,11 @@ import java.util.UUID;
  * shared one set of keys, and that shared form is now their rival. They leave the marker like any
  * caller, and a bare HTTP request marks the shared form in turn.
  *
+ * <p>An edge that lacks a token's signing key may take it for another system's, and its holder for
+ * a stranger. So a request without a scope also looks up its <em>twin</em>, the key that it would
+ * have had if its token had been judged the other way. A stranger's record counts only for the very
+ * same token, so nobody can use up another's key by claiming to be that subject.
+ *
  * <p>Results are stored under these keys, so every edge and every version must agree on them.
  */
 public final class CallerKeys {
@@ -51,6 +56,14 @@ public final class CallerKeys {
     return CallerInfo.newBuilder()
         .setKeyOwner(subject.isEmpty() ? STRANGER + path : subject)
         .setMayMeetOlderEdges(!hasFourthFormat)
+        .build();
+  }
+
+  /** The same sender, whose request has a token that names this subject, accepted or not. */
+  public static CallerInfo withToken(CallerInfo sender, String subject, String path, String token) {
+    return sender.toBuilder()
+        .setTwinOwner(sender.getKeyOwner().startsWith(STRANGER) ? subject : STRANGER + path)
+        .setTokenHash(ByteBuffer.wrap(SHA_256.get().digest(token.getBytes(UTF_8))).getLong())
         .build();
   }
 
@@ -80,6 +93,11 @@ public final class CallerKeys {
     call.setIsKeyGuessable(isStranger && Keys.timeOf(key) == Keys.NO_TIME);
     if (!caller.getMayMeetOlderEdges()) {
       call.setKey(own).setRivalKey(shared).setMarkerKey(scoped("", key));
+      if (!caller.getTwinOwner().isEmpty()) {
+        call.setTwinKey(scoped(caller.getTwinOwner(), key))
+            .setUnknownTokenHash(isStranger ? caller.getTokenHash() : 0)
+            .setAcceptedTokenHash(isStranger ? 0 : caller.getTokenHash());
+      }
     } else if (isStranger) {
       call.setKey(shared).setRivalKey(own).setMarkerKey(scoped("", key));
     } else {

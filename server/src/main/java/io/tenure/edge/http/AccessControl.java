@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import io.tenure.wire.CallerKeys;
 import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 
@@ -106,6 +107,13 @@ public final class AccessControl {
   String keyOwnerOf(HttpRequest request, Channel channel) throws Refusal {
     String text = bearerIn(request);
     return isOurToken(text) ? verify(text, channel).subject() : "";
+  }
+
+  /** Lets a request without a scope find an attempt whose token another edge judged otherwise. */
+  static CallerInfo withTokenOf(HttpRequest request, CallerInfo sender, String path) {
+    String text = bearerIn(request);
+    String subject = UnverifiedTokens.subjectOf(text);
+    return subject.isEmpty() ? sender : CallerKeys.withToken(sender, subject, path, text);
   }
 
   /** Whether the request, whose token has been checked, has one that is meant for this cluster. */
@@ -231,7 +239,7 @@ public final class AccessControl {
         .orElseThrow(() -> new Refusal(Code.FORBIDDEN, token.whyOutOfScope()));
   }
 
-  /** See {@link io.tenure.wire.CallerKeys}. */
+  /** See {@link CallerKeys}. */
   private static CallerInfo unverified(String token) {
     String subject = UnverifiedTokens.subjectOf(token);
     return subject.isEmpty()

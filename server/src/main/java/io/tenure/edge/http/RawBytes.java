@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import tools.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -33,6 +34,11 @@ final class RawBytes {
       throw Refusal.badRequest("'" + bodyName + "' is given twice");
     }
     return plus(Inputs.argumentsIn(query, nulls), bodyName, body);
+  }
+
+  static ByteString withoutNulls(ByteString arguments) {
+    var members = (ObjectNode) Responses.JSON.readTree(arguments.newInput());
+    return UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(members.removeNulls()));
   }
 
   /** Adds a member to arguments that are empty, or a sound JSON object without space around it. */

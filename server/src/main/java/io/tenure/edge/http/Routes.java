@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import java.util.function.Consumer;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
@@ -331,7 +332,24 @@ final class Routes {
             spanFor(headers, edge.tracing()),
             Inputs.strings(isPost ? stringsOfPost(headers, bodyName) : headers.get(STRINGS)),
             bodyName == null ? "" : Inputs.decode(bodyName));
-    edge.call(client.share, invocation, RawBytes.expectAnswer(headers, client));
+    Consumer<Result> answer = RawBytes.expectAnswer(headers, client);
+    boolean mayRepeatNulls = isPost && !key.isEmpty() && headers.contains(NULLS);
+    edge.call(client.share, invocation, mayRepeatNulls ? orWithoutNulls(edge, invocation, client, answer) : answer);
+  }
+
+  /**
+   * An edge of 0.3.0 ignores Tenure-Nulls, so it may have passed this very request on without its
+   * nulls. The key is taken, so asking in that form cannot apply anything a second time.
+   */
+  private static Consumer<Result> orWithoutNulls(Lane edge, Invocation invocation, HttpConnection client, Consumer<Result> answer) {
+    return result -> {
+      if (result.code() == Code.KEY_REUSED) {
+        ByteString fewer = RawBytes.withoutNulls(invocation.arguments());
+        edge.call(client.share, invocation.withArguments(fewer), answer);
+      } else {
+        answer.accept(result);
+      }
+    };
   }
 
   private static ByteString argumentsOfPost(FullHttpRequest request, String query, String bodyName)

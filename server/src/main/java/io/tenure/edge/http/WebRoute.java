@@ -80,11 +80,13 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
       home = edge.hasRegion(home) ? home : "";
       if (!key.isEmpty()) {
         key = KeySpellings.usual(key);
+        String decodedPath = "/" + Inputs.decode(rest);
         caller =
             CallerKeys.withoutScope(
                 access.keyOwnerOf(request, channel),
-                "/" + Inputs.decode(rest),
+                decodedPath,
                 edge.hasFormat(Formats.FOURTH));
+        caller = AccessControl.withTokenOf(request, caller, decodedPath);
       }
     }
     access.takeFromRate(caller, channel);

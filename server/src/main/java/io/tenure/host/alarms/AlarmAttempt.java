@@ -134,7 +134,13 @@ public final class AlarmAttempt {
     table.withHeldBack(it -> it.equals(alarm) || it.nextMillis() <= now, now).writeTo(turn);
   }
 
-  /** Takes the place of the writes of a turn that failed. */
+  /** Takes the place of the writes of a turn whose call has timed out. */
+  public void awaitCalleeIn(TurnState turn, double jitter) {
+    alarm = alarm.retriedAfterTimeout(nowMillis.getAsLong(), jitter);
+    table.with(alarm).writeTo(turn);
+  }
+
+  /** Takes the place of the writes of a turn that failed in any other way. */
   public void postponeIn(TurnState turn, double jitter, boolean renewsKey) {
     alarm = alarm.retried(nowMillis.getAsLong(), jitter);
     if (renewsKey && runsCode && !callKey().isEmpty()) {

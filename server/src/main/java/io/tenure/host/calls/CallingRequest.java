@@ -53,6 +53,9 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
    */
   protected abstract boolean hasChainedKeys(boolean ifUndecided);
 
+  /** Whether its turn is certain to be rolled back, and so must leave nothing behind. */
+  protected abstract boolean isDryRun();
+
   /** How much its turn may send and start. */
   protected abstract OutboxAllowance outboxAllowance();
 

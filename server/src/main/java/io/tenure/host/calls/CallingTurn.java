@@ -233,6 +233,10 @@ public final class CallingTurn {
     return hasChainedKeys;
   }
 
+  private ObjectCall wanted() {
+    return request.isDryRun() ? journal.wanted().asPartOfTurn() : journal.wanted();
+  }
+
   private boolean isRoot() {
     return !origin.hasTransaction();
   }
@@ -248,7 +252,7 @@ public final class CallingTurn {
     if (excess.isPresent()) {
       return excess.get();
     }
-    ObjectCall wanted = journal.wanted();
+    ObjectCall wanted = wanted();
     callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
     return null;
   }
@@ -261,6 +265,7 @@ public final class CallingTurn {
     transaction.getProgressBuilder().putAllClockReadings(calleeClocks.kept()).addAllKeyedCalls(settledCalls());
     transaction.setFollowsPlainCalls(
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
+    transaction.setIsDryRun(request.isDryRun());
     isAtomic = messaging.areCallsAtomic();
     long nowNanos = context.nanoTime();
     long leftNanos = Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
@@ -318,7 +323,7 @@ public final class CallingTurn {
   }
 
   private boolean wantsPlainWrite() {
-    return mayWrite(journal.wanted()) && (journal.wanted().isIndependent() || !isAtomic);
+    return mayWrite(wanted()) && (wanted().isIndependent() || !isAtomic);
   }
 
   /**
@@ -356,7 +361,7 @@ public final class CallingTurn {
     if (request.hasRandomId()) {
       transaction.getProgressBuilder().setHasRandomId(true);
     }
-    ObjectCall wanted = journal.wanted();
+    ObjectCall wanted = wanted();
     boolean isPart = isAtomic && !wanted.isIndependent();
     long id = EarlierAttempts.idOfWanted(journal);
     var outgoing = new OutgoingCall(activation, request, wanted, mayWrite(wanted));
@@ -389,7 +394,7 @@ public final class CallingTurn {
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
     Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
     long timeoutNanos =
-        NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
+        NANOSECONDS.convert(Collections.min(List.of(wanted().timeout(), left)));
     callNumber = outgoing.number();
     call =
         outgoing.exchange(
@@ -602,21 +607,21 @@ public final class CallingTurn {
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
-        && mayOnlyReadUntilUpgrade(journal.wanted())) {
+        && mayOnlyReadUntilUpgrade(wanted())) {
       refusal = AWAITS_UPGRADE;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
-        && journal.wanted().isIndependent()
-        && journal.wanted().mayWrite()
+        && wanted().isIndependent()
+        && wanted().mayWrite()
         && !hasMistakenAWrite) {
       // The next run reaches the call again, and makes it as one that writes.
       hasMistakenAWrite = true;
-    } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
+    } else if (earlier.accept(id, wanted().callee(), reply, isPart)) {
       hasOutlivedKey |= reply.getStatus() == Status.KEY_EXPIRED || reply.getHasOutlivedKey();
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
-      if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(journal.wanted())) {
+      if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(wanted())) {
         earlier.noteOldFailure();
       }
-      if (journal.wanted().isIndependent()) {
+      if (wanted().isIndependent()) {
         independentCalls.add(outgoing);
       }
       journal.answer(outgoing.answerIn(reply));
@@ -799,8 +804,8 @@ public final class CallingTurn {
 
   private Set<String> mayBeLocked() {
     Set<String> locked = new LinkedHashSet<>(transaction.getProgress().getLockedList());
-    if (call != null && isAtomic && !journal.wanted().isIndependent()) {
-      locked.add(journal.wanted().callee());
+    if (call != null && isAtomic && !wanted().isIndependent()) {
+      locked.add(wanted().callee());
     }
     return locked;
   }

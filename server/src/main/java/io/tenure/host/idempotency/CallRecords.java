@@ -95,6 +95,7 @@ public final class CallRecords {
             .setKey(request.call.getKey())
             .setFingerprint(Fingerprints.of(request.call))
             .setValue(reply.getValue())
+            .setUnknownTokenHash(request.call.getUnknownTokenHash())
             .setHasOutlivedKey(reply.getHasOutlivedKey())
             .setRecordedMillis(wallMillis);
     ObjectOrigin origin = request.call.getOrigin();

@@ -31,7 +31,7 @@ public final class KeyCheck {
                   .setValue(
                       ByteString.copyFromUtf8(
                           "the idempotency key was used before tokens were turned on or off,"
-                              + " or before an upgrade, and its result cannot be shown")))
+                              + " before an upgrade, or at an edge with other signing keys, and its result cannot be shown")))
           .build();
 
   private final List<EarlierHome> earlierHomes;
@@ -55,6 +55,20 @@ public final class KeyCheck {
 
   /** Returns null if storage has to be asked, or has been and has not answered yet. */
   public FoundKey check(KeyedRequest request, RecentKeys recent, long horizonMillis) {
+    FoundKey own = checkSpellings(request, recent, horizonMillis);
+    String twinKey = request.call.getTwinKey();
+    if (own == null || twinKey.isEmpty() || isAnswerTo(request, own)) {
+      return own;
+    }
+    FoundKey stored = request.storedKeys() == null ? null : request.storedKeys().twin;
+    FoundKey twin = checkKey(request, twinKey, request.keyMillis(), stored, recent, horizonMillis);
+    if (twin == null) {
+      return null;
+    }
+    return twin.hasRecord() && StrangersKeys.isOfEarlierAttempt(twin.getRecord(), request.call) ? RIVAL_WAS_USED : own;
+  }
+
+  private FoundKey checkSpellings(KeyedRequest request, RecentKeys recent, long horizonMillis) {
     StoredKeys stored = request.storedKeys();
     FoundKey asSent =
         checkSpelling(

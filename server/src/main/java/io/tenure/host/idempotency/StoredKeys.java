@@ -9,6 +9,7 @@ public final class StoredKeys {
   public FoundKey own;
 
   public FoundKey rival;
+  public FoundKey twin;
 
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
   public long askedAtBatch = -1;

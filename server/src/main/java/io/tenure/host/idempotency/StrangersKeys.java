@@ -29,6 +29,13 @@ public final class StrangersKeys {
         && Fingerprints.match(rival, request);
   }
 
+  /** Whether the record of the call's twin key is that of an attempt which may have taken effect. */
+  static boolean isOfEarlierAttempt(KeyRecord twin, Call call) {
+    return (!Keys.leavesKeyFree(twin.getStatus()) || twin.getMayHaveChangedOthers())
+        && twin.getFingerprint() == Fingerprints.of(call)
+        && twin.getUnknownTokenHash() == call.getAcceptedTokenHash();
+  }
+
   /** What is stored in place of the ordinary record of such a call. */
   public static KeyRecord recordOf(Call call, KeyRecord ordinary, boolean hasChanges) {
     if (Keys.leavesKeyFree(ordinary.getStatus())) {

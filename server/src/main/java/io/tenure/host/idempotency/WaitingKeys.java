@@ -19,6 +19,7 @@ public final class WaitingKeys {
   public void add(KeyedRequest request) {
     if (!request.call.getKey().isEmpty()
         && request.usualSpelling == null
+        && request.call.getTwinKey().isEmpty()
         && calls.size() < MOST_CALLS) {
       calls.add(request);
       keys.add(request.call.getKey());

@@ -55,7 +55,9 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     }
     if (request.mistake() == null && StrangersKeys.mayHaveAnotherSender(first, request.call)) {
       request.releaseLookupPermit();
-      request.senderCheck = new SenderCheck(request, first, tenancy.messaging());
+      if (request.senderCheck == null) {
+ request.senderCheck = new SenderCheck(request, first);
+}
       return null;
     }
     KeptAnswers.addIfMissing(turn, request.call, first);
@@ -111,6 +113,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     long batch = tenancy.lastAppliedBatch();
     stored.own = null;
     stored.rival = null;
+    stored.twin = null;
     stored.askedAtBatch = batch;
     BooleanSupplier isWanted = () -> !request.isAnswered() && stored.askedAtBatch == batch;
     if (needsPermit) {
@@ -135,6 +138,9 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           request.call.getRivalKey(),
           isWanted,
           found -> noteRival(request, isWanted, found));
+    }
+    if (!request.call.getTwinKey().isEmpty()) {
+      find(request, request.call.getTwinKey(), isWanted, found -> request.storedKeys().twin = KeyLookup.withoutResult(found));
     }
     if (request.usualSpelling != null) {
       request.usualSpelling.lookUp((key, note) -> find(request, key, isWanted, note));

@@ -188,6 +188,11 @@ public final class Request extends CallingRequest {
   }
 
   @Override
+  protected boolean isDryRun() {
+    return senderCheck != null || call.getOrigin().getTransaction().getIsDryRun();
+  }
+
+  @Override
   protected OutboxAllowance outboxAllowance() {
     return work.outboxAllowance(this);
   }

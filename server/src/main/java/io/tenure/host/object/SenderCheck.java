@@ -1,5 +1,6 @@
 package io.tenure.host.object;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.Turn;
@@ -16,7 +17,8 @@ import io.tenure.wire.Status;
  * Decides what a stranger is told who repeats an applied HTTP request with other headers. That may
  * be its sender, who signs each attempt afresh, or somebody who is after the first response. So the
  * handler runs again, in a turn that is always rolled back, and the first response is shown only if
- * the handler would have acted on the repeat too.
+ * the handler would have acted on the repeat too. Its independent calls are made as a part of that
+ * turn, and so are rolled back with it.
  */
 final class SenderCheck {
   private static final Outcome ROLL_BACK = new Outcome.Rejected("the request is a repeat");
@@ -27,33 +29,46 @@ final class SenderCheck {
 
   private final Request repeat;
   private final KeyRecord first;
-  private final Messaging messaging;
 
   /** Null unless the handler's latest run has accepted the repeat. */
   private volatile ByteString response;
 
-  SenderCheck(Request repeat, KeyRecord first, Messaging messaging) {
+  /** Null unless a run with the first request's ids has given an answer that may hold one. */
+  private volatile ByteString doubtful;
+
+  SenderCheck(Request repeat, KeyRecord first) {
     this.repeat = repeat;
-    this.messaging = messaging;
     this.first = first;
   }
 
-  /** Notes how a run of the handler has ended, and returns an outcome that saves nothing. */
-  Outcome judge(Turn turn, Outcome outcome) {
-    response = null;
-    if (turn.wantedCall() != null && mayWrite(turn.wantedCall())) {
-      // The call is not made, since its callee may do what cannot be rolled back.
-      response = first.getValue();
-      turn.failWith(ROLL_BACK);
-    } else if (outcome instanceof Outcome.Returned(ByteString fresh) && turn.failure() == null) {
-      if (Committer.hasEffects(turn)) {
-        response = areAlike(statusOf(fresh), statusOf(first.getValue())) ? first.getValue() : null;
-      } else if (statusOf(fresh) < 400 && !mayGiveIdsAway(fresh)) {
-        // The handler has recognised the repeat by itself, and its answer rests on no lost write.
-        response = fresh;
+  /** A run of the handler that notes how it has ended, and whose outcome saves nothing. */
+  Supplier<Outcome> around(Supplier<Outcome> handler, Turn turn) {
+    boolean hasCalledAWrite = repeat.calls() != null && repeat.calls().needsVotes();
+    return () -> {
+      response = null;
+      Outcome outcome = handler.get();
+      if (outcome instanceof Outcome.Returned(ByteString fresh) && turn.failure() == null) {
+        judge(fresh, /* hasActed= */ hasCalledAWrite || Committer.hasEffects(turn));
       }
+      return outcome instanceof Outcome.Returned ? ROLL_BACK : outcome;
+    };
+  }
+
+  private void judge(ByteString fresh, boolean hasActed) {
+    if (hasActed) {
+      response = areAlike(statusOf(fresh), statusOf(first.getValue())) ? first.getValue() : null;
+    } else if (repeat.hasDecoyKey()) {
+      response = fresh.equals(doubtful) ? fresh : null;
+    } else if (statusOf(fresh) < 400) {
+      // The handler has recognised the repeat by itself, and its answer rests on no lost write.
+      doubtful = mayGiveIdsAway(fresh) ? fresh : null;
+      response = doubtful == null ? fresh : null;
     }
-    return outcome instanceof Outcome.Returned ? ROLL_BACK : outcome;
+  }
+
+  /** An answer that stays the same with other ids holds none. */
+  boolean needsRunWithOtherIds() {
+    return response == null && doubtful != null && !repeat.hasDecoyKey();
   }
 
   void answer(Reply.Builder reply) {
@@ -74,11 +89,6 @@ final class SenderCheck {
     return WebCalls.answerIn(answer).orElse(WebAnswer.getDefaultInstance()).toBuilder()
         .clearStatus()
         .build();
-  }
-
-  private boolean mayWrite(ObjectCall call) {
-    ObjectType callee = messaging.typeOf(call.callee());
-    return call.mayWrite() && callee != null && !callee.readOnlyMethods().contains(call.method());
   }
 
   /** A handler may answer 201 when it creates, and 200 when it then replaces. */

@@ -643,10 +643,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
 
   /** A stranger who changes nothing must not learn the ids that the key's real sender will get. */
   private static boolean wouldShowIdsOfAFreeKey(Request request, Turn turn, Outcome outcome) {
-    if (!request.call.getIsKeyGuessable()
+    if (request.senderCheck != null) {
+      return request.senderCheck.needsRunWithOtherIds();
+    } else if (!request.call.getIsKeyGuessable()
         || !request.hasRandomId()
         || request.standInKey() != null
-        || request.senderCheck != null
         || request.mayHaveChangedOthers()) {
       return false;
     }

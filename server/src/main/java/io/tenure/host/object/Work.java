@@ -190,7 +190,7 @@ public sealed interface Work {
     public Supplier<Outcome> code(Request request, Activation activation, Turn turn) {
       Supplier<Outcome> code = Work.super.code(request, activation, turn);
       SenderCheck check = request.senderCheck;
-      return check == null ? code : () -> check.judge(turn, code.get());
+      return check == null ? code : check.around(code, turn);
     }
 
     @Override
@@ -376,6 +376,8 @@ public sealed interface Work {
       boolean isFinal = !(outcome instanceof Outcome.Unavailable);
       if (!outcome.isAttempt()) {
         alarm.holdBackIn(turn);
+      } else if (outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && hasCalledOut) {
+        alarm.awaitCalleeIn(turn, shared.context().random().nextDouble());
       } else if (!(outcome instanceof Outcome.Returned)) {
         // A host of 0af4bc01 would take a renewed key for another alarm's.
         boolean mayRenewKey =

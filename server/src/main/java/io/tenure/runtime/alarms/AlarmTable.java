@@ -42,6 +42,7 @@ public final class AlarmTable {
   private static final Instant LATEST = Instant.ofEpochMilli(Long.MAX_VALUE / 2);
   private static final Duration FIRST_BACKOFF = Duration.ofSeconds(1);
   private static final Duration LONGEST_BACKOFF = Duration.ofMinutes(10);
+  private static final Duration LONGEST_WAIT_FOR_CALLEE = Duration.ofSeconds(30);
 
   /**
    * One alarm. Times are in milliseconds since 1970.
@@ -71,6 +72,16 @@ public final class AlarmTable {
               (double) LONGEST_BACKOFF.toMillis());
       long waitMillis = (long) (backoffMillis * (1 + jitter / 4));
       return new Entry(nowMillis + waitMillis, setForMillis, failures + 1, name, callKey);
+    }
+
+    /**
+     * The same alarm after a call's timeout. Its callee may only be busy with many such alarms, and
+     * would stand idle while all of them waited for minutes.
+     */
+    public Entry retriedAfterTimeout(long nowMillis, double jitter) {
+      Entry retried = retried(nowMillis, jitter);
+      long mostMillis = (long) (LONGEST_WAIT_FOR_CALLEE.toMillis() * (1 + 2 * jitter) / 3);
+      return retried.dueAt(Math.min(retried.nextMillis, nowMillis + mostMillis));
     }
 
     /** The arguments of the object's hook. */

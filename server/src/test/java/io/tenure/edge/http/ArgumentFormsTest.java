@@ -68,6 +68,15 @@ class ArgumentFormsTest {
   }
 
   @Test
+  void olderEdgeHasIgnoredTheNulls_theRepeatGetsTheFirstResult() {
+    String target = OBJECT + "/file";
+    String first = till.post(target, "abc", KEY, RAW);
+
+    assertThat(till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder")).isEqualTo(first).endsWith("103");
+    assertThat(till.post(target, "abcd", KEY, RAW, "Tenure-Nulls: folder")).contains("key_reused");
+  }
+
+  @Test
   void postHasArgumentsInItsQuery_itIsRefused() {
     assertThat(till.post(OBJECT + "/add?amount=2", "{\"amount\":1}")).startsWith("HTTP/1.1 400");
   }

@@ -251,28 +251,58 @@ class PublicPathsTest {
   }
 
   @Test
-  void retryHasATokenWithoutAScopeOrAKnownKey_itAppliesOnce_expectedToFail() throws Exception {
+  void retryHasATokenWithoutAScopeOrAKnownKey_itAppliesOnce() throws Exception {
     String token = bearerWithoutScope("s", 9_999_999_999L);
     till.post(TIP, "", KEY, token);
-    HttpSecurity first = till.node.security;
-    var other = Optional.of(new TokenVerifier(() -> SigningKeys.NONE, null, null));
-    var access = new AccessControl(other, Optional.empty(), ClientLimits.DEFAULTS);
-    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
 
-    till.post(TIP, "", KEY, token);
-
-    till.node.security = first;
-    assertThat(cents("x")).as("today's wrong outcome; it should be 101").isEqualTo("102");
+    assertThat(tipAtEdgeWithoutKeys(token)).contains("key_expired");
+    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L))).contains("key_expired");
+    assertThat(cents("x")).isEqualTo("101");
   }
 
   @Test
-  void handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing_expectedToFail() {
-    String first = till.post(HTTP + "/count-first", PAYMENT, KEY, SIGNED);
+  void onlyTheRetrysEdgeKnowsTheTokensKey_itAppliesOnce() throws Exception {
+    String token = bearerWithoutScope("s", 9_999_999_999L);
+    assertThat(tipAtEdgeWithoutKeys(token)).endsWith("\r\n101");
+    // By then the host has to ask storage for the key.
+    till.node.loop.runFor(10_000);
 
-    assertThat(till.post(HTTP + "/count-first", PAYMENT, KEY))
-        .as("today's wrong outcome; it should be key_expired")
-        .contains("/receipt/")
-        .isEqualTo(first);
+    assertThat(till.post(TIP, "", KEY, token)).contains("key_expired");
+    assertThat(cents("x")).isEqualTo("101");
+  }
+
+  @Test
+  void strangerClaimsToBeASubject_thatOnesKeyStaysFree() throws Exception {
+    till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L));
+
+    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("s", 9_999_999_999L))).endsWith("\r\n102");
+  }
+
+  /** The wanted outcome is key_expired. To the host, this refusal looks like a success. */
+  @Test
+  void handlerWritesAndThenRefusesWithA200_aStrangerLearnsNothing_expectedToFail() {
+    String first = till.post(HTTP + "/count-first?polite", PAYMENT, KEY, SIGNED);
+
+    assertThat(till.post(HTTP + "/count-first?polite", PAYMENT, KEY)).contains("/receipt/").isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/count-first", "/log-first", "/relay-first"})
+  void handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing(String path) {
+    String first = till.post(HTTP + path, PAYMENT, KEY, SIGNED);
+
+    assertThat(first).contains("/receipt/");
+    assertThat(till.post(HTTP + path, PAYMENT, KEY)).contains("key_expired").doesNotContain("/receipt/");
+    assertThat(till.post(HTTP + path, PAYMENT, KEY, SIGNED + ", but later")).isEqualTo(first);
+    assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "1");
+  }
+
+  @Test
+  void handlerDrawsAnIdBeforeItRecognisesARepeat_itsAnswerIsShownUnlessItHoldsTheId() {
+    till.post(HTTP + "/sign-up", "", KEY, SIGNED);
+
+    assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED + ", but later")).endsWith("seen before");
+    assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED, "Echo: 1")).contains("key_expired");
   }
 
   @Test
@@ -333,6 +363,16 @@ class PublicPathsTest {
 
     assertThat(till.send("GET", "/v1/admin/backup/map", "", "Authorization: Bearer " + token))
         .startsWith("HTTP/1.1 403");
+  }
+
+  private String tipAtEdgeWithoutKeys(String token) {
+    HttpSecurity usual = till.node.security;
+    var other = Optional.of(new TokenVerifier(() -> SigningKeys.NONE, null, null));
+    var access = new AccessControl(other, Optional.empty(), ClientLimits.DEFAULTS);
+    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+    String response = till.post(TIP, "", KEY, token);
+    till.node.security = usual;
+    return response;
   }
 
   private String cents(String name) {

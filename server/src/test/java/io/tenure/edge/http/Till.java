@@ -1,5 +1,6 @@
 package io.tenure.edge.http;
 
+import java.util.Optional;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
@@ -30,17 +31,27 @@ public final class Till extends DurableObject {
       return WebResponse.json(200, add(1));
     } else if (request.path().equals("/count-first")) {
       object(Till.class, "other").call(Till::add, 1L);
+    } else if (request.path().equals("/log-first")) {
+      countAt("other");
+    } else if (request.path().equals("/relay-first")) {
+      object(Till.class, "third").call(Till::countAt, "other");
     } else if (request.path().equals("/ask-first")) {
       object(Till.class, "other").call(Till::cents, OptionalInt.empty());
     }
     if (!request.header("Signature").orElse("").startsWith("right")) {
-      return WebResponse.text(401, "the signature is wrong")
+      return WebResponse.text(request.query().equals("polite") ? 200 : 401, "the signature is wrong")
           .withHeader("X-Incident", request.method().equals("POST") ? randomId() : "none");
     } else if (request.path().equals("/once")) {
       if (cents.get() == 100) {
         add(1);
       }
       return WebResponse.text(200, randomId());
+    } else if (request.path().equals("/sign-up")) {
+      String ticket = randomId();
+      if (cents.get() > 100) {
+        return WebResponse.text(200, "seen before" + request.header("Echo").map(_ -> ticket).orElse(""));
+      }
+      return WebResponse.json(200, add(1));
     } else if (request.path().equals("/order")) {
       if (REFUSES_NEXT_ORDER.remove(request.query())) {
         return WebResponse.text(409, randomId());
@@ -79,6 +90,14 @@ public final class Till extends DurableObject {
 
   public String upload(int index, String name, Json note, byte[] data) {
     return "%d %d %s %s %d".formatted(add(1), index, name, note, data.length);
+  }
+
+  public long file(Optional<String> folder, byte[] data) {
+    return add(data.length);
+  }
+
+  public void countAt(String name) {
+    object(Till.class, name).independently().call(Till::add, 1L);
   }
 
   @ReadOnly
