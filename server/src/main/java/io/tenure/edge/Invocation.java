@@ -103,7 +103,8 @@ public record Invocation(
   }
 
   public Invocation withArguments(ByteString others) {
-    return new Invocation(object, method, others, fromQuery, key, home, quorum, caller, span, strings, bytesArgument);
+    return new Invocation(
+        object, method, others, fromQuery, key, home, quorum, caller, span, strings, bytesArgument);
   }
 
   public boolean isReadersJoin() {

@@ -60,7 +60,8 @@ class LateRetryTest {
 
     assertThat(result.code()).isEqualTo(Code.KEY_EXPIRED);
     assertThat(result.mayHaveApplied()).isTrue();
-    assertThat(stage.await("a", key, Actor.deed("call independently", "b")).code()).isEqualTo(Code.KEY_EXPIRED);
+    assertThat(stage.await("a", key, Actor.deed("call independently", "b")).code())
+        .isEqualTo(Code.KEY_EXPIRED);
   }
 
   private Result forward() {

@@ -1,9 +1,5 @@
 package io.tenure.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.tenure.wire.Formats;
-import io.tenure.wire.ClusterMap;
-import io.tenure.edge.Result;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.Alarm;
@@ -13,8 +9,11 @@ import io.tenure.api.Internal;
 import io.tenure.api.ReadOnly;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
+import io.tenure.edge.Result;
 import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Batch;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class RandomIdsTest {

@@ -174,7 +174,13 @@ class RetryClockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"request, total", "alarm, total", "request, verdict", "message, verdict", "request, only if late"})
+  @CsvSource({
+    "request, total",
+    "alarm, total",
+    "request, verdict",
+    "message, verdict",
+    "request, only if late"
+  })
   void theTimeIsNotWhatMakesTheCallDiffer_theRetryGoesByThePresentTime(String turn, String way) {
     retryAfterDeadline(turn, way);
 
@@ -281,6 +287,10 @@ class RetryClockTest {
   }
 
   private List<String> notesOf(String name) {
-    return bench.call("clerk/" + name, "notes", Map.of()).valueStream().map(JsonNode::asString).toList();
+    return bench
+        .call("clerk/" + name, "notes", Map.of())
+        .valueStream()
+        .map(JsonNode::asString)
+        .toList();
   }
 }

@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import io.tenure.wire.CallerKeys;
 import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
 
@@ -20,6 +19,7 @@ import io.tenure.security.tokens.SecretFiles;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.security.tokens.UnverifiedTokens;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.CallerKeys;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;

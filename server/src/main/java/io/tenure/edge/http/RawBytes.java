@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import tools.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -12,6 +11,7 @@ import io.tenure.payload.BytesJson;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Lets a client send one argument, and get a result, as plain bytes. An edge translates them from

@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import java.util.function.Consumer;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.HEAD;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** Says what each path means, for the connections of one event loop. */
@@ -334,14 +334,18 @@ final class Routes {
             bodyName == null ? "" : Inputs.decode(bodyName));
     Consumer<Result> answer = RawBytes.expectAnswer(headers, client);
     boolean mayRepeatNulls = isPost && !key.isEmpty() && headers.contains(NULLS);
-    edge.call(client.share, invocation, mayRepeatNulls ? orWithoutNulls(edge, invocation, client, answer) : answer);
+    edge.call(
+        client.share,
+        invocation,
+        mayRepeatNulls ? orWithoutNulls(edge, invocation, client, answer) : answer);
   }
 
   /**
    * An edge of 0.3.0 ignores Tenure-Nulls, so it may have passed this very request on without its
    * nulls. The key is taken, so asking in that form cannot apply anything a second time.
    */
-  private static Consumer<Result> orWithoutNulls(Lane edge, Invocation invocation, HttpConnection client, Consumer<Result> answer) {
+  private static Consumer<Result> orWithoutNulls(
+      Lane edge, Invocation invocation, HttpConnection client, Consumer<Result> answer) {
     return result -> {
       if (result.code() == Code.KEY_REUSED) {
         ByteString fewer = RawBytes.withoutNulls(invocation.arguments());

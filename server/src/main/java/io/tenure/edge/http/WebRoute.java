@@ -83,9 +83,7 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
         String decodedPath = "/" + Inputs.decode(rest);
         caller =
             CallerKeys.withoutScope(
-                access.keyOwnerOf(request, channel),
-                decodedPath,
-                edge.hasFormat(Formats.FOURTH));
+                access.keyOwnerOf(request, channel), decodedPath, edge.hasFormat(Formats.FOURTH));
         caller = AccessControl.withTokenOf(request, caller, decodedPath);
       }
     }

@@ -117,7 +117,10 @@ public abstract class PendingCall {
         reply.getMayHaveChangedOthers()
             || (code == Code.OK ? mayWrite() : hasUnknownAttempt && !isRecorded);
     // The host does not answer KEY_EXPIRED itself, since that tells an edge that nothing has run.
-    Code told = reply.getHasOutlivedKey() && code == Code.OBJECT_FAILED && !isEdgeKey ? Code.KEY_EXPIRED : code;
+    Code told =
+        reply.getHasOutlivedKey() && code == Code.OBJECT_FAILED && !isEdgeKey
+            ? Code.KEY_EXPIRED
+            : code;
     finish(new Result(told, reply.getValue(), owner, reply.getEpoch(), mayHaveApplied), reply);
   }
 

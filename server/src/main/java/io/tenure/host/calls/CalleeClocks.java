@@ -10,7 +10,6 @@ import io.tenure.wire.Hashes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * What a root remembers of its callees' readings of the clock.

@@ -1,11 +1,11 @@
 package io.tenure.host.calls;
 
-import java.util.function.Consumer;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.turn.HostedObject;
 import io.tenure.host.turn.Turn;
 import io.tenure.wire.Call;
 import io.tenure.wire.MessageId;
+import java.util.function.Consumer;
 
 /** What a transaction needs of an object that takes part in it, as its root or as a callee. */
 public interface CallingObject extends HostedObject {

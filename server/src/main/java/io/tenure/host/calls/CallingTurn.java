@@ -1,11 +1,9 @@
 package io.tenure.host.calls;
 
-import io.tenure.wire.TimedCalls;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
-import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Limits;
@@ -30,6 +28,7 @@ import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
+import io.tenure.wire.TimedCalls;
 import io.tenure.wire.Transaction;
 import io.tenure.wire.TurnAge;
 import io.tenure.wire.TurnKeys;
@@ -149,7 +148,10 @@ public final class CallingTurn {
     this.earlier = earlier;
     this.retryClock = new RetryClock(earlier.timedCalls());
     this.journal = journal;
-    this.hasChainedKeys = request.history() != null ? request.history().hasChainedKeys() : request.hasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
+    this.hasChainedKeys =
+        request.history() != null
+            ? request.history().hasChainedKeys()
+            : request.hasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =
@@ -262,7 +264,10 @@ public final class CallingTurn {
         isRoot()
             ? Transaction.newBuilder().setId(activation.decisions().begin())
             : origin.getTransaction().toBuilder();
-    transaction.getProgressBuilder().putAllClockReadings(calleeClocks.kept()).addAllKeyedCalls(settledCalls());
+    transaction
+        .getProgressBuilder()
+        .putAllClockReadings(calleeClocks.kept())
+        .addAllKeyedCalls(settledCalls());
     transaction.setFollowsPlainCalls(
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
     transaction.setIsDryRun(request.isDryRun());
@@ -393,8 +398,7 @@ public final class CallingTurn {
 
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
     Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
-    long timeoutNanos =
-        NANOSECONDS.convert(Collections.min(List.of(wanted().timeout(), left)));
+    long timeoutNanos = NANOSECONDS.convert(Collections.min(List.of(wanted().timeout(), left)));
     callNumber = outgoing.number();
     call =
         outgoing.exchange(
@@ -581,7 +585,11 @@ public final class CallingTurn {
                 .toList()
             : settledCalls();
     return new CallHistory(
-        spareKey, rootKeys().getKey(), hasChainedKeys, request.earlierAttempt().getCallLog(), settled);
+        spareKey,
+        rootKeys().getKey(),
+        hasChainedKeys,
+        request.earlierAttempt().getCallLog(),
+        settled);
   }
 
   private TurnKeys orSpare(TurnKeys keys) {
@@ -606,8 +614,7 @@ public final class CallingTurn {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
-    } else if (reply.getStatus() == Status.NOT_READ_ONLY
-        && mayOnlyReadUntilUpgrade(wanted())) {
+    } else if (reply.getStatus() == Status.NOT_READ_ONLY && mayOnlyReadUntilUpgrade(wanted())) {
       refusal = AWAITS_UPGRADE;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
         && wanted().isIndependent()

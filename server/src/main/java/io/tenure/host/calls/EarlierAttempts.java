@@ -1,7 +1,5 @@
 package io.tenure.host.calls;
 
-import java.util.LinkedHashSet;
-import io.tenure.wire.TimedCalls;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -18,12 +16,14 @@ import io.tenure.wire.LoggedCall;
 import io.tenure.wire.Reply;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
+import io.tenure.wire.TimedCalls;
 import io.tenure.wire.UnfinishedTurn;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,7 +178,9 @@ public final class EarlierAttempts {
     log = log.toBuilder().setTimedCalls(timedCalls).setRevision(log.getRevision() + 1).build();
     if (request.isSavedWork()) {
       rows.add(rowOf(request));
-      state.put(rowOf(request), log.toBuilder().setCallKey(request.keys().getKey()).build().toByteString());
+      state.put(
+          rowOf(request),
+          log.toBuilder().setCallKey(request.keys().getKey()).build().toByteString());
     } else {
       request.noteCallLog(log);
     }

@@ -174,7 +174,11 @@ final class OutgoingCall {
   }
 
   KeyedCall announcement(CallProgress progress) {
-    return keyed().setKind(CallForms.kindOf(wanted)).setWording(CallForms.wordingOf(wanted)).setFollowsRandomId(progress.getHasRandomId()).build();
+    return keyed()
+        .setKind(CallForms.kindOf(wanted))
+        .setWording(CallForms.wordingOf(wanted))
+        .setFollowsRandomId(progress.getHasRandomId())
+        .build();
   }
 
   private void setKeys(TurnKeys keys) {
@@ -202,7 +206,10 @@ final class OutgoingCall {
             ? reply.getIsRepeat()
             : !origin.getReadOnly() && !reply.getIsReadOnly();
     if (mayBeRecorded) {
-      after.addKeyedCalls(keyed().setAnswerBytes(reply.getValue().size()).setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
+      after.addKeyedCalls(
+          keyed()
+              .setAnswerBytes(reply.getValue().size())
+              .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
     }
     return after;
   }

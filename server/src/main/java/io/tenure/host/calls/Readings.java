@@ -44,7 +44,8 @@ record Readings(Map<Long, ClockReadings> byTurn) {
   /** Only so many of each turn's readings. */
   Readings first(Map<Long, Long> counts) {
     Map<Long, ClockReadings> first = new LinkedHashMap<>();
-    counts.forEach((turn, count) -> first.put(turn, encode(TurnClock.firstOf(ofTurn(turn), count))));
+    counts.forEach(
+        (turn, count) -> first.put(turn, encode(TurnClock.firstOf(ofTurn(turn), count))));
     return new Readings(first);
   }
 

@@ -65,7 +65,9 @@ public final class KeyCheck {
     if (twin == null) {
       return null;
     }
-    return twin.hasRecord() && StrangersKeys.isOfEarlierAttempt(twin.getRecord(), request.call) ? RIVAL_WAS_USED : own;
+    return twin.hasRecord() && StrangersKeys.isOfEarlierAttempt(twin.getRecord(), request.call)
+        ? RIVAL_WAS_USED
+        : own;
   }
 
   private FoundKey checkSpellings(KeyedRequest request, RecentKeys recent, long horizonMillis) {

@@ -1,8 +1,8 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.wire.CallLog;
 import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
+import io.tenure.wire.CallLog;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 

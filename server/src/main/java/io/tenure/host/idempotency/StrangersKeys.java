@@ -29,7 +29,9 @@ public final class StrangersKeys {
         && Fingerprints.match(rival, request);
   }
 
-  /** Whether the record of the call's twin key is that of an attempt which may have taken effect. */
+  /**
+   * Whether the record of the call's twin key is that of an attempt which may have taken effect.
+   */
   static boolean isOfEarlierAttempt(KeyRecord twin, Call call) {
     return (!Keys.leavesKeyFree(twin.getStatus()) || twin.getMayHaveChangedOthers())
         && twin.getFingerprint() == Fingerprints.of(call)

@@ -30,7 +30,9 @@ public final class CallCheck {
         || !Lengths.fits(call.getOrigin().getTransaction().getId().getRoot())) {
       return Replies.error(Status.BAD_REQUEST, "a name or a key is too long");
     }
-    if (!fitsKey(call.getRivalKey(), call) || !fitsKey(call.getMarkerKey(), call) || !fitsKey(call.getTwinKey(), call)) {
+    if (!fitsKey(call.getRivalKey(), call)
+        || !fitsKey(call.getMarkerKey(), call)
+        || !fitsKey(call.getTwinKey(), call)) {
       return Replies.error(Status.BAD_REQUEST, "the forms of the key do not belong together");
     }
     if (call.getShard() != 0 && !layout.isShard(call.getShard())) {

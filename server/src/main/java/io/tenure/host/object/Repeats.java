@@ -56,8 +56,8 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
     if (request.mistake() == null && StrangersKeys.mayHaveAnotherSender(first, request.call)) {
       request.releaseLookupPermit();
       if (request.senderCheck == null) {
- request.senderCheck = new SenderCheck(request, first);
-}
+        request.senderCheck = new SenderCheck(request, first);
+      }
       return null;
     }
     KeptAnswers.addIfMissing(turn, request.call, first);
@@ -140,7 +140,11 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           found -> noteRival(request, isWanted, found));
     }
     if (!request.call.getTwinKey().isEmpty()) {
-      find(request, request.call.getTwinKey(), isWanted, found -> request.storedKeys().twin = KeyLookup.withoutResult(found));
+      find(
+          request,
+          request.call.getTwinKey(),
+          isWanted,
+          found -> request.storedKeys().twin = KeyLookup.withoutResult(found));
     }
     if (request.usualSpelling != null) {
       request.usualSpelling.lookUp((key, note) -> find(request, key, isWanted, note));

@@ -1,17 +1,14 @@
 package io.tenure.host.object;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
-import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.Turn;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
-import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
-import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
+import java.util.function.Supplier;
 
 /**
  * Decides what a stranger is told who repeats an applied HTTP request with other headers. That may

@@ -601,7 +601,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     Request request = waiting.first();
     Turn turn = live.newTurn();
     writes.accept(turn);
-    var _ = committer().save(request, turn, CallRecords.unfinished(request, activation.wallMillis()));
+    var _ =
+        committer().save(request, turn, CallRecords.unfinished(request, activation.wallMillis()));
   }
 
   /** Concludes the turn, unless it is to be repeated. */
@@ -728,7 +729,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     request.work.record(request, activation, turn, outcome, reply);
     if (request.calls() != null) {
       request.calls().record(turn, outcome);
-      reply.setHasOutlivedKey(outcome instanceof Outcome.Failed && request.calls().hasOutlivedKey());
+      reply.setHasOutlivedKey(
+          outcome instanceof Outcome.Failed && request.calls().hasOutlivedKey());
     }
     if (outcome instanceof Outcome.Harmed harm && !(request.work instanceof Work.QueryDatabase)) {
       tenancy.shared.strikes().increment();

@@ -376,7 +376,8 @@ public sealed interface Work {
       boolean isFinal = !(outcome instanceof Outcome.Unavailable);
       if (!outcome.isAttempt()) {
         alarm.holdBackIn(turn);
-      } else if (outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && hasCalledOut) {
+      } else if (outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _)
+          && hasCalledOut) {
         alarm.awaitCalleeIn(turn, shared.context().random().nextDouble());
       } else if (!(outcome instanceof Outcome.Returned)) {
         // A host of 0af4bc01 would take a renewed key for another alarm's.

@@ -23,13 +23,15 @@ record PresenceChange(boolean isFirst, List<String> joined, List<String> left) {
     List<PresenceChange> parts = new ArrayList<>();
     for (int from = 0; from < size(); from += most) {
       parts.add(
-          new PresenceChange(false, slice(joined, from - left.size(), most), slice(left, from, most)));
+          new PresenceChange(
+              false, slice(joined, from - left.size(), most), slice(left, from, most)));
     }
     return parts;
   }
 
   private static List<String> slice(List<String> ids, int from, int length) {
-    return ids.subList(Math.clamp(from, 0, ids.size()), Math.clamp((long) from + length, 0, ids.size()));
+    return ids.subList(
+        Math.clamp(from, 0, ids.size()), Math.clamp((long) from + length, 0, ids.size()));
   }
 
   ByteString asArguments(int countBefore) {

@@ -1,16 +1,10 @@
 package io.tenure.host.rooms;
 
-import java.util.Optional;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import io.tenure.runtime.Outcome;
-import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.CallHistory;
-import static java.util.stream.Collectors.joining;
-
-import com.google.protobuf.ByteString;
+import io.tenure.host.calls.CallingTurn;
 import io.tenure.loop.Pacer;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.Outcome;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.PresenceReport;
@@ -18,12 +12,15 @@ import io.tenure.wire.Reply;
 import io.tenure.wire.SocketIds;
 import io.tenure.wire.Status;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 
@@ -104,7 +101,10 @@ public final class PresenceHook {
       }
     }
     for (String id : report.getJoinedList()) {
-      if (SocketIds.isWellFormed(id) && here.add(id) && !left.remove(id) && !slowLeaves.remove(id)) {
+      if (SocketIds.isWellFormed(id)
+          && here.add(id)
+          && !left.remove(id)
+          && !slowLeaves.remove(id)) {
         joined.add(id);
       }
     }
@@ -182,7 +182,7 @@ public final class PresenceHook {
     // Only the very same change is certain to repeat the independent calls that it has made.
     boolean isToldAgain = isRefused || (hasTimedOut && history != null);
     if (!isToldAgain) {
-      moveOn(hasTimedOut);
+      moveOn();
     }
     outcome = null;
     if (reply.getStatus() == Status.POSTPONED || awaitsUpgrade || (isToldAgain && hasTimedOut)) {
@@ -192,7 +192,7 @@ public final class PresenceHook {
     }
   }
 
-  private void moveOn(boolean hasTimedOut) {
+  private void moveOn() {
     boolean isOver = isOver();
     PresenceChange change = due.removeFirst();
     isTellingFirst = false;

@@ -1,7 +1,5 @@
 package io.tenure.runtime.alarms;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import static java.util.Comparator.comparingLong;
 
 import com.google.protobuf.ByteString;
@@ -18,8 +16,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * All of one object's alarms, kept under one key of its state. So they commit and roll back with a
@@ -184,8 +184,8 @@ public final class AlarmTable {
   }
 
   /**
-   * Gives alarms the keys of those earlier ones that have the same name and time. Their turns may be
-   * half done, and a further attempt must find the same independent calls.
+   * Gives alarms the keys of those earlier ones that have the same name and time. Their turns may
+   * be half done, and a further attempt must find the same independent calls.
    */
   public AlarmTable withCallKeysOf(AlarmTable earlier) {
     Map<String, Entry> keyed =
@@ -196,7 +196,9 @@ public final class AlarmTable {
     changed.replaceAll(
         entry -> {
           Entry former = keyed.getOrDefault(entry.name, entry);
-          return former.setForMillis == entry.setForMillis ? entry.withCallKey(former.callKey) : entry;
+          return former.setForMillis == entry.setForMillis
+              ? entry.withCallKey(former.callKey)
+              : entry;
         });
     return new AlarmTable(changed);
   }

@@ -21,7 +21,8 @@ public record ObjectCall(
     Duration timeout) {
 
   public ObjectCall asPartOfTurn() {
-    return new ObjectCall(callee, method, arguments, markedArguments, mayWrite, /* isIndependent= */ false, timeout);
+    return new ObjectCall(
+        callee, method, arguments, markedArguments, mayWrite, /* isIndependent= */ false, timeout);
   }
 
   /** The timeout does not count, since code may work it out from a clock. */

@@ -72,7 +72,9 @@ class ArgumentFormsTest {
     String target = OBJECT + "/file";
     String first = till.post(target, "abc", KEY, RAW);
 
-    assertThat(till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder")).isEqualTo(first).endsWith("103");
+    assertThat(till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder"))
+        .isEqualTo(first)
+        .endsWith("103");
     assertThat(till.post(target, "abcd", KEY, RAW, "Tenure-Nulls: folder")).contains("key_reused");
   }
 

@@ -256,7 +256,8 @@ class PublicPathsTest {
     till.post(TIP, "", KEY, token);
 
     assertThat(tipAtEdgeWithoutKeys(token)).contains("key_expired");
-    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L))).contains("key_expired");
+    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L)))
+        .contains("key_expired");
     assertThat(cents("x")).isEqualTo("101");
   }
 
@@ -275,7 +276,8 @@ class PublicPathsTest {
   void strangerClaimsToBeASubject_thatOnesKeyStaysFree() throws Exception {
     till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L));
 
-    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("s", 9_999_999_999L))).endsWith("\r\n102");
+    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("s", 9_999_999_999L)))
+        .endsWith("\r\n102");
   }
 
   /** The wanted outcome is key_expired. To the host, this refusal looks like a success. */
@@ -283,7 +285,9 @@ class PublicPathsTest {
   void handlerWritesAndThenRefusesWithA200_aStrangerLearnsNothing_expectedToFail() {
     String first = till.post(HTTP + "/count-first?polite", PAYMENT, KEY, SIGNED);
 
-    assertThat(till.post(HTTP + "/count-first?polite", PAYMENT, KEY)).contains("/receipt/").isEqualTo(first);
+    assertThat(till.post(HTTP + "/count-first?polite", PAYMENT, KEY))
+        .contains("/receipt/")
+        .isEqualTo(first);
   }
 
   @ParameterizedTest
@@ -292,7 +296,9 @@ class PublicPathsTest {
     String first = till.post(HTTP + path, PAYMENT, KEY, SIGNED);
 
     assertThat(first).contains("/receipt/");
-    assertThat(till.post(HTTP + path, PAYMENT, KEY)).contains("key_expired").doesNotContain("/receipt/");
+    assertThat(till.post(HTTP + path, PAYMENT, KEY))
+        .contains("key_expired")
+        .doesNotContain("/receipt/");
     assertThat(till.post(HTTP + path, PAYMENT, KEY, SIGNED + ", but later")).isEqualTo(first);
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "1");
   }
@@ -301,7 +307,8 @@ class PublicPathsTest {
   void handlerDrawsAnIdBeforeItRecognisesARepeat_itsAnswerIsShownUnlessItHoldsTheId() {
     till.post(HTTP + "/sign-up", "", KEY, SIGNED);
 
-    assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED + ", but later")).endsWith("seen before");
+    assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED + ", but later"))
+        .endsWith("seen before");
     assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED, "Echo: 1")).contains("key_expired");
   }
 

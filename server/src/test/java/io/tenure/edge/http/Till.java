@@ -1,6 +1,5 @@
 package io.tenure.edge.http;
 
-import java.util.Optional;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Json;
@@ -11,6 +10,7 @@ import io.tenure.api.WebRequest;
 import io.tenure.api.WebResponse;
 import io.tenure.runtime.TurnState;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,7 +39,8 @@ public final class Till extends DurableObject {
       object(Till.class, "other").call(Till::cents, OptionalInt.empty());
     }
     if (!request.header("Signature").orElse("").startsWith("right")) {
-      return WebResponse.text(request.query().equals("polite") ? 200 : 401, "the signature is wrong")
+      return WebResponse.text(
+              request.query().equals("polite") ? 200 : 401, "the signature is wrong")
           .withHeader("X-Incident", request.method().equals("POST") ? randomId() : "none");
     } else if (request.path().equals("/once")) {
       if (cents.get() == 100) {
@@ -49,7 +50,8 @@ public final class Till extends DurableObject {
     } else if (request.path().equals("/sign-up")) {
       String ticket = randomId();
       if (cents.get() > 100) {
-        return WebResponse.text(200, "seen before" + request.header("Echo").map(_ -> ticket).orElse(""));
+        return WebResponse.text(
+            200, "seen before" + request.header("Echo").map(_ -> ticket).orElse(""));
       }
       return WebResponse.json(200, add(1));
     } else if (request.path().equals("/order")) {
