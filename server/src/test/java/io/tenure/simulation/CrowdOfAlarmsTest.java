@@ -41,7 +41,7 @@ class CrowdOfAlarmsTest {
     for (int i = 0; i < 300; i++) {
       bench.call("bell/" + i, "set", Map.of("millis", dueMillis));
     }
-    bench.world.runFor((int) (dueMillis - bench.nowMillis()));
+    bench.world.runFor(dueMillis - bench.nowMillis());
     // With the simulated distances, the tally takes two locking turns a second.
     bench.world.runFor(240_000);
 
