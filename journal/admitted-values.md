@@ -9,7 +9,7 @@
 | A migration's checksum ignores white space in quotes | [Fixed](bugs/migration-changes-within-its-quotes.md) from format 4 on |
 | `ALTER TABLE … RENAME` beside a text in double quotes | [Fixed](bugs/rename-fails-for-another-tables-quotes.md) |
 | Older code runs on a newer SQL schema | Cleared. A statement that no longer fits [fails](bugs/statement-that-no-longer-fits-deletes-every-row.md). Only the author knows whether an `UPDATE` fills in a column or changes its meaning, and `migrateBreaking` says so. Refusing every newer schema would make each rollback an outage |
-| Deleted SQL rows stay in the pages | Left, with an expected failure in `SqlFailuresTest`. No statement shows them. By reading, `secure_delete` would not do: a page is stored as a base and its changes, so the base keeps the text, and zeroing freed pages would make large deletions exceed a turn's limit |
+| Deleted SQL rows stay in the pages | [Fixed](bugs/deleted-sql-rows-stay-stored.md) later |
 | TypeScript does not check stored values against their types | Left untried, with an expected failure in `objects.test.ts`. It needs the build to describe each field's type argument, and schemas for `Map`, `Set` and `Date` |
 | TypeScript rounds long fractions, and sends `-0` as 0 | Cleared. JavaScript has no other type for a fraction, and `-0 === 0` |
 | A Java callee's `byte[]` and NaN arrive as strings | Cleared. A call by name has no declared type, and gets the JSON that any client gets |

@@ -300,7 +300,7 @@ class SqlApiTest {
       }
     }
 
-    assertThat(bytes / inserts).isBetween(130L, 700L);
+    assertThat(bytes / inserts).isBetween(130L, 1100L);
   }
 
   @Test

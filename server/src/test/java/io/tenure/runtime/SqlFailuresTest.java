@@ -112,17 +112,6 @@ class SqlFailuresTest {
     assertThat(desk.query(String.class, "SELECT \"label\" FROM mails")).containsExactly("saved");
   }
 
-  /** Expected to fail: see journal/admitted-values.md. */
-  @Test
-  void aRowIsDeleted_itsTextLeavesTheStoredPages_expectedToFail() {
-    desk.execute("CREATE TABLE t (a TEXT); INSERT INTO t VALUES ('kept'), ('a deleted secret')");
-
-    desk.execute("DELETE FROM t WHERE a <> 'kept'");
-
-    assertThat(desk.object.state.entries.values())
-        .anyMatch(row -> row.toStringUtf8().contains("deleted secret"));
-  }
-
   @Test
   void formattedTextOutgrowsTheLimit_theStatementFails() {
     desk.execute("CREATE TABLE t (a TEXT); INSERT INTO t VALUES (hex(zeroblob(600000)))");

@@ -224,19 +224,16 @@ final class Connection {
     return isInTransaction;
   }
 
-  /**
-   * Has SQLite write its pages to the database. Returns by how many its unused pages have grown.
-   */
-  int commit() {
+  /** Has SQLite write its pages to the database. */
+  void commit() {
     try (Visit visit = Visit.begin(this)) {
       // A virtual table writes to its own tables now, and those may have triggers or indexes.
-      int freedPages = json.isInSchema() ? visit.onDeepStack(this::commitHere) : commitHere();
+      var _ = json.isInSchema() ? visit.onDeepStack(this::commitHere) : commitHere();
       visit.throwIfFailed();
-      return freedPages;
     }
   }
 
-  private int commitHere() {
+  private Void commitHere() {
     if (isInTransaction) {
       endTransaction("COMMIT");
     }
@@ -250,7 +247,7 @@ final class Connection {
       statements.closeAll();
       hasVirtualTables = findsVirtualTables();
     }
-    return file.freedPages();
+    return null;
   }
 
   /**

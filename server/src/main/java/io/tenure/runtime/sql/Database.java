@@ -7,6 +7,7 @@ import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -43,6 +44,8 @@ final class Database {
 
   private int attemptedVersion;
   private boolean hasStaged;
+  private final BitSet staged = new BitSet(0);
+  private boolean hasErasedOverflow;
 
   Database(TurnState state) {
     this.state = state;
@@ -133,6 +136,7 @@ final class Database {
                       SqlKeys.stagedRow(page, attemptedVersion),
                       attempt.concat(rows.baseOf(content))));
         });
+    unsaved.keySet().forEach(staged::set);
     unsaved.clear();
   }
 
@@ -152,7 +156,7 @@ final class Database {
   }
 
   /** Writes the changes into the turn's state. SQLite must have committed them. */
-  void save(int freedPages) {
+  void save() {
     if (pages == 0 || (unsaved.isEmpty() && schema.equals(storedSchema))) {
       return;
     }
@@ -160,16 +164,22 @@ final class Database {
       // An ordinary base would be hidden by a row that was staged for the same page.
       stage();
     }
-    for (FreePages.Run run : FreePages.longRunsAmongNewest(freedPages, this)) {
-      unsaved.subMap(run.first(), run.end()).clear();
+    FreePages free = FreePages.inWrittenTrunks(this::read, this::hasWrittenOrStaged);
+    unsaved.keySet().removeIf(free.leaves()::get);
+    BitSet freed = newAmong(free);
+    for (FreePages.Run run : FreePages.longRunsAmong(freed)) {
+      freed.clear(run.first(), run.end());
       state.clear(SqlKeys.row(run.first(), 0), SqlKeys.row(run.end(), 0));
     }
+    var unused = new UnusedBytes(this, unsaved, free);
+    hasErasedOverflow = unused.areInOverflowPages();
     boolean hasChanged = pages != storedPages;
-    for (var page : unsaved.entrySet()) {
-      if (page.getKey() > storedPages) {
-        rows.add(page.getKey(), page.getValue());
+    for (var written : unsaved.entrySet()) {
+      int page = written.getKey();
+      if (page > storedPages) {
+        rows.add(page, written.getValue(), unused.of(page));
       } else {
-        hasChanged |= rows.change(page.getKey(), page.getValue(), schema);
+        hasChanged |= rows.change(page, written.getValue(), unused.of(page), schema);
       }
     }
     unsaved.clear();
@@ -184,6 +194,33 @@ final class Database {
       state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
     }
     rows.finishChanges();
+    rows.erase(freed);
+  }
+
+  private boolean hasWrittenOrStaged(int page) {
+    return hasWritten(page) || staged.get(page);
+  }
+
+  /** The leaves that were in use before this turn. */
+  private BitSet newAmong(FreePages free) {
+    var leaves = (BitSet) free.leaves().clone();
+    if (!hasStaged) {
+      leaves.clear(storedPages + 1, Integer.MAX_VALUE);
+    }
+    if (!leaves.isEmpty()) {
+      leaves.andNot(
+          FreePages.inWrittenTrunks(page -> rows.read(page, storedSchema), this::hasWrittenOrStaged)
+              .leaves());
+    }
+    return leaves;
+  }
+
+  /**
+   * If so, the connection must forget its copies of the pages. It could write such a page again
+   * without the cell that tells where its unused bytes begin.
+   */
+  boolean hasErasedOverflow() {
+    return hasErasedOverflow;
   }
 
   private static long newStamp() {

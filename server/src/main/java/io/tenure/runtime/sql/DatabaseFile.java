@@ -19,7 +19,6 @@ import java.nio.ByteBuffer;
 final class DatabaseFile implements Vfs.File {
   private static final int COUNTER_OFFSET = 24;
   private static final int COMPARED_BYTES = 16;
-  private static final int FREE_PAGES_OFFSET = 36;
   private static final int SCHEMA_COOKIE_OFFSET = 40;
   private static final int COUNTER_COPY_OFFSET = 92;
   private static final int HEADER_BYTES = 100;
@@ -35,20 +34,25 @@ final class DatabaseFile implements Vfs.File {
   private long lastStamp = Database.NO_STAMP;
   private boolean isWritable;
   private boolean hasSchemaChanged;
-  private int freedPages;
 
   void attach(Database next) {
     if (!hasPagesOf(next)) {
-      header.putInt(COUNTER_OFFSET, header.getInt(COUNTER_OFFSET) + 1);
+      forgetPages();
     }
     database = next;
     hasSchemaChanged = false;
-    freedPages = 0;
   }
 
   void detach() {
     lastStamp = database.stamp();
+    if (database.hasErasedOverflow()) {
+      forgetPages();
+    }
     database = null;
+  }
+
+  private void forgetPages() {
+    header.putInt(COUNTER_OFFSET, header.getInt(COUNTER_OFFSET) + 1);
   }
 
   boolean hasPagesOf(Database other) {
@@ -59,13 +63,9 @@ final class DatabaseFile implements Vfs.File {
     this.isWritable = isWritable;
   }
 
-  /** These two speak of what has been written since the database was attached. */
+  /** This speaks of what has been written since the database was attached. */
   boolean hasSchemaChanged() {
     return hasSchemaChanged;
-  }
-
-  int freedPages() {
-    return freedPages;
   }
 
   @Override
@@ -96,7 +96,6 @@ final class DatabaseFile implements Vfs.File {
     if (offset == 0) {
       ByteBuffer first = ByteBuffer.wrap(page);
       hasSchemaChanged |= first.getInt(SCHEMA_COOKIE_OFFSET) != header.getInt(SCHEMA_COOKIE_OFFSET);
-      freedPages += first.getInt(FREE_PAGES_OFFSET) - header.getInt(FREE_PAGES_OFFSET);
       header.put(0, page, 0, HEADER_BYTES);
       setCounter(first, 0);
     }

@@ -5,13 +5,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
- * Finds pages whose rows can be deleted, so that a large deletion frees the stores' disks. SQLite
- * keeps its unused pages in a chain of trunk pages, newest first, each of which lists leaves. It
- * never looks at what a leaf holds. Those that are not found here are simply used again later.
+ * Some of a database's unused pages. SQLite keeps those in a chain of trunk pages, newest first,
+ * each of which lists leaves. It never looks at what a leaf holds, so a leaf's rows can be deleted.
  */
-final class FreePages {
+record FreePages(BitSet trunks, BitSet leaves) {
   private static final int FIRST_TRUNK_OFFSET = 32;
 
   /** Each run costs the stores a range deletion, which short ones are not worth. */
@@ -22,28 +23,32 @@ final class FreePages {
   /** The pages from the first up to, but not including, the end. */
   record Run(int first, int end) {}
 
-  private FreePages() {}
-
-  static List<Run> longRunsAmongNewest(int count, Database database) {
-    if (count < LEAST_RUN_PAGES) {
-      return List.of();
-    }
-    var leaves = new BitSet();
-    int trunk = ByteBuffer.wrap(database.read(1)).getInt(FIRST_TRUNK_OFFSET);
-    for (int seen = 0; trunk != 0 && seen < count; seen++) {
-      ByteBuffer page = ByteBuffer.wrap(database.read(trunk));
+  /**
+   * Follows the chain for as long as its trunks have been written. SQLite only ever changes the
+   * first trunk, so this finds every page that a transaction has freed or written and left unused.
+   */
+  static FreePages inWrittenTrunks(IntFunction<byte[]> pages, IntPredicate isWritten) {
+    var free = new FreePages(new BitSet(), new BitSet());
+    int trunk = ByteBuffer.wrap(pages.apply(1)).getInt(FIRST_TRUNK_OFFSET);
+    while (trunk != 0 && isWritten.test(trunk)) {
+      free.trunks.set(trunk);
+      ByteBuffer page = ByteBuffer.wrap(pages.apply(trunk));
       trunk = page.getInt();
-      for (int left = page.getInt(); left > 0; left--, seen++) {
-        leaves.set(page.getInt());
+      for (int left = page.getInt(); left > 0; left--) {
+        free.leaves.set(page.getInt());
       }
     }
+    return free;
+  }
+
+  static List<Run> longRunsAmong(BitSet pages) {
     List<Run> runs = new ArrayList<>();
-    for (int first = leaves.nextSetBit(0); first >= 0; ) {
-      int end = leaves.nextClearBit(first);
+    for (int first = pages.nextSetBit(0); first >= 0; ) {
+      int end = pages.nextClearBit(first);
       if (end - first >= LEAST_RUN_PAGES) {
         runs.add(new Run(first, end));
       }
-      first = leaves.nextSetBit(end);
+      first = pages.nextSetBit(end);
     }
     runs.sort(Comparator.comparingInt(run -> run.first - run.end));
     return runs.subList(0, Math.min(runs.size(), MOST_RUNS));

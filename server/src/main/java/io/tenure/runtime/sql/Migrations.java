@@ -87,15 +87,16 @@ public final class Migrations {
     var database = new Database(state);
     database.allowStaging(scripts.size());
     try {
-      database.save(applyTo(database, clock, hasFourthFormat));
+      applyTo(database, clock, hasFourthFormat);
+      database.save();
     } catch (Violation | HostFault e) {
       database.dropStagedPages();
       throw e;
     }
   }
 
-  /** Runs all that are pending, or throws. Returns by how many the unused pages have grown. */
-  int applyTo(Database database, InstantSource clock, boolean hasFourthFormat) {
+  /** Runs all that are pending, or throws. */
+  void applyTo(Database database, InstantSource clock, boolean hasFourthFormat) {
     var connection = new Connection(/* isForMigration= */ true);
     connection.attach(database, clock);
     int version = database.schema().version();
@@ -108,7 +109,7 @@ public final class Migrations {
         connection.run(scripts.get(version++), Connection.NO_VALUES, 0, /* mayWrite= */ true);
       }
       requireSoundForeignKeys(connection);
-      int freedPages = connection.commit();
+      connection.commit();
       Schema schema = database.schema();
       ByteString readable = hasFourthFormat ? checksums : earlierChecksums;
       database.setSchema(
@@ -117,7 +118,6 @@ public final class Migrations {
               Math.max(leastVersion, schema.leastVersion()),
               schema.checksums().concat(readable.substring(schema.checksums().size())),
               schema.attempts()));
-      return freedPages;
     } catch (SqlException | Violation e) {
       String detail =
           "SQL migration %d failed, and the database is unchanged: %s"

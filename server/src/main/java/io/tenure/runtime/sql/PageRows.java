@@ -5,8 +5,10 @@ import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
+import io.tenure.runtime.sql.UnusedBytes.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,9 @@ import java.util.Map;
  * long is folded into a new base. A turn does that only with the room that its own writes leave,
  * since a turn that failed for its folds would leave them to fail the next one too.
  *
+ * <p>Deleted data must not stay in these rows. So a page's {@link UnusedBytes} are stored as zeros,
+ * and a change that removes data folds the chain, however short that is.
+ *
  * <p>A migration that is too large for one commit <em>stages</em> its pages in earlier ones, each
  * marked with a random number for the attempt. Such a row counts only once the {@link Schema} lists
  * its attempt, and then takes the place of the page's rows before it. So the migration takes effect
@@ -29,6 +34,12 @@ final class PageRows {
   private static final int MOST_ROWS = 24;
 
   static final int MOST_ROW_BYTES = PAGE_BYTES * 3 / 2;
+
+  /** A change that overwrites fewer bytes, as that of a counter does, is not worth a fold. */
+  private static final int LEAST_REMOVED_BYTES = 4;
+
+  /** Each takes a read and a deletion, which must not make a turn outlast its time. */
+  private static final int MOST_ERASED_PAGES = 8192;
 
   /** Large enough that a turn should not make its own. */
   private static final class Buffers {
@@ -46,18 +57,13 @@ final class PageRows {
       ByteString nextKey,
       ByteString change) {
     long bytesToFold() {
-      return rows.stream().mapToLong(row -> bytesToWrite(row.getKey(), ByteString.EMPTY)).sum()
-          + bytesToWrite(SqlKeys.row(page, 0), base);
+      return bytesToDelete(rows) + bytesToWrite(SqlKeys.row(page, 0), base);
     }
 
     long leastBytes() {
       return nextKey == null
           ? bytesToFold()
           : Math.min(bytesToFold(), bytesToWrite(nextKey, change));
-    }
-
-    private static long bytesToWrite(ByteString key, ByteString value) {
-      return (long) key.size() + value.size() + Limits.WRITE_OVERHEAD_BYTES;
     }
   }
 
@@ -76,9 +82,12 @@ final class PageRows {
   }
 
   /** Returns whether the page has changed. {@link #finishChanges} must follow. */
-  boolean change(int page, byte[] content, Schema schema) {
+  boolean change(int page, byte[] content, List<Span> unused, Schema schema) {
     List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
-    ByteString change = buffers.diff.between(assemble(rows, schema), content);
+    fillWithZeros(content, unused);
+    byte[] old = assemble(rows, schema);
+    boolean removesData = removesData(page, old, content);
+    ByteString change = buffers.diff.between(old, content);
     if (change.isEmpty()) {
       return false;
     }
@@ -91,12 +100,36 @@ final class PageRows {
     if (rows.size() < MOST_ROWS
         && bytes <= MOST_ROW_BYTES
         && change.size() < PAGE_BYTES / 2
-        && !hasStaged) {
+        && !hasStaged
+        && !removesData) {
       state.put(SqlKeys.row(page, rows.size()), change);
     } else {
-      dueFolds.add(new DueFold(page, baseOf(content), rows, nextKeyOf(page, rows, schema), change));
+      ByteString base = baseOf(content);
+      ByteString least = changeThatSpares(unused, assemble(rows, schema), content);
+      dueFolds.add(new DueFold(page, base, rows, nextKeyOf(page, rows, schema), least));
     }
     return true;
+  }
+
+  private static void fillWithZeros(byte[] content, List<Span> spans) {
+    spans.forEach(span -> Arrays.fill(content, span.from(), span.to(), (byte) 0));
+  }
+
+  private static boolean removesData(int page, byte[] old, byte[] content) {
+    int removed = 0;
+    for (int at = UnusedBytes.dataOffset(page, old); at < PAGE_BYTES; at++) {
+      if (old[at] != content[at] && old[at] != 0 && ++removed == LEAST_REMOVED_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** For a turn that has no room to erase the unused bytes. The page's next change does that. */
+  private ByteString changeThatSpares(List<Span> unused, byte[] old, byte[] content) {
+    byte[] page = content.clone();
+    unused.forEach(it -> System.arraycopy(old, it.from(), page, it.from(), it.to() - it.from()));
+    return buffers.diff.between(old, page);
   }
 
   /** Where a further change would go, or null if the chain can take none. */
@@ -113,8 +146,8 @@ final class PageRows {
   }
 
   /**
-   * Folds as many chains as the turn has room for, the longest first, and extends the others. These
-   * must be the turn's last writes.
+   * Folds as many chains as the turn has room for, the longest first, and extends the others. Only
+   * {@link #erase} may write after this.
    */
   void finishChanges() {
     if (dueFolds.isEmpty()) {
@@ -136,8 +169,28 @@ final class PageRows {
     dueFolds.clear();
   }
 
+  /** Deletes the rows of as many of these free pages as the turn has room for. */
+  void erase(BitSet pages) {
+    for (int page : pages.stream().limit(MOST_ERASED_PAGES).toArray()) {
+      List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
+      if (bytesToDelete(rows) > state.roomToWrite()) {
+        return;
+      }
+      rows.forEach(row -> state.delete(row.getKey()));
+    }
+  }
+
+  private static long bytesToDelete(List<Map.Entry<ByteString, ByteString>> rows) {
+    return rows.stream().mapToLong(row -> bytesToWrite(row.getKey(), ByteString.EMPTY)).sum();
+  }
+
+  private static long bytesToWrite(ByteString key, ByteString value) {
+    return (long) key.size() + value.size() + Limits.WRITE_OVERHEAD_BYTES;
+  }
+
   /** For a page beyond the stored end, which has no rows that count. */
-  void add(int page, byte[] content) {
+  void add(int page, byte[] content, List<Span> unused) {
+    fillWithZeros(content, unused);
     state.put(SqlKeys.row(page, 0), baseOf(content));
   }
 

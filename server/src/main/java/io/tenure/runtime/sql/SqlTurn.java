@@ -122,7 +122,10 @@ public final class SqlTurn implements AutoCloseable {
   public void save() {
     begin();
     if (connection != null) {
-      database.save(connection.isInTransaction() ? connection.commit() : 0);
+      if (connection.isInTransaction()) {
+        connection.commit();
+      }
+      database.save();
     }
     isSound = true;
   }

@@ -1,0 +1,40 @@
+# Deleted SQL rows stayed in the stored pages, and so in backups
+
+The manual admitted it.
+
+## How it showed
+
+After `DELETE`, the row's text was still among the object's stored rows. No statement showed it, but every later backup had it.
+
+## Cause
+
+There were four places. SQLite leaves deleted cells in a page, and copies of cells that it has moved. It leaves freed pages as they are, and only long runs of those were dropped.
+A freed page that becomes the last overflow page of a new row keeps its old bytes behind that row. And a page is stored as a base and its changes, so the base kept whatever was overwritten later.
+
+## Fix
+
+- `UnusedBytes` finds the parts of each written page that the file format gives no meaning, and they are stored as zeros.
+- A change that overwrites four bytes of data or more folds its page's chain.
+- The rows of every page that a turn frees are deleted.
+
+`PRAGMA secure_delete` was not used. With `ON`, each freed page is written, so a large deletion would exceed a turn's limits. `FAST` leaves freed pages alone. Neither reaches the chain.
+
+Erasing uses only the room that the turn's own writes leave, so it fails no turn. The stored format is the same.
+
+## Cost
+
+Speed. An `UPDATE` or `DELETE` now writes each changed page whole, which is up to 4 KiB where it was tens of bytes. A counter that changes in up to three bytes is spared.
+An insert that moves an index's cells between pages folds those too. By `SqlCosts`, an indexed insert commits 437 bytes instead of 436 in a table of 60 rows, and 1,467 instead of 986 in one of 200,000.
+So the bound in `SqlApiTest.anIndexedInsert_writesFewBytes` rose from 700 to 1,100 bytes, where it measures 993.
+
+## What is open
+
+- A turn erases the 256 longest runs of the pages that it frees, and 8,192 further pages. The rest keep their data until they are used again. Going on in later turns would need a stored cursor.
+- A turn that has no room left within its 16 MiB leaves data in the pages that it has changed or freed, until those are next written. So does a migration that rewrites 2 MiB or more.
+- What an earlier release deleted stays until its page is next written.
+- FTS5 keeps the words of deleted rows in its index until it merges that. They are live data to SQLite.
+- Up to three adjacent bytes can stay between two cells, or in a chain.
+
+## Tests
+
+`SqlErasureTest`. Its random case checks after each turn that exactly the remaining rows' texts are stored, and that a copy of the stored rows is sound and whole. One case is expected to fail, and shows the first open point.

@@ -1,0 +1,161 @@
+package io.tenure.runtime;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.Sql;
+import io.tenure.api.SqlException;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a turn deletes must leave the object's stored rows, and all else must stay. */
+class SqlErasureTest {
+  private static final Pattern MARK = Pattern.compile("<\\d{6}>");
+  private static final String COUNT_TO =
+      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) ";
+
+  private final SqlDesk desk = new SqlDesk();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final TreeMap<Integer, String> expected = new TreeMap<>();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM t WHERE id = 2",
+        "DELETE FROM t",
+        "DROP TABLE t",
+        "ALTER TABLE t DROP COLUMN a",
+        "UPDATE t SET a = NULL",
+        "UPDATE t SET a = 'xxxxxxxx'",
+        "REPLACE INTO t VALUES (2, hex(zeroblob(2200)))"
+      })
+  void aValueIsRemoved_itsTextLeavesTheStoredPages(String removal) {
+    for (int repeats : new int[] {1, 400, 600, 3000, 50_000}) {
+      desk.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT)");
+      desk.execute("INSERT INTO t VALUES (1, ''), (2, ?), (3, '')", "<123456>".repeat(repeats));
+      assertThat(storedMarks()).containsExactly("<123456>");
+
+      desk.execute(removal);
+
+      assertThat(storedMarks()).as("%d repeats", repeats).isEmpty();
+    }
+  }
+
+  @Test
+  void aLongValueOnReusedPagesIsOverwrittenInPlace_whatTheyHeldDoesNotComeBack() {
+    desk.execute("CREATE TABLE t (a TEXT)");
+    desk.execute("INSERT INTO t VALUES (?)", "<123456>".repeat(3000));
+    desk.execute("UPDATE t SET a = ?", "x".repeat(8400));
+
+    desk.execute("UPDATE t SET a = ?", "x".repeat(8399) + "y");
+
+    assertThat(storedMarks()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITHOUT ROWID"})
+  void rowsOfAllSizesComeAndGo_exactlyThoseThatRemainAreStored(String kind) {
+    desk.execute(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT) %s; CREATE INDEX i ON t (a)"
+            .formatted(kind));
+    for (int turn = 0; turn < 300; turn++) {
+      assertThat(desk.attempt(this::changeAtRandom)).isInstanceOf(Outcome.Returned.class);
+
+      assertThat(storedMarks()).isEqualTo(marksIn(expected.values().stream()));
+      SqlDesk restored = restored();
+      assertThat(restored.query(String.class, "PRAGMA integrity_check")).containsExactly("ok");
+      assertThat(restored.query(String.class, "SELECT a FROM t ORDER BY id"))
+          .isEqualTo(expected.values().stream().toList());
+    }
+  }
+
+  private void changeAtRandom(Sql sql) {
+    for (int left = random.nextInt(1, 20); left > 0; left--) {
+      int id = random.nextInt(-300, 300);
+      if (expected.containsKey(id)) {
+        int end = id + random.nextInt(1, 8);
+        sql.execute("DELETE FROM t WHERE id >= ? AND id < ?", id, end);
+        expected.subMap(id, end).clear();
+      } else {
+        String mark = "<%06d>".formatted(random.nextInt(999_999));
+        expected.put(id, mark.repeat(1 + random.nextInt(1 << random.nextInt(12))));
+        sql.execute("INSERT INTO t VALUES (?, ?)", id, expected.get(id));
+      }
+      if (random.nextInt(200) == 0) {
+        failAfterOutgrowingTheCache(sql);
+      }
+    }
+  }
+
+  /** SQLite has written pages by then whose cells point to pages that others will use. */
+  private static void failAfterOutgrowingTheCache(Sql sql) {
+    String insert = COUNT_TO + "INSERT INTO t SELECT 1000 + i % 300, ? FROM n";
+    assertThatThrownBy(() -> sql.execute(insert, 301, "<999999>".repeat(530)))
+        .isInstanceOf(SqlException.class);
+  }
+
+  @Test
+  void aDeletionHasNoRoomToEraseItsRows_itSucceeds_andThePagesNextChangesEraseThem() {
+    desk.execute("CREATE TABLE t (id INTEGER PRIMARY KEY, n, a TEXT)");
+    String insert = COUNT_TO + "INSERT INTO t (n, a) SELECT 2, iif(i % 2, ?, ?) FROM n";
+    for (int i = 0; i < 4; i++) {
+      desk.execute(insert, 4000, "k".repeat(2300), "<123456>".repeat(210));
+    }
+
+    assertThat(desk.execute("DELETE FROM t WHERE id % 2 = 0")).isEqualTo(8000);
+
+    desk.execute("UPDATE t SET n = 3 WHERE id < 8000");
+    desk.execute("UPDATE t SET n = 3 WHERE id > 8000");
+    assertThat(storedMarks()).isEmpty();
+    assertThat(restored().query(String.class, "PRAGMA integrity_check")).containsExactly("ok");
+  }
+
+  /** Expected to fail: see journal/bugs/deleted-sql-rows-stay-stored.md. */
+  @Test
+  void aTurnFreesOver32MiBOfScatteredPages_allAreErased_expectedToFail() {
+    desk.execute(
+        """
+        CREATE TABLE t (a); CREATE TABLE kept (a);
+        CREATE TRIGGER g AFTER INSERT ON t WHEN new.rowid % 8 = 0
+        BEGIN INSERT INTO kept VALUES (zeroblob(3000)); END
+        """);
+    for (int i = 0; i < 3; i++) {
+      desk.execute(COUNT_TO + "INSERT INTO t SELECT ? FROM n", 3000, "<123456>".repeat(300));
+    }
+
+    desk.execute("DROP TABLE t");
+
+    assertThat(storedMarks()).containsExactly("<123456>");
+  }
+
+  /** A copy of the stored rows under another stamp, so that no connection has its pages. */
+  private SqlDesk restored() {
+    var copy = new SqlDesk();
+    copy.object.state.entries.putAll(desk.object.state.entries);
+    byte[] stamp = new byte[Long.BYTES];
+    ThreadLocalRandom.current().nextBytes(stamp);
+    copy.object.state.entries.compute(
+        ByteString.fromHex("05"),
+        (_, head) -> ByteString.copyFrom(stamp).concat(head.substring(Long.BYTES)));
+    return copy;
+  }
+
+  private Set<String> storedMarks() {
+    return marksIn(desk.object.state.entries.values().stream().map(it -> it.toString(ISO_8859_1)));
+  }
+
+  private static Set<String> marksIn(Stream<String> texts) {
+    return texts.flatMap(it -> MARK.matcher(it).results()).map(MatchResult::group).collect(toSet());
+  }
+}
