@@ -26,9 +26,7 @@ Availability. Such a `vouch` takes 8 to 10 s longer, and the transfer's time bes
 
 ## What is left
 
-The third can pass its log on only with the votes of both voters. So a lone survivor whose log is below the third's needs its partner's node to run, if only with an empty disk, and says so.
-We did not let the third stand among three at the survivor's word. That would commit without one of two voters, which is how [the farewell](stop-during-a-short-pause-stops-every-shard.md#an-attempt-that-lost-writes) lost writes.
-An untried way is to count the survivor's vote for its partner too, in that one election, which commits nothing. The third would also have to keep leading without a quorum until it has passed its log on, and the survivor's word would have to outlast that leader.
+A lone survivor whose log is below the third's needed its partner's node to run, if only with an empty disk. That has [since been fixed](third-with-more-entries-waits-after-vouch.md).
 
 If the first guess at where two logs part is wrong, the search goes on by a MiB every 5 s, and changes no log until it succeeds. `vouch` [now waits for that](vouch-cuts-the-search-of-a-former-log-short.md).
 

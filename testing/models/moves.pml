@@ -345,6 +345,23 @@ proctype Replica(byte r) {
        fi;
        three = 0; clearScratch
      }
+  /* TwoVoters.threeBesideSurvivor: it needs the survivor's vote, and drops the lost voter. */
+  :: atomic {
+       has(admitted, r) && floor[r] == 0 && !has(pairAt(length[r]), r) &&
+       (pairAt(length[r]) & lost) != 0 && last < LAST_INDEX ->
+       three = threeAt(length[r]); holders = pairAt(length[r]) & ~lost | only(r);
+       for (i : 0 .. REPLICAS - 1) {
+         chosen = (has(admitted, i) && length[i] <= length[r] && floor[i] <= length[r] -> chosen | only(i) : chosen)
+       }
+       if
+       :: (holders & ~(chosen & three)) == 0 ->
+          printf("%d is elected by the survivor, with %d entries of %d\n", r, length[r], last);
+          promise(NOTHING_LOST, length[r] == last);
+          leader = r; commit(holders, three); leader = NOBODY
+       :: else
+       fi;
+       three = 0; holders = 0; clearScratch
+     }
 #endif
   :: d_step {
        leaving == NOBODY && has(members, r) && mayMove(r) &&

@@ -12,6 +12,7 @@ import io.tenure.raft.election.RestartGate.Standing;
 import io.tenure.raft.election.Testimony;
 import io.tenure.raft.election.Testimony.Memory;
 import io.tenure.raft.election.TwoVoters;
+import io.tenure.raft.election.TwoVoters.Survivor;
 import io.tenure.raft.jraft.Responder;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.RaftMessage.Answer;
@@ -268,8 +269,18 @@ final class RunningReplica {
         : List.of();
   }
 
-  private void standAmong(List<ReplicaId> voters) {
-    if (gate.mayStand() && engine.raft.overrideVoters(voters, List.of())) {
+  private void standBeside(Survivor survivor) {
+    TwoVoters.threeBesideSurvivor(
+            context.self(), standing(), placement.get().wantedVoters(), survivor)
+        .ifPresent(
+            three -> {
+              forgetfulPair.forget(survivor.givenUp());
+              standAmong(List.of(survivor.id(), context.self()), three);
+            });
+  }
+
+  private void standAmong(List<ReplicaId> voters, List<ReplicaId> oldVoters) {
+    if (gate.mayStand() && engine.raft.overrideVoters(voters, oldVoters)) {
       LOG.warn(
           "Group {}: at an operator's word, {} stands among {}",
           context.group(),
@@ -299,8 +310,18 @@ final class RunningReplica {
       if (engine.raft.leads() && !TwoVoters.pairIn(standing()).isEmpty()) {
         probe.setTwoVotersAtIndex(engine.raft.lastApplied());
       }
+      if (!engine.raft.knowsLeader()) {
+        addGivenUp(probe);
+      }
       context.send(peer, RaftMessage.newBuilder().setProbe(probe));
     }
+  }
+
+  private void addGivenUp(Probe.Builder probe) {
+    Stream.concat(gate.givenUp().stream(), loneSurvivor.givenUp().stream())
+        .distinct()
+        .sorted()
+        .forEach(it -> probe.addGivenUp(it.toString()).setLogEnd(standing().log().toLogEnd()));
   }
 
   private void answer(ReplicaId peer, Probe probe) {
@@ -310,6 +331,10 @@ final class RunningReplica {
     }
     if (probe.getIsStopping()) {
       orderlyStop.noticeFrom(peer, context.loop().nanoTime());
+    }
+    if (probe.getGivenUpCount() > 0 && gate.mayStand()) {
+      List<ReplicaId> givenUp = probe.getGivenUpList().stream().map(ReplicaId::parse).toList();
+      standBeside(new Survivor(peer, Position.of(probe.getLogEnd()), givenUp));
     }
     twoVotersAtIndex = Math.max(twoVotersAtIndex, probe.getTwoVotersAtIndex());
     Standing own = standing();
@@ -371,7 +396,7 @@ final class RunningReplica {
         .filter(_ -> gate.mayStand())
         .ifPresent(oldVoters -> engine.raft.overrideVoters(voters, oldVoters));
     orderlyStop.heard(peer);
-    loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(this::standAmong);
+    loneSurvivor.heard(peer, answer.getAdmitted()).ifPresent(three -> standAmong(three, List.of()));
     if (leadership != null && !message.getCannotSave()) {
       leadership.heard(peer, answer, context.loop().nanoTime());
     }

@@ -521,6 +521,31 @@ class DerivedDataTest extends GroupTestBase {
     group.awaitAllSavedOn("c", "a", "b");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "d"})
+  void sharedFilesOfOneOfTwoVotersAreDamaged_andTheOtherNeverReturns_theThirdGoesOnWithIt(
+      String seated) throws IOException {
+    cutAllLogs();
+    goOnWithTwoVoters();
+    group.write("a", 3);
+    stopHolders();
+    destroyTableFiles("a");
+    group.wipe("b");
+    group.remap("a", seated, "c");
+    group.start("a", "c");
+    group.awaitWaitingFor("a", "Waiting to hear from");
+    group.vouch("a");
+    group.awaitWaitingFor("a", "only c can supply");
+
+    assertThat(group.vouch("c")).containsExactly(group.id);
+
+    group.write(group.awaitLeader("a"), 1);
+    group.awaitAllSavedOn("a", "c");
+    group.start(seated);
+    await().until(() -> group.status("a").voters().size() == 3);
+    group.awaitAllSavedOn(seated);
+  }
+
   /** The map has given the seat of b, or that of the third, to d. */
   @ParameterizedTest
   @ValueSource(strings = {"c", "b"})

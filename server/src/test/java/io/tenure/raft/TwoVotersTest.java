@@ -3,6 +3,10 @@ package io.tenure.raft;
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
+import io.tenure.wire.RaftMessage;
+import io.tenure.wire.RaftMessage.Call;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -249,6 +253,41 @@ class TwoVotersTest {
 
     group.write(group.awaitLeader("b"), 1);
     group.awaitAllSavedOn("b", "c");
+  }
+
+  @Test
+  void theLostVoterHasSentTheThirdMoreThanTheSurvivor_theyGoOnOnlyAtAnOperatorsWord() {
+    loseC();
+    group.awaitAllSavedOn("b");
+    group.network.tamper(message -> withoutEntriesFor("b", message));
+    group.start("c");
+    long shared = group.insides("b").orElseThrow().lastWrittenIndex();
+    await()
+        .until(() -> group.insides("c").filter(it -> it.lastWrittenIndex() > shared).isPresent());
+    group.stop("a");
+    group.network.tamper(message -> message);
+    group.awaitWaitingFor("b", "The only other voter, a, is silent");
+    assertNobodyLeads("b", "c");
+
+    assertThat(group.vouch("b")).containsExactly(group.id);
+
+    group.write(group.awaitLeader("b", "c"), 1);
+    group.awaitAllSavedOn("b", "c");
+  }
+
+  /** Spoils the checksum of each call that would give the node an entry. */
+  private static Message withoutEntriesFor(String node, Message message) {
+    if (!(message instanceof RaftMessage raft) || raft.getCall().getKind() != Call.Kind.APPEND) {
+      return message;
+    }
+    try {
+      var append = AppendEntriesRequest.parseFrom(raft.getCall().getBody());
+      return append.getEntriesCount() > 0 && append.getPeerId().startsWith(node + ":")
+          ? raft.toBuilder().setCall(raft.getCall().toBuilder().clearChecksum()).build()
+          : message;
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
   }
 
   /** Leaves a write that only a and b have. */

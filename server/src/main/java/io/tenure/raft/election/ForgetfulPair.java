@@ -40,6 +40,11 @@ public final class ForgetfulPair {
     return isLeftOut ? own.voters() : List.of();
   }
 
+  /** What these voters have said no longer counts, because an operator has given them up. */
+  public void forget(List<ReplicaId> voters) {
+    voters.forEach(behind::remove);
+  }
+
   /**
    * Notes an answer to a probe. If it is time to stand, this returns the old voters of the joint
    * configuration in which to do so: itself and two that are behind. The new ones are the voters.

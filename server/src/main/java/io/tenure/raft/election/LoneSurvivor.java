@@ -13,7 +13,8 @@ import java.util.TreeSet;
  * <p>The survivor holds every committed entry, but it may not go on alone, because a write needs
  * disks in two regions. At the operator's word it stands for election among three voters instead of
  * two, as soon as one of the others is there to vote. If it wins, its first entry names those
- * three. The partner cannot compete, since every quorum that it knows of needs the survivor.
+ * three. The partner cannot compete, since every quorum that it knows of needs the survivor. If the
+ * third has a higher log, it stands instead: see {@link TwoVoters#threeBesideSurvivor}.
  *
  * <p>It does no I/O and reads no clock.
  */
@@ -77,6 +78,11 @@ public final class LoneSurvivor {
       nodesGivenUp.addAll(givenUp);
     }
     return isAlone() && isPartnerGivenUp();
+  }
+
+  /** The partner, for as long as an operator's word to go on without it holds. */
+  public Optional<ReplicaId> givenUp() {
+    return partner.filter(_ -> isAlone() && isPartnerGivenUp());
   }
 
   private boolean isPartnerGivenUp() {

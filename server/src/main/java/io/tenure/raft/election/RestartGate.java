@@ -265,6 +265,13 @@ public final class RestartGate {
     return heldBack;
   }
 
+  /** The peers that an operator has given up, for as long as this replica is below its floor. */
+  public List<ReplicaId> givenUp() {
+    return admitted && isProbing()
+        ? excused.stream().filter(peer -> !peer.equals(self)).toList()
+        : List.of();
+  }
+
   public long nonce() {
     return nonce;
   }

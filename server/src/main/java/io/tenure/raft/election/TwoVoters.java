@@ -1,6 +1,7 @@
 package io.tenure.raft.election;
 
 import io.tenure.raft.ReplicaId;
+import io.tenure.raft.election.RestartGate.Position;
 import io.tenure.raft.election.RestartGate.Standing;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
  */
 public final class TwoVoters {
   private static final int PAIR = 2;
+
+  /** A replica that an operator has told to go on without some others, and the end of its log. */
+  public record Survivor(ReplicaId id, Position log, List<ReplicaId> givenUp) {}
 
   private TwoVoters() {}
 
@@ -61,5 +65,24 @@ public final class TwoVoters {
         .filter(voters -> voters.size() > PAIR)
         .findFirst()
         .orElse(wanted);
+  }
+
+  /**
+   * For the third member, when an operator has told one of the pair to go on without the other. If
+   * that survivor's log is the lower one, only the third can be elected. It then stands as if three
+   * voters were dropping the lost one, so every quorum still needs the survivor.
+   *
+   * @return those three, if it is to stand. The new voters are itself and the survivor.
+   */
+  public static Optional<List<ReplicaId>> threeBesideSurvivor(
+      ReplicaId self, Standing own, List<ReplicaId> wanted, Survivor survivor) {
+    List<ReplicaId> remaining =
+        pairIn(own).stream().filter(voter -> !survivor.givenUp.contains(voter)).toList();
+    boolean isNeeded =
+        remaining.equals(List.of(survivor.id))
+            && !survivor.givenUp.contains(self)
+            && survivor.log.isBelow(own.log());
+    return Optional.of(threeFor(own, wanted))
+        .filter(three -> isNeeded && three.containsAll(List.of(self, survivor.id)));
   }
 }
