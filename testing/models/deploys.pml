@@ -31,6 +31,12 @@ byte owner = 2;
 #endif
 #define promise(which, kept) assert(!(PROMISES & which) || (kept))
 
+#ifdef MARK_BEFORE_FOUNDING
+#define mayBeMarked(shard) true
+#else
+#define mayBeMarked(shard) exists[shard]
+#endif
+
 inline raise(shard, number) {
   if :: number > mark[shard] -> mark[shard] = number :: else fi
 }
@@ -38,12 +44,13 @@ inline raise(shard, number) {
 proctype residence(byte h; byte s) {
   short read = UNMARKED;
   do
-  :: atomic { exists[s] -> heard[AT(h, s)] = mark[s]; valid[AT(h, s)] = true }
+  /* A shard may have a leader, and give tenancies, before the map shows it as founded. */
+  :: atomic { heard[AT(h, s)] = mark[s]; valid[AT(h, s)] = true }
   /* The answer to a claim carries the mark too. */
   :: atomic { home == s -> owner = h; heard[AT(h, s)] = mark[s]; valid[AT(h, s)] = true }
   :: has[h] = registry
   /* A shard's first mark comes from a reading that is younger than the shard. */
-  :: atomic { exists[s] && mark[s] == UNMARKED ->
+  :: atomic { mayBeMarked(s) && mark[s] == UNMARKED ->
 #ifndef FIRST_MARK_FROM_MEMORY
        has[h] = registry;
 #endif

@@ -150,12 +150,16 @@ public final class DeployRelay implements Receiver {
 
     void check(List<SignedBundle> bundles) {
       report.setCluster(context.layout().map().getCluster());
-      // A shard that is not founded has no objects, and may have no leader until it is repaired.
-      awaitedShards.removeIf(shard -> !context.layout().group(shard).getFounded());
+      passOverUnfoundedShards();
       askHosts(
           allHosts(),
           CodeRequest.newBuilder().addAllBundles(bundles),
           () -> List.copyOf(awaitedShards).forEach(this::survey));
+    }
+
+    /** Such a shard has no objects, and may have no leader until it is repaired. */
+    private void passOverUnfoundedShards() {
+      awaitedShards.removeIf(shard -> !context.layout().group(shard).getFounded());
     }
 
     private void survey(int shard) {
@@ -186,6 +190,10 @@ public final class DeployRelay implements Receiver {
 
     /** Hosts come first, because one that learns of a deployment from a mark has to pause. */
     void settle(long deployment) {
+      if (context.layout().hasFormat(Formats.FOURTH)) {
+        // Hosts of earlier releases may mark a shard before it is founded.
+        passOverUnfoundedShards();
+      }
       askHosts(
           allHosts(),
           CodeRequest.newBuilder().setDeployment(deployment),

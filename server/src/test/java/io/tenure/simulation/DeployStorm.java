@@ -27,6 +27,7 @@ import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Role;
 import io.tenure.wire.SignedBundle;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public final class DeployStorm {
   private final Map<String, Integer> highestRun = new HashMap<>();
   private ToIntFunction<String> promised = _ -> 0;
   private Deployment present = Deployment.getDefaultInstance();
+  private final List<Group> furtherGroups = new ArrayList<>();
   private int finished;
   private boolean isOver;
 
@@ -80,6 +82,21 @@ public final class DeployStorm {
               .formatted(failure.getMessage(), seed, String.join("\n", storm.world.diary)),
           failure);
     }
+  }
+
+  /** Returns how many deploys finished, while a new shard had only stores that never answer. */
+  static int deployBesideAnUnfoundedShard() {
+    var storm = new DeployStorm(5);
+    storm.furtherGroups.add(
+        Group.newBuilder()
+            .setId(99)
+            .setKind(Group.Kind.SHARD)
+            .setHome("a")
+            .addMembers(storm.cluster.edges.getFirst().id())
+            .build());
+    storm.world.runFor(3000);
+    storm.deploy(1);
+    return storm.finished;
   }
 
   private CodeFollower followerOn(SimNode host, CallRouter router) {
@@ -221,6 +238,7 @@ public final class DeployStorm {
     if (!edge.mailboxes.containsKey(address.mailbox())) {
       ClusterMap.Builder map =
           cluster.layout.map().toBuilder().addGroups(Group.newBuilder().addMembers(edge.id()));
+      map.addAllGroups(furtherGroups);
       map.getNodesBuilderList().stream()
           .filter(node -> node.getId().contains("host"))
           .forEach(node -> node.addRoles(Role.HOST));

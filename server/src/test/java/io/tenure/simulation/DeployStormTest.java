@@ -19,4 +19,9 @@ class DeployStormTest {
     System.out.println(deploys + " deploys");
     assertThat(deploys).isGreaterThan(2 * (last - first));
   }
+
+  @Test
+  void aNewShardNeverGetsALeader_aDeployFinishes() {
+    assertThat(DeployStorm.deployBesideAnUnfoundedShard()).isOne();
+  }
 }

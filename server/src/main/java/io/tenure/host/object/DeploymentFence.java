@@ -292,7 +292,9 @@ public final class DeploymentFence {
   }
 
   private void raiseIfDue(int shard, Mark mark) {
-    if (mark.isBeingRaised || mark.number >= code.present().deployment()) {
+    if (mark.isBeingRaised
+        || mark.number >= code.present().deployment()
+        || (mark.number == UNMARKED && !isFounded(shard))) {
       return;
     }
     mark.isBeingRaised = true;
@@ -302,6 +304,15 @@ public final class DeploymentFence {
     } else {
       raise(shard, mark);
     }
+  }
+
+  /**
+   * A deploy passes over a shard that is not founded, so its first mark must come later. An object
+   * shows that too, since it is sent only to a shard that some map has shown as founded.
+   */
+  private boolean isFounded(int shard) {
+    return (context.layout().isShard(shard) && context.layout().group(shard).getFounded())
+        || held.stream().anyMatch(it -> it.tenancy.shard() == shard);
   }
 
   private void raise(int shard, Mark mark) {

@@ -35,6 +35,13 @@ class DeploymentFenceTest {
     public void catchUp(Runnable then) {}
   }
 
+  private record WithRegistry(CodeVersion present) implements CodeSource {
+    @Override
+    public void catchUp(Runnable then) {
+      then.run();
+    }
+  }
+
   private final ManualLoop loop = new ManualLoop();
   private final List<Message> sent = new ArrayList<>();
   private Layout layout = layoutOf(Formats.THIRD);
@@ -83,7 +90,32 @@ class DeploymentFenceTest {
     assertThat(fence.allows(SHARD, fence.present())).isFalse();
   }
 
+  @Test
+  void shardAnswersBeforeItIsFounded_itIsMarkedOnlyAfterwards() {
+    Layout founded = layout;
+    ClusterMap.Builder map = founded.map().toBuilder();
+    map.getGroupsBuilder(0).setFounded(false);
+    layout = new Layout(map.build());
+    DeploymentFence fence =
+        fenceOf(new WithRegistry(new CodeVersion(0, (_, _) -> Optional.empty())));
+    fence.heard(BatchResult.newBuilder().setShard(SHARD).build());
+    loop.runFor(10);
+    assertThat(sent).isEmpty();
+
+    layout = founded;
+    fence.tick();
+    loop.runFor(10);
+
+    assertThat(sent)
+        .singleElement()
+        .matches(it -> it instanceof Question question && question.hasRaiseMark());
+  }
+
   private DeploymentFence fenceAt(long deployment) {
+    return fenceOf(new WithoutRegistry(new CodeVersion(deployment, (_, _) -> Optional.empty())));
+  }
+
+  private DeploymentFence fenceOf(CodeSource code) {
     var context =
         new Context(
             NodeInfo.getDefaultInstance(),
@@ -93,7 +125,6 @@ class DeploymentFenceTest {
             new SplittableRandom(1),
             () -> layout,
             new SimpleMeterRegistry());
-    var code = new WithoutRegistry(new CodeVersion(deployment, (_, _) -> Optional.empty()));
     return new DeploymentFence(context, new GroupClient(context), code, _ -> null);
   }
 
