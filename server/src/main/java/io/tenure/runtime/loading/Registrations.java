@@ -2,7 +2,6 @@ package io.tenure.runtime.loading;
 
 import io.tenure.runtime.sandbox.StopCheck;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.sql.Driver;
 import java.time.Duration;
 import java.util.Collections;
@@ -15,10 +14,6 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import javax.management.JMException;
-import javax.management.MBeanServer;
-import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +64,7 @@ public final class Registrations {
       return;
     }
     if (registry == Registry.MBEANS) {
-      removeMBeans(loader::isNewerThan);
+      SharedMBeans.makeRoomFor(loader);
     }
     if (prepared.add(registry) && loader.isRetired()) {
       releaseSoon();
@@ -95,7 +90,7 @@ public final class Registrations {
         switch (registry) {
           case JDBC_DRIVERS -> loader.copyOf(DriverRemoval.class).run();
           case SECURITY_PROVIDERS -> SharedProviders.removeAllOf(loader);
-          case MBEANS -> removeMBeans(loader::equals);
+          case MBEANS -> SharedMBeans.removeAllOf(loader);
           case SHUTDOWN_HOOKS -> hooks.forEach(Runtime.getRuntime()::removeShutdownHook);
         }
       } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {
@@ -127,18 +122,5 @@ public final class Registrations {
       }
     }
     hasLoadedDrivers = true;
-  }
-
-  private static void removeMBeans(Predicate<ClassLoader> isOutdated) {
-    MBeanServer server = ManagementFactory.getPlatformMBeanServer();
-    for (ObjectName name : server.queryNames(null, null)) {
-      try {
-        if (isOutdated.test(server.getClassLoaderFor(name))) {
-          server.unregisterMBean(name);
-        }
-      } catch (JMException _) {
-        // Another thread has removed it, or it refuses to go.
-      }
-    }
   }
 }

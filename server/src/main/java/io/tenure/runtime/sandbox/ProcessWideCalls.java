@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.Registrations;
 import io.tenure.runtime.loading.Registrations.Registry;
+import io.tenure.runtime.loading.SharedMBeans;
 import io.tenure.runtime.loading.SharedProviders;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -15,6 +16,10 @@ import java.security.Provider;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import javax.management.JMException;
+import javax.management.MBeanServer;
+import javax.management.ObjectInstance;
+import javax.management.ObjectName;
 
 /**
  * Tells a loader's {@link Registrations} before its code uses a list that the JDK keeps for the
@@ -35,16 +40,26 @@ public final class ProcessWideCalls {
           "getProvider(Ljava/lang/String;)Ljava/security/Provider;",
           "getProviders()[Ljava/security/Provider;");
 
+  private static final ClassDesc MBEAN_SERVER = ClassDesc.of(MBeanServer.class.getName());
+  private static final Set<String> MBEAN_METHODS = Set.of("registerMBean", "unregisterMBean");
+
   private ProcessWideCalls() {}
 
   /**
-   * Sends the element to {@link SharedProviders} if it uses their list, and says whether it does.
+   * Sends the element to {@link SharedProviders} or {@link SharedMBeans} if it uses their list, and
+   * says whether it does.
    */
   static boolean emitStandIn(CodeBuilder code, CodeElement element) {
     if (element instanceof InvokeInstruction call
         && call.owner().asInternalName().equals("java/security/Security")
         && PROVIDER_METHODS.contains(call.name().stringValue() + call.type().stringValue())) {
       code.invokestatic(SELF, call.name().stringValue(), call.typeSymbol());
+      return true;
+    } else if (element instanceof InvokeInstruction call
+        && call.owner().asSymbol().equals(MBEAN_SERVER)
+        && MBEAN_METHODS.contains(call.name().stringValue())) {
+      MethodTypeDesc type = call.typeSymbol().insertParameterTypes(0, MBEAN_SERVER);
+      code.invokestatic(SELF, call.name().stringValue(), type);
       return true;
     }
     return false;
@@ -111,6 +126,15 @@ public final class ProcessWideCalls {
 
   public static void beforeMBeans() {
     registrationsOf(STACK.getCallerClass()).prepare(Registry.MBEANS);
+  }
+
+  public static ObjectInstance registerMBean(MBeanServer server, Object bean, ObjectName name)
+      throws JMException {
+    return SharedMBeans.register(loaderOf(STACK.getCallerClass()), server, bean, name);
+  }
+
+  public static void unregisterMBean(MBeanServer server, ObjectName name) throws JMException {
+    SharedMBeans.unregister(loaderOf(STACK.getCallerClass()), server, name);
   }
 
   public static void beforeHook(Thread hook) {

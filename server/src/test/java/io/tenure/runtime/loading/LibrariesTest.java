@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.tenure.runtime.Jars;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.net.JarURLConnection;
@@ -20,6 +21,7 @@ import java.security.Security;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,6 +216,39 @@ class LibrariesTest {
       base.registrations().release();
       assertThat((Object) Security.getProvider("rolled")).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new Pool()", "new javax.management.StandardMBean(new Pool(), null)"})
+  void candidatesAreRolledBack_theBasesMBeanComesBackAfterTheLast(String bean) throws Exception {
+    var name = new ObjectName("rolled:type=Pool");
+    Path app =
+        jar(
+            "App",
+            """
+            public interface PoolMBean { Object getLoader(); }
+            public static class Pool implements PoolMBean {
+              public Object getLoader() { return Pool.class.getClassLoader(); }
+            }
+            public static Object run() throws Exception {
+              return java.lang.management.ManagementFactory.getPlatformMBeanServer()
+                  .registerMBean(%s, new javax.management.ObjectName("%s"));
+            }
+            """
+                .formatted(bean, name));
+    var server = ManagementFactory.getPlatformMBeanServer();
+    var base = JarLoader.of(List.of(app));
+    List<JarLoader> versions = List.of(base, base.afresh(), base.afresh());
+    for (JarLoader version : versions) {
+      run(version);
+    }
+
+    versions.get(1).registrations().release();
+    assertThat(server.getAttribute(name, "Loader")).isSameAs(versions.getLast());
+    versions.getLast().registrations().release();
+    assertThat(server.getAttribute(name, "Loader")).isSameAs(base);
+    base.registrations().release();
+    assertThat(server.isRegistered(name)).isFalse();
   }
 
   @Test
