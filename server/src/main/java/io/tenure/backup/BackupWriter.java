@@ -95,6 +95,7 @@ final class BackupWriter {
             layout.map().getGeneration(),
             idSecret,
             layout.map().getRestore().getAncestorsList(),
+            Manifest.retiredTermsIn(layout.map()),
             sources);
     if (!storage.create(Manifest.FILE, manifest.encode())) {
       var refusal =

@@ -4,17 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
+import io.tenure.wire.Group;
 import io.tenure.wire.Restore;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -32,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param idSecret the secret behind {@code randomId()}, in hex. Empty if the backup lacks it
  * @param ancestors the clusters from which this one was restored, or none if it did not know them
  *     all
+ * @param retiredTerms the last rounded term of each shard that had retired, by its id
  */
 public record Manifest(
     int format,
@@ -41,6 +46,7 @@ public record Manifest(
     long generation,
     String idSecret,
     List<String> ancestors,
+    Map<Integer, Long> retiredTerms,
     List<Source> sources) {
   static final String FILE = "MANIFEST";
 
@@ -57,6 +63,7 @@ public record Manifest(
     var _ = HexFormat.of().parseHex(idSecret);
     Objects.requireNonNull(cluster);
     ancestors = List.copyOf(ancestors);
+    retiredTerms = Collections.unmodifiableMap(new TreeMap<>(retiredTerms));
     sources = List.copyOf(sources);
   }
 
@@ -86,6 +93,11 @@ public record Manifest(
     public Chunk {
       Objects.requireNonNull(sha256);
     }
+  }
+
+  static Map<Integer, Long> retiredTermsIn(ClusterMap map) {
+    return map.getRetiredShardsList().stream()
+        .collect(Collectors.toMap(Group::getId, Group::getRoundedTerm));
   }
 
   long takenAtMillis() {
@@ -142,6 +154,7 @@ public record Manifest(
     boolean isOwn = cluster.equals(map.getCluster());
     Map<Integer, Long> termsThen = new HashMap<>();
     if (isOwn) {
+      termsThen.putAll(retiredTerms);
       shards().forEach(it -> termsThen.put(it.group(), it.roundedTerm()));
     }
     // Every shard counts, since an object takes its keys along when it moves.
@@ -209,6 +222,7 @@ public record Manifest(
       if (JsonMapper.shared().readTree(json) instanceof ObjectNode members) {
         members.putIfAbsent("idSecret", members.stringNode(""));
         members.putIfAbsent("ancestors", members.arrayNode());
+        members.putIfAbsent("retiredTerms", members.objectNode());
         for (JsonNode source : members.path("sources")) {
           if (source instanceof ObjectNode its) {
             its.putIfAbsent("roundedTerm", its.numberNode(0));

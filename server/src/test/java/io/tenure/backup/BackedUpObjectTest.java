@@ -148,7 +148,15 @@ class BackedUpObjectTest {
     storage.write(
         Manifest.FILE,
         new Manifest(
-                Formats.NEWEST, "id", Instant.EPOCH.toString(), "", 0, idSecret, List.of(), shards)
+                Formats.NEWEST,
+                "id",
+                Instant.EPOCH.toString(),
+                "",
+                0,
+                idSecret,
+                List.of(),
+                Map.of(),
+                shards)
             .encode());
     return new BackupReader(storage);
   }

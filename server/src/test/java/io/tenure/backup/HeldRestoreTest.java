@@ -106,7 +106,8 @@ class HeldRestoreTest {
     storage.write(Manifest.fileOf("id", 1, 0), file);
     storage.write(
         Manifest.FILE,
-        new Manifest(Formats.THIRD, "id", time, "", 0, idSecret, List.of(), List.of(shard))
+        new Manifest(
+                Formats.THIRD, "id", time, "", 0, idSecret, List.of(), Map.of(), List.of(shard))
             .encode());
     return new BackupReader(storage);
   }

@@ -8,6 +8,7 @@ import io.tenure.wire.Formats;
 import io.tenure.wire.Restore;
 import io.tenure.wire.Terms;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What a manifest says of the cluster that it came from. */
@@ -73,6 +74,29 @@ class ManifestTest {
   }
 
   @Test
+  void aShardWasVouchedForAndHasRetired_aBackupSinceThenIsInThePast() throws BackupException {
+    ClusterMap.Builder map = ClusterMap.newBuilder().setCluster("own");
+    map.addRetiredShardsBuilder().setId(3).setRoundedTerm(Terms.SKIPPED_BY_VOUCH);
+    Manifest before = backup("before", "own", 20);
+    Map<Integer, Long> retired = Manifest.retiredTermsIn(map.build());
+    var after =
+        new Manifest(
+            Formats.NEWEST,
+            "after",
+            before.takenAt(),
+            "own",
+            0,
+            "",
+            List.of(),
+            retired,
+            before.sources());
+    ClusterMap reported = map.addAllGroups(map.getRetiredShardsList()).build();
+
+    assertThat(Manifest.decode(after.encode()).isInThePastOf(reported)).isTrue();
+    assertThat(before.isInThePastOf(reported)).isFalse();
+  }
+
+  @Test
   void aClusterWasRestoredFromAfterAVouch_aBackupFromBeforeItIsNotInItsPast() {
     ClusterMap.Builder map = ClusterMap.newBuilder().setCluster("new");
     map.getRestoreBuilder()
@@ -88,8 +112,10 @@ class ManifestTest {
   void itsClusterWasRestored_theNextKnowsAllItsAncestorsOrNone() {
     String time = "2026-01-01T00:00:00Z";
     var knowing =
-        new Manifest(Formats.NEWEST, "id", time, "second", 1, "", List.of("first"), List.of());
-    var unknowing = new Manifest(Formats.NEWEST, "id", time, "second", 1, "", List.of(), List.of());
+        new Manifest(
+            Formats.NEWEST, "id", time, "second", 1, "", List.of("first"), Map.of(), List.of());
+    var unknowing =
+        new Manifest(Formats.NEWEST, "id", time, "second", 1, "", List.of(), Map.of(), List.of());
 
     assertThat(backup("id", "first", 1).ancestorsOfItsRestore()).containsExactly("first");
     assertThat(knowing.ancestorsOfItsRestore()).containsExactly("first", "second");
@@ -103,6 +129,14 @@ class ManifestTest {
   private static Manifest backup(String id, String cluster, long logIndex, long roundedTerm) {
     var shard = new Manifest.Source(2, true, "a", logIndex, roundedTerm, 0, List.of());
     return new Manifest(
-        Formats.NEWEST, id, "2026-01-01T00:00:00Z", cluster, 0, "", List.of(), List.of(shard));
+        Formats.NEWEST,
+        id,
+        "2026-01-01T00:00:00Z",
+        cluster,
+        0,
+        "",
+        List.of(),
+        Map.of(),
+        List.of(shard));
   }
 }

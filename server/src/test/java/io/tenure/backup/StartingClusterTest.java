@@ -139,7 +139,15 @@ class StartingClusterTest {
   private void restoreWith(Duration patience) throws Exception {
     var manifest =
         new Manifest(
-            Formats.FIRST, "backup", "2026-01-01T00:00:00Z", "old", 1, "", List.of(), List.of());
+            Formats.FIRST,
+            "backup",
+            "2026-01-01T00:00:00Z",
+            "old",
+            1,
+            "",
+            List.of(),
+            Map.of(),
+            List.of());
     Files.write(folder.resolve(Manifest.FILE), manifest.encode());
     ClusterClient cluster = clientWith(patience);
     new Restorer(new BackupReader(new FolderStorage(folder)), cluster, progress::add)
