@@ -2,7 +2,7 @@
 // They could not write there, but could take that turn's time and memory.
 //
 // Timers that are marked by `unref` stay, since packages keep their caches right with them. Nor can
-// work in Node's thread pool be cancelled. The code that follows either is watched by the guard.
+// promises or work in Node's thread pool be cancelled. The guard watches the code that follows them.
 
 import { createHook } from "node:async_hooks";
 import { setInLeftover } from "./guard.js";
@@ -22,12 +22,26 @@ let hasOpenedOthers = false;
 let usualResources = 0;
 let hasKeptTimer = false;
 let hasCancelledTimer = false;
+let isAwaitingTheLoop = false;
 
-/** It slows every promise, so it is enabled only once a turn may have left something running. */
-const leftoverWatch = createHook({
-  before: () => setInLeftover(turns.getStore()?.isOver ?? false),
-  after: () => setInLeftover(false),
-});
+/**
+ * An endless chain of short callbacks holds up a turn just as one long callback does. So the time
+ * counts as a leftover's until other code runs, or Node's event loop has come round.
+ */
+function noteCallback(): void {
+  const isLeftover = turns.getStore()?.isOver ?? false;
+  setInLeftover(isLeftover);
+  if (isLeftover && !isAwaitingTheLoop) {
+    const wasWatching = isWatching;
+    isWatching = false;
+    isAwaitingTheLoop = true;
+    setImmediate(() => {
+      isAwaitingTheLoop = false;
+      setInLeftover(false);
+    });
+    isWatching = wasWatching;
+  }
+}
 
 function countResources(): number {
   return process.getActiveResourcesInfo().filter((kind) => !TIMERS.includes(kind)).length;
@@ -37,6 +51,7 @@ function countResources(): number {
 export function trackLeftovers(): void {
   usualResources = countResources();
   createHook({
+    before: noteCallback,
     init(_id, kind, _trigger, resource) {
       if (!isWatching || kind === "PROMISE" || kind === "TickObject" || kind === "Microtask") {
         return;
@@ -77,7 +92,6 @@ export function cancelTimers(): boolean {
       clearTimeout(timeout);
     } else {
       hasKeptTimer = true;
-      leftoverWatch.enable();
     }
   }
   immediates.forEach((immediate) => clearImmediate(immediate));
@@ -100,9 +114,6 @@ export function hasEverCancelledTimer(): boolean {
 
 /** Whether the turn has left something open that only the end of the process would close. */
 export function hasLeftSomethingOpen(): boolean {
-  if (hasOpenedOthers) {
-    leftoverWatch.enable();
-  }
   const hasLeft = hasOpenedOthers && countResources() > usualResources;
   hasOpenedOthers = false;
   return hasLeft;

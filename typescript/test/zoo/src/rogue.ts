@@ -95,6 +95,11 @@ export class Rogue extends DurableObject {
     void Promise.all([woken, crypto.subtle.digest("SHA-256", new Uint8Array(1))]).then(loop);
   }
 
+  /** The same, from a turn that starts nothing but a promise. */
+  leaveHarm({ name }: { name: string }) {
+    void new Promise<void>((wake) => (wakeSleeper = wake)).then(HARMS[name]);
+  }
+
   leaveSleeper() {
     void new Promise<void>((wake) => (wakeSleeper = wake))
       .then(() => this.add())

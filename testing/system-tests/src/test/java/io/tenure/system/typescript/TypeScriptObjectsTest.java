@@ -183,6 +183,11 @@ class TypeScriptObjectsTest {
 
     call("rogue/untidy/leaveLoop", "").value();
     assertThat(call("rogue/untidy/wakeAndWait", "").body()).isEqualTo("[]");
+
+    for (String harm : List.of("loop", "chain")) {
+      call("rogue/untidy/leaveHarm", "{\"name\": \"%s\"}".formatted(harm)).value();
+      assertThat(call("rogue/untidy/wakeAndWait", "").body()).as(harm).isEqualTo("[]");
+    }
   }
 
   @Test
