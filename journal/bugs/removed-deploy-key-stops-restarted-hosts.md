@@ -21,10 +21,13 @@ We considered letting the deployment's signature vouch for its bundles, and havi
 
 One small file for each deploy. To be rid of a version that a stolen key has signed, deploy another to all names: a rollout or a rollback with the new key keeps it running.
 
-## What is open
+## Why a new host must wait
 
 A host that has never accepted the deployment, such as one with an empty folder, has nothing by which to check the old signature. It serves nothing until a jar is deployed to all names.
 
+Take two clusters. In one, the operator's former key signed the base. In the other, a thief of a host's key has put a base into the registry under a key of its own, and the operator has then rolled a candidate out over it.
+The new host sees the same in both: a deployment by the present key, whose base has a signature that it does not know. If it serves in the first, it runs the thief's code in the second.
+
 ## Test
 
-`RememberingTrustTest`. `CodeFollowerTest` has what is open, as an expected failure.
+`RememberingTrustTest`. `CodeFollowerTest` demands the new host's refusal.

@@ -49,6 +49,7 @@ A stopping replica could also stay until the third has been silent for 7 s in al
 
 One design is left that has been neither modelled nor built. Before b exits, a and b could commit voters whose quorums are a with b, and a with c, but not b with c. That is the joint configuration of all three and of a alone.
 b's gate would then need only a, and a could go on with either. But JRaft ends a joint configuration by itself, b and c would be partial voters, and the gate, `vouch`, the coordinator's reports and `remove` all know only of two voters or three.
+The two runs above apply to it as well, since b again comes back on a's answer alone. Two voters escape them only by the rule that a voter which was given up never returns with its disk. This design would extend that rule to groups that go on with all three.
 
 ## Cost
 

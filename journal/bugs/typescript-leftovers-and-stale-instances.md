@@ -23,4 +23,4 @@ A package that needs a cancelled timer, and does not wait for it, is still misle
 ## A loop after `crypto` failed another object
 
 Node does not list work of its thread pool among the open resources. The callback of a `pbkdf2` that nobody awaited ran in another object's turn, looped, and that call failed after 5 s.
-The guard's thread now kills a process that stays in one callback of an ended turn for half a second. It does not notice an endless chain of short callbacks, nor a leftover promise in a process whose turns have started nothing but promises and ordinary timers.
+The guard's thread now kills a process that stays in one callback of an ended turn for half a second. [A later fix](leftover-callbacks-fail-another-objects-turn.md) added chains of short callbacks, and plain promises.

@@ -145,7 +145,7 @@ class CodeFollowerTest {
 
   /** The rollback was accepted while other hosts still had the former key. */
   @Test
-  void theBasesKeyIsRemovedAfterARollback_aHostThatNeverRanItServes_expectedToFail()
+  void theBasesKeyIsRemovedAfterARollback_aHostThatNeverRanItRefusesIt()
       throws GeneralSecurityException, IOException {
     Signer former =
         Signer.of(KeyPairGenerator.getInstance("Ed25519").generateKeyPair().getPrivate());
