@@ -18,7 +18,7 @@ retryable error, and the host [stands aside](stuck-reads-end-node-after-node.md)
 
 ## Cost
 
-Up to 256 stuck threads for each loop, at the lowest priority. A caller who can make turns stick in that many objects can still shut others out of that method, host by host.
+Up to 256 stuck threads for each loop, at the lowest priority. A caller who can make turns stick in that many objects can still shut others out of that method, host by host, [for a while](stuck-turns-shut-a-method-until-a-restart.md).
 
 ## Tests
 

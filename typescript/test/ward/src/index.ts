@@ -11,6 +11,13 @@ function dieFor(file: string): void {
 }
 
 effect("die", () => process.kill(process.pid, "SIGKILL"));
+effect("abort", () => process.abort());
+effect("await-file", async (file: string, context) => {
+  await context.emit("started");
+  while (!existsSync(file)) {
+    await sleep(10);
+  }
+});
 effect("text", (length: number) => "x".repeat(length));
 effect("compute", () => {
   for (;;);

@@ -1,6 +1,8 @@
 package io.tenure.node;
 
 import io.tenure.runtime.Application;
+import java.io.FileInputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,9 @@ final class CodeRepair {
 
   /** A caller may be able to do the damage at will, and fresh classes are slow for a while. */
   private static final Duration RELOAD_INTERVAL = Duration.ofMinutes(1);
+
+  /** Classes that are loaded while no descriptor is free may well break again. */
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
 
   private static final String STUCK =
       "too many turns would not stop. Restart this node, unless they end by themselves";
@@ -80,9 +85,17 @@ final class CodeRepair {
     List<Application> damaged = running.get().stream().filter(Application::isDamaged).toList();
     if (!damaged.isEmpty() && nowNanos - nextReloadNanos >= 0) {
       log.warn("A turn may have left static state broken. Reloading the object code");
-      nextReloadNanos = nowNanos + RELOAD_INTERVAL.toNanos();
+      nextReloadNanos = nowNanos + (canOpenAFile() ? RELOAD_INTERVAL : RETRY_INTERVAL).toNanos();
       damaged.forEach(Application::reloadSparingEffects);
       afterReload.run();
+    }
+  }
+
+  private static boolean canOpenAFile() {
+    try (var _ = new FileInputStream("/dev/null")) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 }

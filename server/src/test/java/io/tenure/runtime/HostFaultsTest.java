@@ -3,6 +3,8 @@ package io.tenure.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.DurableObject;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Outgoing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,10 @@ class HostFaultsTest {
           catch (java.io.IOException e) { throw new IllegalStateException("no settings", e); }
         }
       }
+      static class Provider { static final Object HTTP = java.net.http.HttpClient.newHttpClient(); }
+      record Pay(boolean isReal) implements Effect {
+        public Object run(Context context) { return isReal && Provider.HTTP != null; }
+      }
       public static class Job extends DurableObject {
         public Object touch() { return 1; }
         public Object id() { return randomId(); }
@@ -28,12 +34,14 @@ class HostFaultsTest {
         public Object oldZone() { return java.util.TimeZone.getTimeZone("Asia/Tokyo").getID(); }
         public Object currency() { return java.util.Currency.getInstance("JPY").getSymbol(); }
         public Object cipher() throws Exception { return javax.crypto.Cipher.getInstance("AES").getBlockSize(); }
+        public void pay() { startEffect(new Pay(false)); startEffect(new Pay(true)); }
+        public Object tls() throws Exception { return javax.net.ssl.SSLContext.getDefault().getProtocol(); }
         public Object settings() { return Settings.size; }
       }
       """;
 
   private static final List<String> USES_OF_THE_JDK =
-      List.of("id", "zone", "oldZone", "currency", "cipher");
+      List.of("id", "zone", "oldZone", "currency", "cipher", "tls");
 
   @TempDir Path folder;
 
@@ -41,6 +49,8 @@ class HostFaultsTest {
     private WithoutDescriptors() {}
 
     public static void main(String[] arguments) throws IOException {
+      System.setProperty(
+          "javax.net.ssl.keyStore", System.getProperty("java.home") + "/lib/security/cacerts");
       Application application = Application.load(List.of(Path.of(arguments[0])));
       var job = new TestObject(application.type("job").orElseThrow());
       // A class of the tests is a file of its own, and so has to be loaded before.
@@ -53,6 +63,27 @@ class HostFaultsTest {
           });
       System.out.println("to be loaded afresh: " + application.isDamaged());
       System.out.println("broken for good: " + application.brokenSharedClass());
+    }
+  }
+
+  static final class EffectWithoutDescriptors {
+    private EffectWithoutDescriptors() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Application application = Application.load(List.of(Path.of(arguments[0])));
+      ObjectType type = application.type("job").orElseThrow();
+      var job = new TestObject(type);
+      System.out.println(job.run("pay"));
+      List<EffectRun> runs =
+          job.state.outbox.stream()
+              .map(it -> new EffectRun("job/a", (Outgoing.Effect) it, 1, _ -> {}))
+              .toList();
+      System.out.println(type.runEffect(runs.getFirst()));
+      OwnJvm.withoutDescriptors(
+          () -> System.out.println("an attempt: " + type.runEffect(runs.getLast()).isAttempt()));
+      System.out.println("to be loaded afresh: " + application.isDamaged());
+      application.reloadSparingEffects();
+      System.out.println("afterwards: " + type.runEffect(runs.getLast()));
     }
   }
 
@@ -98,6 +129,14 @@ class HostFaultsTest {
             "settings is an attempt: false",
             "to be loaded afresh: true",
             "broken for good: Optional.empty");
+  }
+
+  @Test
+  void noDescriptorIsFreeAsAnEffectInitialisesAClass_itWorksAfterAReload() throws IOException {
+    Path jar = Jars.compile(folder, "App", SOURCE, "-g");
+
+    assertThat(OwnJvm.outputOf(EffectWithoutDescriptors.class, folder, jar.toString()))
+        .contains("an attempt: false", "to be loaded afresh: true", "afterwards: Returned");
   }
 
   @Test

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URISyntaxException;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -18,6 +20,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
+import javax.net.ssl.SSLContext;
 
 /**
  * A class is initialised by the first turn that uses it. If that turn happens to overflow its
@@ -95,6 +98,18 @@ public final class BrokenClasses {
     var _ = Currency.getInstance("EUR");
     var _ = UUID.randomUUID();
     var _ = InetAddress.getLoopbackAddress();
+    initialiseSocketsAndTls();
+  }
+
+  /** The default SSLContext is made once, and takes a store that it cannot open as empty. */
+  private static void initialiseSocketsAndTls() {
+    try {
+      Selector.open().close();
+      SocketChannel.open().close();
+      var _ = SSLContext.getDefault();
+    } catch (IOException | GeneralSecurityException _) {
+      // The code that uses TLS will be told why, and other code does not need it.
+    }
   }
 
   /** Initialises the classes of this one's package and those below it, before any turn can. */

@@ -143,7 +143,7 @@ public final class JarLoader extends SecureClassLoader implements ConstantOwners
     }
   }
 
-  /** Returns whether a turn failed only because of {@link BrokenClasses}. */
+  /** Returns whether a turn or an effect failed only because of {@link BrokenClasses}. */
   public boolean noteIfClassIsBroken(Throwable thrown) {
     List<String> names = BrokenClasses.namesIn(thrown);
     for (String name : names) {

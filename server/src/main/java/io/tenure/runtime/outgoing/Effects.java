@@ -9,6 +9,7 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
+import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.values.UnfitValue;
 import java.util.Optional;
 
@@ -57,6 +58,9 @@ public final class Effects {
     } catch (InterruptedException _) {
       return new Outcome.Failed("the effect was interrupted");
     } catch (Throwable e) {
+      if (loader instanceof JarLoader jars && jars.noteIfClassIsBroken(e)) {
+        return Outcome.notRun("its code has to be loaded afresh");
+      }
       if (run.progress().isStopped()) {
         // Libraries report an interruption with all kinds of exceptions, and none is a bug to log.
         return new Outcome.Failed("the effect was interrupted");

@@ -79,6 +79,7 @@ public final class SharedCore {
     }
   }
 
+  /** A host initialises it on every system, with all the runtime's other classes. */
   private static final class Libc {
     static final MethodHandle GET_CPU =
         link("sched_getcpu", FunctionDescriptor.of(JAVA_INT), Linker.Option.critical(false));
@@ -101,19 +102,22 @@ public final class SharedCore {
         SINGLE_CORES[core].setAtIndex(JAVA_LONG, core / Long.SIZE, 1L << (core % Long.SIZE));
       }
       try {
-        int _ =
-            (int)
-                GET_AFFINITY.invokeExact(
-                    (int) ProcessHandle.current().pid(), MASK_BYTES, HOSTS_CORES);
+        if (IS_LINUX) {
+          int pid = (int) ProcessHandle.current().pid();
+          int _ = (int) GET_AFFINITY.invokeExact(pid, MASK_BYTES, HOSTS_CORES);
+        }
       } catch (Throwable e) {
         throw new IllegalStateException(e);
       }
     }
 
+    /** Null on other systems, which lack these functions. */
     private static MethodHandle link(
         String name, FunctionDescriptor type, Linker.Option... options) {
       Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
+      return IS_LINUX
+          ? linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options)
+          : null;
     }
   }
 }

@@ -31,8 +31,17 @@ final class SideLanes {
   static final int MAX_LANE_THREADS = 64;
   static final int MAX_SHARED_THREADS = 256;
 
-  /** With so many threads lost to turns that would not stop, their kinds get no more. */
+  /** With so many threads lost to turns that would not stop, their kinds get only a few more. */
   static final int MAX_ABANDONED_TURNS = 256;
+
+  /**
+   * From then on, those kinds get none for a while after each further loss. This pause doubles with
+   * every few losses, beyond those of a full lane, so a loop has lost fewer than 512 threads after
+   * a year.
+   */
+  static final long FIRST_PAUSE_NANOS = Duration.ofSeconds(15).toNanos();
+
+  private static final int MOST_DOUBLINGS = 24;
 
   /**
    * A turn is fresh until the watchdog has found it slow. Starting only a few at a time keeps a
@@ -65,6 +74,7 @@ final class SideLanes {
   private final Map<String, Lane> lanes = new HashMap<>();
   private final SideLimits limits;
   private int threads;
+  private long lastAbandonedNanos;
   private final AtomicInteger abandonedTurns = new AtomicInteger();
 
   SideLanes(
@@ -165,6 +175,7 @@ final class SideLanes {
     lane.fresh.remove(turn);
     lane.abandoned.add(turn);
     abandonedTurns.incrementAndGet();
+    lastAbandonedNanos = loop.nanoTime();
     lane.threads--;
     threads--;
     turn.abandon();
@@ -180,7 +191,7 @@ final class SideLanes {
     advance(freed);
   }
 
-  /** Whether too many turns are stuck to start more of their kinds. Any thread may ask. */
+  /** Whether so many turns are stuck that their kinds are rationed. Any thread may ask. */
   boolean isExhausted() {
     return abandonedTurns.get() >= MAX_ABANDONED_TURNS;
   }
@@ -207,7 +218,11 @@ final class SideLanes {
 
   private boolean hasRoom(Lane lane) {
     if (!lane.abandoned.isEmpty() && isExhausted()) {
-      return false;
+      int doublings =
+          (abandonedTurns.get() - MAX_ABANDONED_TURNS - MAX_LANE_THREADS) / ASSURED_THREADS;
+      long pauseNanos = FIRST_PAUSE_NANOS << Math.clamp(doublings, 0, MOST_DOUBLINGS);
+      return lane.threads < limits.assuredThreads()
+          && loop.nanoTime() - lastAbandonedNanos >= pauseNanos;
     }
     return lane.threads < limits.assuredThreads()
         || (lane.threads < limits.laneThreads() && threads < limits.sharedThreads());

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -38,6 +39,7 @@ final class EffectProcess {
 
   private final Worker worker;
   private final Semaphore roomForBlocked;
+  private final Consumer<String> blame;
 
   /** The pipe to a blocked worker fills up, and then holds up only this thread. */
   private final ExecutorService sender =
@@ -56,13 +58,15 @@ final class EffectProcess {
   /** The host has no room for the next frame, so the silence is not the worker's fault. */
   private volatile boolean isHeldUp;
 
-  private EffectProcess(Worker worker, Semaphore roomForBlocked) {
+  private EffectProcess(Worker worker, Semaphore roomForBlocked, Consumer<String> blame) {
+    this.blame = blame;
     this.worker = worker;
     this.roomForBlocked = roomForBlocked;
   }
 
-  static EffectProcess watch(Worker worker, Semaphore roomForBlocked) {
-    var process = new EffectProcess(worker, roomForBlocked);
+  /** {@code blame} takes the name of an effect that has blocked or ended the process. */
+  static EffectProcess watch(Worker worker, Semaphore roomForBlocked, Consumer<String> blame) {
+    var process = new EffectProcess(worker, roomForBlocked, blame);
     Thread.ofPlatform().name("effects-in").daemon().start(process::listen);
     Thread.ofPlatform().name("effects-watch").daemon().start(process::watchForBlocking);
     return process;
@@ -72,6 +76,11 @@ final class EffectProcess {
   final class Attempt implements AutoCloseable {
     private final long id = ++lastId;
     private final BlockingQueue<EffectNews> news = new LinkedBlockingQueue<>();
+    private final String effectName;
+
+    private Attempt(String effectName) {
+      this.effectName = effectName;
+    }
 
     Frame.Builder frame(String kind) {
       return new Frame.Builder(kind).add(id);
@@ -111,11 +120,11 @@ final class EffectProcess {
   }
 
   /** Returns null if the process takes no more effects. */
-  synchronized Attempt admit() {
+  synchronized Attempt admit(String effectName) {
     if (!admitsMore) {
       return null;
     }
-    var attempt = new Attempt();
+    var attempt = new Attempt(effectName);
     attempts.put(attempt.id, attempt);
     return attempt;
   }
@@ -217,9 +226,18 @@ final class EffectProcess {
   private synchronized void ended(EffectNews forCulprit) {
     sender.shutdownNow();
     worker.close();
+    if (forCulprit instanceof EffectNews.Harm) {
+      blameRunningEffect();
+    }
     evictBystanders();
     attempts.values().forEach(culprit -> culprit.news.add(forCulprit));
     notifyAll();
+  }
+
+  private synchronized void blameRunningEffect() {
+    if (isCurrent(runningId)) {
+      blame.accept(attempts.get(runningId).effectName);
+    }
   }
 
   private synchronized void evictBystanders() {
@@ -238,6 +256,7 @@ final class EffectProcess {
         endOnceIdle();
         return;
       }
+      blameRunningEffect();
       evictBystanders();
       worker.lowerPriority(Worker.LOWEST_PRIORITY);
       if (!roomForBlocked.tryAcquire()) {

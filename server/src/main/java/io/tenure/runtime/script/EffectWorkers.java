@@ -9,12 +9,16 @@ import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.outgoing.EffectRun;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Runs one bundle's effects. Most of them wait for the network, so they share one process, which is
- * started when the first needs it. Any thread may use this.
+ * started when the first needs it. Those of a name that has once cost the others their process
+ * share a second one. Any thread may use this.
  */
 final class EffectWorkers {
   private static final int MOST_BLOCKED_PROCESSES = 8;
@@ -23,7 +27,12 @@ final class EffectWorkers {
   private final Environment environment;
   private final Semaphore roomForBlocked = new Semaphore(MOST_BLOCKED_PROCESSES);
   private final ReentrantLock lock = new ReentrantLock();
-  private volatile EffectProcess shared;
+
+  /** The names of the effects that have blocked or ended a process. */
+  private final Set<String> unruly = ConcurrentHashMap.newKeySet();
+
+  /** By whether it is for the unruly ones. */
+  private final Map<Boolean, EffectProcess> shared = new ConcurrentHashMap<>();
 
   EffectWorkers(NodeProgram program, Environment environment) {
     this.program = program;
@@ -34,7 +43,7 @@ final class EffectWorkers {
   Outcome run(EffectRun run, Failures failures) {
     try {
       while (true) {
-        try (EffectProcess.Attempt attempt = begin()) {
+        try (EffectProcess.Attempt attempt = begin(run.effect().className())) {
           Outcome outcome = follow(attempt, run);
           if (outcome != null) {
             return outcome;
@@ -51,19 +60,19 @@ final class EffectWorkers {
   }
 
   void retire() {
-    EffectProcess process = shared;
-    if (process != null) {
-      process.endOnceIdle();
-    }
+    shared.values().forEach(EffectProcess::endOnceIdle);
   }
 
-  private EffectProcess.Attempt begin() throws InterruptedException {
+  private EffectProcess.Attempt begin(String effectName) throws InterruptedException {
     lock.lockInterruptibly();
     try {
-      EffectProcess.Attempt attempt = shared == null ? null : shared.admit();
+      boolean isUnruly = unruly.contains(effectName);
+      EffectProcess process = shared.get(isUnruly);
+      EffectProcess.Attempt attempt = process == null ? null : process.admit(effectName);
       while (attempt == null) {
-        shared = EffectProcess.watch(program.start("effects"), roomForBlocked);
-        attempt = shared.admit();
+        process = EffectProcess.watch(program.start("effects"), roomForBlocked, unruly::add);
+        shared.put(isUnruly, process);
+        attempt = process.admit(effectName);
       }
       return attempt;
     } finally {

@@ -305,6 +305,36 @@ class SideLanesTest {
   }
 
   @Test
+  void tooManyTurnsStayStuck_theirMethodRunsAgainAfterAPause() {
+    stallTwice("stuck");
+    for (int i = 0; i < MAX_ABANDONED_TURNS; i++) {
+      lanes.divert(turn("stuck"));
+      lanes.abandon(running.removeLast());
+    }
+    answers.clear();
+    loop.pass(SideLanes.FIRST_PAUSE_NANOS);
+
+    assertThat(goesAside("stuck")).as("it runs on the loop").isFalse();
+    assertThat(answers).as("refusals").isEmpty();
+  }
+
+  @Test
+  void turnsGoOnStickingForADay_theLostThreadsStayFew() {
+    Ticket aside = Ticket.PLAIN.as(Ticket.Mode.WAITING);
+    int lost = 0;
+    for (int minute = 0; minute < 24 * 60; minute++) {
+      for (int i = 0; i < 100; i++) {
+        lanes.divert(new TurnExecution("stuck", aside, () -> DONE, _ -> {}, () -> {}));
+      }
+      for (; !running.isEmpty(); lost++) {
+        lanes.abandon(running.removeFirst());
+      }
+      loop.pass(4 * SideLanes.FIRST_PAUSE_NANOS);
+    }
+    assertThat(lost).isBetween(MAX_ABANDONED_TURNS + MAX_LANE_THREADS, 2 * MAX_ABANDONED_TURNS);
+  }
+
+  @Test
   void tooManyAbandonedTurns_refuseTheWaitingForNowAndAnswerEachOnce() {
     stallTwice("stuck");
     for (int i = 0; i < MAX_ABANDONED_TURNS; i++) {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -92,6 +93,24 @@ class ScriptOutcomesTest {
   @Test
   void anEffectsProcessIsKilled_thatIsNoAttempt() {
     assertThat(run("die", "0", _ -> {}).isAttempt()).isFalse();
+  }
+
+  @Test
+  void anEffectHasEndedAProcessBefore_itsNextRunsAbortNoOthers()
+      throws InterruptedException, IOException {
+    assertThat(run("abort", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
+    Path signal = folder.resolve("signal");
+    var starts = new Semaphore(0);
+    CompletableFuture<Outcome> bystander =
+        CompletableFuture.supplyAsync(
+            () -> run("await-file", "\"%s\"".formatted(signal), _ -> starts.release()), threads);
+    starts.acquire();
+
+    assertThat(run("abort", "0", _ -> {})).isInstanceOf(Outcome.Failed.class);
+    Files.createFile(signal);
+
+    assertThat(bystander.join()).isInstanceOf(Outcome.Returned.class);
+    assertThat(starts.availablePermits()).as("further starts").isZero();
   }
 
   @Test

@@ -1,0 +1,10 @@
+# The admitted items on object code and hosts
+
+| Item | Outcome |
+|---|---|
+| A leak in small steps that outlives its classes | Left. No run is to blame at the end, and the next host starts with a free heap. `QuarantineTest.leakOutlivesTheReload_theNodeHaltsAndItsOtherObjectsAreNotBlamed` demands today's outcome |
+| Code uses up the descriptors | A passing lack is fixed for [classes](bugs/effect-breaks-its-class-for-good.md) and [HTTPS](bugs/moment-without-descriptors-breaks-https-for-good.md). A lasting leak is left, and `hosts/leaked-descriptors-are-never-freed` is expected to fail. A reload whenever descriptors are scarce was considered and not built: clients' connections could then cause reloads, which abort effects |
+| 256 stuck turns shut a method until a restart | [Fixed](bugs/stuck-turns-shut-a-method-until-a-restart.md) |
+| 1,024 computing effects keep others from starting | Left, with `AllCarriersTakenTest`. [Two earlier attempts](bugs/busy-effects-stop-all-others.md) failed, and no third was built. Platform threads for the rest would only replace this bound by the machine's, at which the node halts |
+| One TypeScript effect aborts all others | [It happens only once](bugs/one-typescript-effect-keeps-aborting-the-others.md) for each name |
+| Hosts may not start on macOS | [Fixed](bugs/hosts-link-functions-of-linux-everywhere.md), but not tried on a Mac |
