@@ -7,7 +7,8 @@ TypeScript's turns wait beside the loop, so the receiver said nothing until all 
 
 **Fix.** `HandoverPace` limits the calls that move to each receiver. It starts at 50 calls a second in each second, doubles every 2 s while the receiver keeps up, and halves every second while it does not.
 A very busy object goes only once the pace has reached its rate, so lighter ones warm the receiver first. With `TurnDelays`, a host also says that it is full while calls wait over 200 ms for their turns.
-That applies to restarts, growth, drains and going home alike. No message has changed.
+While the pace keeps a busy object back, a standby hands over only a few idle ones.
+The pace applies to restarts, growth, drains and going home alike. No message has changed.
 
 **Cost.** Moving 6,000 calls a second takes at least 11 s, and 30,000 take 15 s. On one core, the script's host had half of its objects 38 s after it was ready. Meanwhile their calls cross to the standby's region.
 A flooded object stops moves to its host's loop for up to 30 s.

@@ -62,6 +62,9 @@ final class Rebalancer {
   /** Every other round of a standby skips most idle objects, which brings most calls home first. */
   private boolean prefersBusy;
 
+  /** The pace has kept a busy object back in this round, so the next prefers busy ones too. */
+  private boolean hasKeptBusyObject;
+
   private int partsLeft;
   private int nextPart;
   private int mostObjects;
@@ -99,7 +102,8 @@ final class Rebalancer {
     if (partsLeft == 0 && needsRound && nowNanos - restUntilNanos >= 0) {
       needsRound = false;
       partsLeft = Activations.PARTS;
-      prefersBusy = !prefersBusy && crew.isStandby(self);
+      prefersBusy = (!prefersBusy || hasKeptBusyObject) && crew.isStandby(self);
+      hasKeptBusyObject = false;
       mostObjects = tenancy.activations.size();
     }
     if (partsLeft > 0 || !paces.isEmpty()) {
@@ -157,18 +161,18 @@ final class Rebalancer {
     String best =
         crew.choose(activation.object, host -> host.equals(self) || steadyHosts.contains(host))
             .orElse(self);
-    boolean isLeftForLater =
-        prefersBusy
-            && releasesInTick >= LEAST_PER_TICK
-            && nowNanos - activation.lastCalledNanos() > BUSY_NANOS;
+    boolean isBusy = nowNanos - activation.lastCalledNanos() <= BUSY_NANOS;
+    boolean isLeftForLater = prefersBusy && releasesInTick >= LEAST_PER_TICK && !isBusy;
     if (best.equals(self)
         || isLeftForLater
         || !activation.isGranted()
-        || !activation.hasServedFor(STAY_NANOS)
-        || !paces
-            .computeIfAbsent(best, _ -> new HandoverPace(nowNanos))
-            .tryMove(activation.callsPerSecond())) {
+        || !activation.hasServedFor(STAY_NANOS)) {
       needsRound = true;
+    } else if (!paces
+        .computeIfAbsent(best, _ -> new HandoverPace(nowNanos))
+        .tryMove(activation.callsPerSecond())) {
+      needsRound = true;
+      hasKeptBusyObject |= isBusy;
     } else {
       releasesLeft--;
       releasesInTick++;

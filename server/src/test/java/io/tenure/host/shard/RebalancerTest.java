@@ -63,10 +63,11 @@ class RebalancerTest {
   @Test
   void whenHomeReturns_busyObjectsGoFirst_andAllArriveActive() {
     host.standInFor("b-1");
-    List<String> busy = OBJECTS.subList(0, 8);
+    List<String> busy = OBJECTS.subList(0, 50);
 
     host.steadyHosts.add("b-1");
-    for (int millis = 0; millis < 4000; millis += 40) {
+    // Their 1,250 calls a second take this long to hand over.
+    for (int millis = 0; millis < 8000; millis += 40) {
       busy.stream().filter(it -> !host.invited.contains(it)).forEach(this::call);
       loop.runFor(40);
     }
