@@ -34,6 +34,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [CPU for a request at moderate load](cpu-per-request.md)
 - [Dead letters](dead-letters.md)
 - [Declining later, and the seconds of a region's loss](declining-later.md)
+- [Giving way to a failover](giving-way.md)
 - [Decoding commits](decoding-commits.md)
 - [What became of the defect scripts](defect-scripts.md)
 - [Deleting and listing objects, and counting a map](deleting-and-listing.md)

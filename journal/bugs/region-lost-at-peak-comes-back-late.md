@@ -1,6 +1,6 @@
 # A region that is lost at peak comes back late
 
-**Found by** the benchmarks of 0.3.0, in which the last object was back after 12.5 to 15.7 s. **It is open.** Time ran out after this account, and no change was tried.
+**Found by** the benchmarks of 0.3.0, in which the last object was back after 12.5 to 15.7 s.
 
 ## The account
 
@@ -14,12 +14,22 @@ Of 41,668 lost objects, half were back after 9.0 s and the last after 14.2 s. No
 | 5 to 8 | 20,000 to 30,000 | 4,000 to 5,000 | Only the far heir claims |
 | 8 to 12 | 28,000 to 30,000 | 4,000 to 7,000 | The heirs take turns, and edges get about 1,000 redirects a second |
 
-## Leads
+## Causes and fixes
 
-- **The near heir is passed over for too long.** It had worked off its queue after 4.3 s, and got next to no claims until 8 s, while the far heir held 4,000 to 9,000 calls.
-  That fits `Candidates`, which avoids a host that has declined for its lag, a further second, and up to 4 s more. We did not record the declines.
-  A host that is merely full could be asked again sooner. On one machine that would save round trips, and little CPU.
-- **Busy objects hardly give way.** Edges refused at most about 1,000 calls a second. Hosts held at most 12,000 calls, and the rest of the backlog waited for the generator's connections, where no limit sees it.
-- The heirs made 53,000 claims for those 41,668 objects.
+A temporary trace of each second showed three wrong decisions, and led us to a fourth in the code.
 
-A host's loss was not measured. `full-heir-takes-every-object` still fails, with 12.1 s.
+| Cause | Fix | Test |
+|---|---|---|
+| Busy objects did not give way | A lane [limits its new work](../giving-way.md) while its calls to lost objects queue | `TakeoversTest`, `LaneTest` |
+| An heir that started 5,000 objects a second fell a second behind. It then declined its whole queue, gave up all its shares, and stood idle for 3 s | Under two seconds behind, it declines only the second half of the shares, and edges pass it over only for those | `ClaimPolicyTest`, `LaneTest` |
+| A distant heir's claim takes 500 ms, and `ClaimQueue` took all over 400 ms for congestion. An idle heir so kept 3,000 claims waiting, with 1,200 under way | Claims of old names aim at 700 ms, and up to 16,384 may be under way | `ClaimQueueTest` |
+| A lane sent 64 calls again in each pass, however long that took. With passes of 100 ms, the oldest calls would hold their clients' connections until they expired | It sends at least 5,000 a second | `LaneTest` |
+
+No format or message has changed. Beside an older node, a decline costs at most a further round trip or a contested share.
+
+**Wrong guesses.** We suspected that lookups went to the lost region's replicas, and that the heir's search for strays stalled it. The trace showed neither.
+
+## What is left
+
+[At a fifth of peak](../giving-way.md#results) on those cores, the last object is back after 7.7 to 9.6 s, where it took 18 s. At a quarter it took 11.2 s.
+From the second to the fifth second, compilers take over a third of the cores, and few objects start. That is no wrong decision, and we left it.

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.cluster.Context;
+import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.rooms.RoomMember;
@@ -23,6 +24,7 @@ import io.tenure.wire.Ping;
 import io.tenure.wire.Question;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Roster;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import io.tenure.wire.Unsubscribe;
 import java.util.ArrayList;
@@ -30,12 +32,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Orders of messages that are too rare to leave to the simulation. The test plays the hosts. */
 class LaneTest {
   private static final String OBJECT = "chat/x";
   private static final int SHARD = 2;
+  private static final Hint HOME_ONLY = new Hint(SHARD, "", 0, 0);
 
   private final ManualLoop loop = new ManualLoop();
   private final List<Map.Entry<String, Message>> sent = new ArrayList<>();
@@ -256,6 +263,20 @@ class LaneTest {
   }
 
   @Test
+  void aTenancyEndsWhileThePassesAreLong_eachPassSendsMoreCallsAgain() {
+    for (int i = 0; i < 2000; i++) {
+      write();
+    }
+    sent.clear();
+    hearRoster(Roster.newBuilder().setLastTenancy(2).addAlive(2));
+
+    loop.standStill(200);
+    loop.runFor(0);
+
+    assertThat(calls().size()).isBetween(1000, 1100);
+  }
+
+  @Test
   void everyHostFindsTheShardUnreachable_theyAreTriedAgainAsSoonAsItHasALeader() {
     write();
     for (int turnedAway = 0; turnedAway < 3; turnedAway++) {
@@ -287,6 +308,73 @@ class LaneTest {
     assertThat(sent.getLast().getKey()).isEqualTo(owner);
   }
 
+  @Test
+  void callsToALostHostsObjectsQueue_aBusyObjectGivesWayUntilTheyAreAnswered() {
+    loseHostTwo().limit(2000).forEach(object -> post(object, HOME_ONLY));
+    List<Call> takeovers = calls();
+    for (int first = 0; first < 1200; first += 100) {
+      takeovers.subList(first, first + 100).forEach(this::answerAsHeir);
+      loop.runFor(100);
+    }
+
+    sent.clear();
+    for (int i = 0; i < 200; i++) {
+      post(OBJECT, new Hint(SHARD, "one", 1, 1, 3));
+    }
+    assertThat(calls().size()).isBetween(128, 150);
+
+    takeovers.subList(1200, 2000).forEach(this::answerAsHeir);
+    loop.runFor(500);
+    assertThat(calls()).hasSize(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1100, true, true", "1100, false, false", "2100, true, false"})
+  void anHeirHasDeclined_itIsStillAskedForHalfOfTheSharesUnlessItIsFarBehind(
+      int lagMillis, boolean isFirstHalf, boolean isAsked) {
+    String object =
+        loseHostTwo()
+            .filter(it -> (Shares.of(it) < Shares.COUNT / 2) == isFirstHalf)
+            .findFirst()
+            .orElseThrow();
+    post(object, HOME_ONLY);
+    String heir = sent.getLast().getKey();
+    Reply.Builder declined = Reply.newBuilder().setStatus(Status.DECLINED).setLagMillis(lagMillis);
+    lane.receive(Address.host(heir), declined.setId(calls().getLast().getId()).build());
+
+    post(object, HOME_ONLY);
+
+    assertThat(sent.getLast().getKey().equals(heir)).isEqualTo(isAsked);
+  }
+
+  /** Returns the names of its objects, without end. */
+  private Stream<String> loseHostTwo() {
+    lane.receive(Address.host("two"), Ping.getDefaultInstance());
+    lane.linkLost("two");
+    loop.runFor(600);
+    Crew crew = lane.router().context.layout().crew(SHARD);
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> "chat/" + i)
+        .filter(object -> crew.ownerOf(object).orElseThrow().equals("two"));
+  }
+
+  private void post(String object, Hint hint) {
+    hints.learn(object, hint);
+    var post = new Invocation(object, "post", ByteString.EMPTY, false, "", "", false);
+    lane.call(new Client(), post, results::add);
+  }
+
+  private void answerAsHeir(Call call) {
+    Reply reply =
+        Reply.newBuilder()
+            .setId(call.getId())
+            .setStatus(Status.OK)
+            .setTenancy(1)
+            .setEpoch(2)
+            .build();
+    List.of("one", "three").forEach(heir -> lane.receive(Address.host(heir), reply));
+  }
+
   private void hearRoster(Roster.Builder roster) {
     lane.receive(Address.replica("store", SHARD), roster.setShard(SHARD).build());
   }
@@ -299,11 +387,7 @@ class LaneTest {
   }
 
   private void write() {
-    hints.learn(OBJECT, new Hint(SHARD, "one", 1, 1));
-    lane.call(
-        new Client(),
-        new Invocation(OBJECT, "post", ByteString.EMPTY, false, "", "", false),
-        results::add);
+    post(OBJECT, new Hint(SHARD, "one", 1, 1));
   }
 
   private void reply(long id, Reply.Builder reply) {

@@ -8,9 +8,11 @@ import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Call;
 import io.tenure.wire.Reply;
+import io.tenure.wire.Shares;
 import io.tenure.wire.Status;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +34,8 @@ class ClaimPolicyTest {
   @BeforeEach
   void holdOneObject() {
     assertThat(answerTo(callTo("held").setChosen(true), 0)).isEqualTo(Status.OK);
-    host.mailboxLag = ofMillis(1300);
+    host.mailboxLag = ofMillis(2300);
+    work(0);
     work(0);
   }
 
@@ -78,6 +81,17 @@ class ClaimPolicyTest {
   }
 
   @Test
+  void loopIsUnderTwoSecondsBehind_itDeclinesOnlyHalfOfTheShares() {
+    host.mailboxLag = ofMillis(1300);
+    work(0);
+    work(0);
+    work(2);
+
+    assertThat(answerTo(choiceInShare(0), 2)).isEqualTo(Status.OK);
+    assertThat(answerTo(choiceInShare(Shares.COUNT / 2), 2)).isEqualTo(Status.DECLINED);
+  }
+
+  @Test
   void loopIsBehindWithFewCalls_itClaims() {
     work(0);
 
@@ -99,6 +113,14 @@ class ClaimPolicyTest {
       }
       loop.runFor(1);
     }
+  }
+
+  private static Call.Builder choiceInShare(int share) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> callTo("new-" + i).setChosen(true).setMayDecline(true))
+        .filter(call -> Shares.of(call.getObject()) == share)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static Call.Builder callTo(String name) {

@@ -27,7 +27,8 @@ import java.util.function.LongSupplier;
 /**
  * Decides which calls a lane takes on. A call passes three queues: this lane, a host's loop and its
  * object. For each of those that is overloaded there is a {@link ConcurrencyLimit}, and a call
- * needs room in all that apply to it. While nothing is overloaded there are none.
+ * needs room in all that apply to it. A further one makes new work give way to {@link Takeovers}.
+ * While nothing is overloaded there are none.
  *
  * <p>A call that finds no room waits in that limit's {@link AdmissionQueue}, until it gets a place
  * or the {@link RefusalPacer} has it refused.
@@ -50,6 +51,7 @@ public final class AdmissionController {
   private record HostLoop(String host, long tenancy) {}
 
   public final Lag lag;
+  public final Takeovers takeovers;
 
   private final Context context;
   private final Function<String, Hint> owners;
@@ -64,7 +66,10 @@ public final class AdmissionController {
   private final Counter refusals;
   private final OverloadDetector lane;
 
-  /** By an object's name, by {@link HostLoop}, or for the lane itself by {@link Priority}. */
+  /**
+   * By an object's name, by {@link HostLoop}, or for the lane by {@link Priority} or {@link
+   * Takeovers}.
+   */
   private final Map<Object, AdmissionQueue> queues = new LinkedHashMap<>();
 
   /** Those in which a place has become free. They are served after the replies that have come. */
@@ -89,6 +94,7 @@ public final class AdmissionController {
     this.objectRefusals = new RefusalPacer(context.loop(), this::refuse);
     this.sharedRefusals = new RefusalPacer(context.loop(), this::refuse);
     this.lag = new Lag(context);
+    this.takeovers = new Takeovers(context.nanoTime());
     this.lane = new OverloadDetector(LANE_TARGET, 0, context.nanoTime());
   }
 
@@ -177,10 +183,11 @@ public final class AdmissionController {
   private List<AdmissionQueue> queuesFor(String object, boolean isHttpWrite) {
     Hint owner = owners.apply(object);
     Priority priority = priorityOf(owner, isHttpWrite);
-    List<AdmissionQueue> found = new ArrayList<>(3);
+    List<AdmissionQueue> found = new ArrayList<>(4);
     found.add(queues.get(object));
     if (priority == Priority.NEW_WORK) {
       found.add(queues.get(new HostLoop(owner.host(), owner.tenancy())));
+      found.add(queues.get(takeovers));
     }
     found.add(queues.get(priority));
     found.removeIf(queue -> queue == null);
@@ -305,6 +312,7 @@ public final class AdmissionController {
     lagNanos = Math.max(nowNanos - nextTickNanos, lag.sampleNanos());
     nextTickNanos = nowNanos + interval.toNanos();
     observeLane(callsOpen);
+    adjust(takeovers, takeovers.pressure(callsOpen, nowNanos), takeovers.placesForNewWork());
     patience.timePassed(interval);
     queues.values().removeIf(queue -> queue.isEmpty() && !queue.limit.isNeeded(nowNanos));
     queues.values().forEach(this::serveSoon);

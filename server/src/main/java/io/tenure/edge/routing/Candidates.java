@@ -16,10 +16,11 @@ import java.util.function.Predicate;
  * Picks the host that should claim an object. Every edge that sees the same hosts alive picks the
  * same one, so hundreds of edges cause one claim; edges that disagree cost only a redirect.
  *
- * <p>A host may decline, and is then passed over for a moment. After that it is picked for more and
- * more {@linkplain Shares shares} of the names, until it has all or declines again. If no host is
- * left, the first in line that is not far behind the others has to take the object. A host that
- * keeps falling silent is passed over without being asked, since its answer would take seconds.
+ * <p>A host may decline, and is then passed over for a moment, though for only half of the names if
+ * it is merely a little behind. After that it is picked for more and more {@linkplain Shares
+ * shares} of the names, until it has all or declines again. If no host is left, the first in line
+ * that is not far behind the others has to take the object. A host that keeps falling silent is
+ * passed over without being asked, since its answer would take seconds.
  */
 final class Candidates {
   private static final long SHUN_NANOS = Duration.ofSeconds(3).toNanos();
@@ -100,7 +101,8 @@ final class Candidates {
     long pauseNanos = DECLINE_NANOS + RAMP_NANOS * Shares.of(object) / Shares.COUNT;
     Predicate<String> isWilling =
         host ->
-            (!hasDeclinedWithin(pauseNanos, shard, host) || isFullOwner(object, shard, host))
+            (!hasDeclinedWithin(pauseNanos, shard, host)
+                    || isWorthAskingWhileFull(object, shard, host))
                 && isWorthAsking(host, decliners)
                 && !hosts.isFlapping(host);
     return crew.choose(object, host -> isUsable(shard, host) && isWilling.test(host))
@@ -111,13 +113,15 @@ final class Candidates {
 
   /**
    * A full host still serves what it holds, and it probably holds the objects that are its own. Any
-   * other host could only find that out by a claim, and then send the call back.
+   * other host could only find that out by a claim, and then send the call back. It also goes on
+   * claiming in some shares.
    */
-  private boolean isFullOwner(String object, int shard, String host) {
+  private boolean isWorthAskingWhileFull(String object, int shard, String host) {
     Decline decline = declines.get(new Seat(shard, host));
     return decline.handicapMillis() == 0
         && decline.lagMillis() < LONGEST_LAG_MILLIS
-        && context.layout().crew(shard).ownerOf(object).filter(host::equals).isPresent();
+        && (Shares.of(object) < Shares.keptByFullHost(decline.lagMillis())
+            || context.layout().crew(shard).ownerOf(object).filter(host::equals).isPresent());
   }
 
   private Optional<String> lastResort(String object, int shard, List<String> decliners) {

@@ -4,6 +4,7 @@ import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
+import io.tenure.edge.admission.Takeovers;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
@@ -54,6 +55,9 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
 
   /** It has a place among the {@link NewNames}. */
   private boolean isNewName;
+
+  /** It is counted among the lane's {@link Takeovers}. */
+  private boolean isTakeover;
 
   /** An attempt got no answer from a living host. It may still be in its object's queue. */
   private boolean hasOverdueAttempt;
@@ -198,11 +202,24 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
         router.candidates.choose(object(), servingShard, decliners);
     if (chosen.isPresent()) {
       crewShard = servingShard;
+      if (!isTakeover && callShard != 0 && !isNewName && isOwnHostDown()) {
+        isTakeover = true;
+        takeovers().began();
+      }
       send(new Hint(callShard, chosen.get().host(), 0, 0), chosen.get().mayDecline());
     } else {
       retries = Math.max(retries, PROMPT_RETRIES);
       retry();
     }
+  }
+
+  private boolean isOwnHostDown() {
+    Optional<String> ownHost = router.context.layout().crew(crewShard).ownerOf(object());
+    return ownHost.filter(router.hosts::isDown).isPresent();
+  }
+
+  private Takeovers takeovers() {
+    return router.calls.admission.takeovers;
   }
 
   private void send(Hint route, boolean mayDecline) {
@@ -450,6 +467,13 @@ public final class RoutedCall extends PendingCall implements Hosts.Listener {
     if (isNewName) {
       isNewName = false;
       router.newNames.end(object());
+    }
+    if (isTakeover) {
+      isTakeover = false;
+      if (reply != null && reply.getEpoch() != 0) {
+        takeovers().served(startedNanos, router.context.nanoTime());
+      }
+      takeovers().ended();
     }
     arrival.arrived(result, reply, shard);
   }

@@ -17,7 +17,10 @@ import java.util.Queue;
  * What a lane's {@link RoutedCall journeys} share, and the place where they wait out a failover.
  */
 public final class Router {
-  private static final int RESENDS_PER_PASS = 64;
+  private static final int LEAST_RESENDS_PER_PASS = 64;
+
+  /** If other work makes the passes long, resends still go at 5,000 a second. */
+  private static final long NANOS_PER_RESEND = 200_000;
 
   public final Context context;
   public final OpenCalls calls;
@@ -39,6 +42,7 @@ public final class Router {
 
   private final Queue<RoutedCall> awaitingResend = new ArrayDeque<>();
   private int resendsInPass;
+  private int resendsPerPass = LEAST_RESENDS_PER_PASS;
 
   public Router(
       Context context,
@@ -96,20 +100,23 @@ public final class Router {
    * the lane goes on serving its other calls.
    */
   void resend(RoutedCall call) {
-    if (resendsInPass == RESENDS_PER_PASS) {
+    if (resendsInPass == resendsPerPass) {
       awaitingResend.add(call);
       return;
     }
     if (resendsInPass++ == 0) {
       // A loop reads its sockets before it runs a timer, but not before it runs a further task.
-      context.loop().after(1, this::beginPass);
+      long beganNanos = context.nanoTime();
+      context.loop().after(1, () -> beginPass(context.nanoTime() - beganNanos));
     }
     call.route();
   }
 
-  private void beginPass() {
+  private void beginPass(long lastPassNanos) {
     resendsInPass = 0;
-    while (resendsInPass < RESENDS_PER_PASS && !awaitingResend.isEmpty()) {
+    long due = Math.min(lastPassNanos / NANOS_PER_RESEND, awaitingResend.size());
+    resendsPerPass = Math.max(LEAST_RESENDS_PER_PASS, (int) due);
+    while (resendsInPass < resendsPerPass && !awaitingResend.isEmpty()) {
       resend(awaitingResend.remove());
     }
   }

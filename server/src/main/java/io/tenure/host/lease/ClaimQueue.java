@@ -19,17 +19,29 @@ import java.util.function.Predicate;
 public final class ClaimQueue<T> {
   /** A claim leaves only while none of an earlier rank is waiting. */
   public enum Rank {
-    /** The object exists, and may be down after a failover. */
-    OLD_NAME(1024, 65_536, Duration.ofSeconds(3)),
+    /**
+     * The object exists, and may be down after a failover. Its claim may take longer than a commit,
+     * since a distant heir's look adds a round trip, and since commits should give way first.
+     */
+    OLD_NAME(1024, 16_384, 175, 65_536, Duration.ofSeconds(3)),
     /** An edge has just given the name a home, or is doing so. */
-    NEW_NAME(128, 8192, Duration.ofSeconds(1));
+    NEW_NAME(128, 4096, 100, 8192, Duration.ofSeconds(1));
 
     private final int leastUnderWay;
+    private final int mostUnderWay;
+    private final int percentOfTargetDelay;
     private final int mostWaiting;
     private final long longestWaitNanos;
 
-    Rank(int leastUnderWay, int mostWaiting, Duration longestWait) {
+    Rank(
+        int leastUnderWay,
+        int mostUnderWay,
+        int percentOfTargetDelay,
+        int mostWaiting,
+        Duration longestWait) {
       this.leastUnderWay = leastUnderWay;
+      this.mostUnderWay = mostUnderWay;
+      this.percentOfTargetDelay = percentOfTargetDelay;
       this.mostWaiting = mostWaiting;
       this.longestWaitNanos = longestWait.toNanos();
     }
@@ -38,9 +50,6 @@ public final class ClaimQueue<T> {
       return isNewName ? NEW_NAME : OLD_NAME;
     }
   }
-
-  /** For each rank. Fewer may be under way while the shard answers late. */
-  public static final int MOST_UNDER_WAY = 4096;
 
   /** A window counts bytes, and this is what each claim counts as. */
   private static final long CLAIM_BYTES = 1024;
@@ -60,7 +69,11 @@ public final class ClaimQueue<T> {
 
     Line(Rank rank, Duration targetDelay) {
       long leastBytes = rank.leastUnderWay * CLAIM_BYTES;
-      window = new DelayWindow(leastBytes, MOST_UNDER_WAY * CLAIM_BYTES, targetDelay);
+      window =
+          new DelayWindow(
+              leastBytes,
+              rank.mostUnderWay * CLAIM_BYTES,
+              targetDelay.multipliedBy(rank.percentOfTargetDelay).dividedBy(100));
       window.openTo(4 * leastBytes);
     }
 

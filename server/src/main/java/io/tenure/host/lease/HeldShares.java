@@ -143,16 +143,17 @@ public final class HeldShares {
   /**
    * Asks for the shares that the tenancy should have, and gives up the others.
    *
-   * @param wantsShares false for a host whose calls should go elsewhere
+   * @param willingShares how many shares, counted from the first, it may have. The calls of the
+   *     others should go elsewhere
    */
-  public void adjust(boolean wantsShares) {
+  public void adjust(int willingShares) {
     Layout layout = context.layout();
     if (isInUse() || layout.hasFormat(Formats.THIRD)) {
       follow(layout.crew(shard));
       forgetOldPeriod();
-      boolean wants = wantsShares && layout.hasFormat(Formats.THIRD);
-      aimFor(wants ? wanted() : new BitSet());
-      listAsNext(wants ? nextInLine : new BitSet());
+      int end = layout.hasFormat(Formats.THIRD) ? willingShares : 0;
+      aimFor(wanted().get(0, end));
+      listAsNext(nextInLine.get(0, end));
     }
   }
 

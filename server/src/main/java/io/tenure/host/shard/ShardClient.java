@@ -145,8 +145,22 @@ public final class ShardClient implements DeploymentFence.ShardView {
 
   /** Whether another host would serve a further object of this shard better. */
   public boolean declinesClaims() {
-    return shared.claimPolicy().declines()
-        || lateRenewals.wereRecent(nanoTime())
+    return shared.claimPolicy().declines() || isShardTooFar();
+  }
+
+  /** In how many shares, counted from the first, it is willing to claim. */
+  private int willingShares() {
+    if (!declinesClaims()) {
+      return Shares.COUNT;
+    }
+    ClaimPolicy policy = shared.claimPolicy();
+    return policy.isMerelyFull() && !isShardTooFar()
+        ? Shares.keptByFullHost(policy.lagMillis())
+        : 0;
+  }
+
+  private boolean isShardTooFar() {
+    return lateRenewals.wereRecent(nanoTime())
         || (shared.claimPolicy().awaitsHomeLeaders() && !hasSeenHomeLead && isHomeLedFromAfar());
   }
 
@@ -164,7 +178,7 @@ public final class ShardClient implements DeploymentFence.ShardView {
 
   /** Empty unless the call would cause a claim that this host declines. */
   public Optional<Status> refusalToClaimFor(Call call) {
-    return declinesClaims() && !holds(call.getObject())
+    return Shares.of(call.getObject()) >= willingShares() && !holds(call.getObject())
         ? ClaimPolicy.refusalOf(call)
         : Optional.empty();
   }
@@ -317,11 +331,11 @@ public final class ShardClient implements DeploymentFence.ShardView {
   }
 
   /**
-   * A host that needs a lease in another's share waits for a further commit. So a host that turns
-   * objects away has no shares, and no host has any while commits are slow.
+   * A host that needs a lease in another's share waits for a further commit. So a host has no
+   * shares whose objects it turns away, and no host has any while commits are slow.
    */
   private void adjustShares() {
-    tenancy.shares.adjust(departure == null && !declinesClaims() && !fit.areCommitsSlow());
+    tenancy.shares.adjust(departure == null && !fit.areCommitsSlow() ? willingShares() : 0);
   }
 
   public void receive(BatchResult result) {

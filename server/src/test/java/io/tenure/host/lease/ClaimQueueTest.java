@@ -10,6 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClaimQueueTest {
+  private static final int FIRST_WINDOW = 4096;
+
   private final ManualLoop loop = new ManualLoop();
   private final List<String> sent = new ArrayList<>();
   private final ClaimQueue<String> queue =
@@ -18,12 +20,26 @@ class ClaimQueueTest {
   @Test
   void claimsOfAFailoverWait_newNamesGoOnlyAfterThem() {
     add("new", Rank.NEW_NAME, 1);
-    add("old", Rank.OLD_NAME, ClaimQueue.MOST_UNDER_WAY + 1);
-    assertThat(takeSent()).hasSize(ClaimQueue.MOST_UNDER_WAY).containsOnly("old");
+    add("old", Rank.OLD_NAME, FIRST_WINDOW + 1);
+    assertThat(takeSent()).hasSize(FIRST_WINDOW).containsOnly("old");
 
     queue.answered(Rank.OLD_NAME, loop.nanoTime() - 1);
 
     assertThat(takeSent()).containsExactly("old", "new");
+  }
+
+  @Test
+  void commitsAreALittleOverTheirTarget_aFailoversClaimsStillGetMoreRoom() {
+    add("old", Rank.OLD_NAME, 60_000);
+
+    for (int round = 0; round < 5; round++) {
+      long sentNanos = loop.nanoTime();
+      List<String> underWay = takeSent();
+      loop.runFor(480);
+      underWay.forEach(_ -> queue.answered(Rank.OLD_NAME, sentNanos));
+
+      assertThat(underWay).hasSizeGreaterThanOrEqualTo(FIRST_WINDOW + 500 * round);
+    }
   }
 
   @Test
