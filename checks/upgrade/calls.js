@@ -18,6 +18,8 @@ async function requireRefusal({ node, name, debt, key }) {
   let answer;
   const isRefused = await until(20, async () => {
     answer = await request(node, 'POST', `/v1/objects/debtor/${name}/begin`, options);
+    // Only a failover may come between, and that gives a retryable error or no answer.
+    if (answer.status && !answer.body?.retryable) defect(`at format 1, a calling turn got ${show(answer)} from ${node.id}`);
     return answer.status === 429 && answer.body.detail === REFUSAL && answer.body.applied === 'no' && answer.body.retryable;
   });
   if (!isRefused) defect(`at format 1, a calling turn got ${answer.status} ${answer.text} from ${node.id}`);

@@ -114,12 +114,13 @@ class HalfDoneWorkTest {
       Result retry = bench.await("chooser/payer", "bill", Map.of(), "key");
       assertThat(retry.mayHaveApplied()).isTrue();
       if (NEED_A_NEW_CALL.contains(way)) {
-        assertThat(retry.code().isRetryable()).isTrue();
+        assertThat(retry.code()).isEqualTo(Code.OVERLOADED);
         assertThat(retry.explanation().detail()).isEqualTo(FirstFormat.REFUSAL);
       }
     }
     mendTheMailerAndWait();
     assertThat(count("payer", "finished")).isEqualTo(NEED_A_NEW_CALL.contains(way) ? 0 : finished);
+    assertThat(charges()).as("nobody is charged twice").matches("[01] [01]");
     if (NEED_A_NEW_CALL.contains(way)) {
       assertThat(charges()).isEqualTo(chargedByOldHosts);
     }

@@ -98,6 +98,7 @@ record Run(
           load.startShareTransfers(Cluster.REGIONS);
         }
         load.startSql();
+        load.startRallies();
         injected = new Nemesis(new Stage(cluster, recorder, load.probes(), random)).inject(faults);
         load.finish(cluster.lostIds());
       }

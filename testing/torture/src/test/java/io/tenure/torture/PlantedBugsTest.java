@@ -34,7 +34,7 @@ class PlantedBugsTest {
           Promise.NO_AMNESIA,
           "no write commits through",
           Promise.MESSAGES,
-          "got payments twice",
+          "twice or out of order",
           Promise.CALLS,
           "atomic: ");
 

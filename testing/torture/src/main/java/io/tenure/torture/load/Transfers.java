@@ -22,10 +22,7 @@ final class Transfers implements SelfChecking {
 
   private record Habit(int payers, int longestRestMillis) {}
 
-  /**
-   * In each region one account is mostly dormant. The other is so busy that any crash finds one of
-   * its messages applied, and still in its outbox.
-   */
+  /** In each region one account is mostly dormant. The other is busy. */
   private static final List<Habit> HABITS = List.of(new Habit(3, 20), new Habit(1, 7_000));
 
   private record Pair(String from, String to) {}
@@ -96,18 +93,23 @@ final class Transfers implements SelfChecking {
   }
 
   private List<String> complaintsAbout(Map<String, JsonNode> books) {
-    if (books.values().stream().anyMatch(it -> it == null)) {
-      return List.of("an account cannot be read");
-    }
     List<String> complaints = new ArrayList<>();
+    books.forEach(
+        (account, its) -> {
+          if (its == null) {
+            complaints.add(account + " cannot be read");
+          } else if (its.path("outOfPlace").asLong() != 0) {
+            complaints.add(account + " got payments twice or out of order");
+          }
+        });
+    if (books.containsValue(null)) {
+      return complaints;
+    }
     long sum = books.values().stream().mapToLong(it -> it.path("balance").asLong()).sum();
     if (sum != 0) {
       complaints.add("the balances add up to " + sum);
     }
     for (String from : accounts) {
-      if (books.get(from).path("outOfPlace").asLong() != 0) {
-        complaints.add(from + " got payments twice or out of order");
-      }
       for (String to : accounts) {
         var pair = new Pair(from, to);
         long sent = books.get(from).path("sent").path(to).asLong(0);

@@ -180,6 +180,10 @@ public final class Workload {
     startSleepy(subject(Name.LOGBOOK, "sleepy"), edges.getLast());
   }
 
+  public void startRallies() {
+    start(new Rallies(caller, prefix));
+  }
+
   public void startYjs() {
     start(new YjsEditors(caller.recorder(), prefix + "-document"));
   }
