@@ -25,7 +25,7 @@ class ArchitectureTest {
           Map.entry("loop", ""),
           Map.entry("stalls", "loop"),
           Map.entry("kv", ""),
-          Map.entry("security", "wire api.spi"),
+          Map.entry("security", "wire kv api.spi"),
           Map.entry("dev", "admin security wire code code.command code.local"),
           Map.entry("net", "wire loop flow security"),
           Map.entry("group", "wire loop kv"),

@@ -130,6 +130,15 @@ public record Manifest(
         .toList();
   }
 
+  /** Nodes of an older release would misread what the backup holds. */
+  void requireFormatIn(ClusterMap map) throws BackupException {
+    if (Formats.of(map.getFormat()) < format) {
+      throw new BackupException(
+          "the backup has format %d, which this cluster has not reached. Upgrade all its nodes"
+              .formatted(format));
+    }
+  }
+
   /**
    * Whether this cluster is known to have been through all that the backup holds. It then knows
    * every idempotency key and message that has gone into the backup's states. A {@code vouch} may

@@ -36,7 +36,9 @@ record ObjectRestorer(
     if (cluster.getCluster().isEmpty()) {
       throw new BackupException(
           "this command is newer than the object's host. Upgrade all nodes, or use their release");
-    } else if (!forgetsKeys && !backup.manifest.isInThePastOf(cluster)) {
+    }
+    backup.manifest.requireFormatIn(cluster);
+    if (!forgetsKeys && !backup.manifest.isInThePastOf(cluster)) {
       throw new BackupException(
           "this backup may hold calls and messages that this cluster has never seen, or has given"
               + " up in a vouch, and a repeat of one would apply twice. Nothing was changed. Restore"

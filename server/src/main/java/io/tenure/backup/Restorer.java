@@ -43,12 +43,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     cluster.awaitStart(progress);
     Layout layout = cluster.currentLayout();
     requireAwaitingCluster(layout.map());
-    if (!layout.hasFormat(manifest.format())) {
-      throw new BackupException(
-          "the backup has format %d, which this cluster has not reached. Upgrade all its nodes"
-              .formatted(manifest.format()));
-    }
-
+    manifest.requireFormatIn(layout.map());
     if (!layout.hasFormat(Formats.FOURTH)) {
       throw new BackupException(
           "this command is newer than the cluster. Upgrade all its nodes, or use their release");

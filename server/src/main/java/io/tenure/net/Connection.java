@@ -22,6 +22,7 @@ import io.tenure.wire.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -378,7 +379,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
     if (isOwnTrial()) {
       transport.lossyRoutes.tried(peer, Sockets.packetCounts(channel));
     } else if (!isTrial && transport.isPeer(hello)) {
-      switch (transport.incumbencyOf(peer).judge(this)) {
+      Optional<String> objection = transport.objectionTo(hello);
+      switch (objection.isPresent()
+          ? IncarnationGuard.Verdict.DISMISSED
+          : transport.incumbencyOf(peer).judge(this)) {
         case ADMITTED -> {
           link = transport.admit(hello, trafficClass);
           measureRoundTrip();
@@ -387,10 +391,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame>
         }
         case DISMISSED -> {
           log.warn(
-              "Dismissing {} at {}: another process has its id",
+              "Dismissing {} at {}: {}",
               peer,
-              hello.getNode().getAddress());
-          send(Frame.of(Dismissal.newBuilder().setProcess(peerProcess).build()));
+              hello.getNode().getAddress(),
+              objection.orElse("another process has its id"));
+          var notice = Dismissal.newBuilder().setProcess(peerProcess);
+          send(Frame.of(notice.setObjection(objection.orElse("")).build()));
         }
         case UNDECIDED -> {
           // Its address has not been noted, so an attempt to meet it must fail and be repeated.

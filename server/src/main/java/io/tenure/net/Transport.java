@@ -28,10 +28,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -93,6 +95,7 @@ public final class Transport {
   final OwnClaim ownClaim = new OwnClaim();
   private final long process = new SecureRandom().nextLong();
   private final CompletableFuture<String> dismissal = new CompletableFuture<>();
+  private volatile Function<NodeInfo, Optional<String>> objection = _ -> Optional.empty();
   private String lastStranger = "";
   private Set<String> warm = Set.of();
   private long nearestNanos;
@@ -234,6 +237,16 @@ public final class Transport {
     clusters.belongTo(cluster);
   }
 
+  /** A new process to which the map objects is dismissed before it can replace a running one. */
+  public void screenNewcomers(Function<NodeInfo, Optional<String>> objection) {
+    this.objection = objection;
+  }
+
+  /** One that has a map has checked itself, perhaps against a later one than this node's. */
+  Optional<String> objectionTo(Hello hello) {
+    return hello.getCluster().isEmpty() ? objection.apply(hello.getNode()) : Optional.empty();
+  }
+
   boolean isJoining() {
     return clusters.own().isEmpty();
   }
@@ -368,8 +381,10 @@ public final class Transport {
   void dismissedBy(String peer, Dismissal notice) {
     if (notice.getProcess() == process) {
       dismissal.complete(
-          "another process has the id %s, says %s; every node needs an --id of its own"
-              .formatted(self.getId(), peer));
+          notice.getObjection().isEmpty()
+              ? "another process has the id %s, says %s; every node needs an --id of its own"
+                  .formatted(self.getId(), peer)
+              : "%s, says %s".formatted(notice.getObjection(), peer));
     } else {
       ownClaim.replacedAnother();
     }

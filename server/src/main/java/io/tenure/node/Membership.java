@@ -74,6 +74,7 @@ final class Membership implements Member.Owner {
               throw new IllegalArgumentException(why);
             });
     wiring.transport.requiredFormat.raise(savedMap.getRequiredFormat());
+    wiring.transport.screenNewcomers(node -> wiring.layout().objectionTo(node));
     locateNodesOf(savedMap);
   }
 

@@ -145,15 +145,8 @@ final class NodeSecurity {
         .toList();
   }
 
-  /** A full disk must not stop a node of an existing cluster. */
   void keepRevocationsIn(Path folder) {
-    try {
-      if (links.isPresent()) {
-        links.get().get().revocations.keepIn(folder);
-      }
-    } catch (IOException | GeneralSecurityException e) {
-      log.warn("Cannot keep the revoked certificates in {}: {}", folder, e.toString());
-    }
+    links.ifPresent(it -> it.get().revocations.keepIn(folder));
   }
 
   private void measureExpiry(String port, Supplier<Instant> expiry) {

@@ -1,9 +1,14 @@
 package io.tenure.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
+import io.tenure.admin.AdminCredentials;
+import io.tenure.admin.RestoreClient;
 import io.tenure.backup.storage.FolderStorage;
+import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.ExportPage;
@@ -20,15 +25,21 @@ import io.tenure.wire.RestorePiece;
 import io.tenure.wire.RestorePieces;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.TransactionId;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** An object's state in backups that were taken in the middle of a transaction, move or restore. */
 class BackedUpObjectTest {
@@ -91,6 +102,35 @@ class BackedUpObjectTest {
   void aRestoreHasCopiedHalfOfAValue_theRemainingPiecesCompleteTheState() throws Exception {
     assertThat(stateIn(beingRestored(Stage.COPYING, 2, Map.of("a", "1", "b", "2"))))
         .isEqualTo(Map.of("a", "1", "b", "234", "c", "5"));
+  }
+
+  @Test
+  void theClusterHasAnEarlierFormat_itIsOnlyAskedForItsHistory() throws Exception {
+    var history = ClusterMap.newBuilder().setCluster("live").setFormat(Formats.THIRD).build();
+    var head = RestoreHead.newBuilder().setHistory(history.toByteString()).build();
+    var requests = new AtomicInteger();
+    var edge = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    edge.createContext(
+        "/",
+        exchange -> {
+          requests.incrementAndGet();
+          exchange.sendResponseHeaders(200, 0);
+          JsonMapper.shared()
+              .writeValue(exchange.getResponseBody(), Map.of("head", head.toByteArray()));
+        });
+    edge.start();
+    URI url = URI.create("http://127.0.0.1:" + edge.getAddress().getPort());
+    var client =
+        new RestoreClient("t/callee", List.of(url), new AdminCredentials(), Duration.ofMinutes(1));
+    var restorer = new ObjectRestorer(backupOf("", preparedCallee()), client, null, _ -> {});
+
+    try {
+      assertThatThrownBy(() -> restorer.restore(/* forgetsKeys= */ true))
+          .hasMessageContaining("which this cluster has not reached");
+      assertThat(requests).hasValue(1);
+    } finally {
+      edge.stop(0);
+    }
   }
 
   private static ObjectPiece beingRestored(Stage stage, int copied, Map<String, String> inPlace) {

@@ -170,6 +170,23 @@ class MutualTlsTest {
   }
 
   @Test
+  void theSavedRevocationsAreDamaged_theKnownOnesAreSavedAgainAndTheLossIsReported()
+      throws Exception {
+    Path saved = Files.createFile(folder.resolve("revoked.crl"));
+    Path own = issue(authority, edge, DAY);
+    Files.copy(authority.revoke(own.resolve("tls.crt")), folder.resolve("store/ca.crl"));
+    storeCredentials.reloadIfChanged();
+    var revocations = storeCredentials.get().revocations;
+
+    revocations.keepIn(folder);
+
+    assertThat(saved).hasSameTextualContentAs(folder.resolve("store/ca.crl"));
+    assertThat(revocations.trouble().orElseThrow()).endsWith("revoked.crl.damaged");
+    Files.delete(folder.resolve("revoked.crl.damaged"));
+    assertThat(revocations.trouble()).isEmpty();
+  }
+
+  @Test
   void aNodesOwnKeyCannotBeUsed_aRevocationStillClosesTheLink() throws Exception {
     Path own = issue(authority, edge, DAY);
     try (RawPeer peer = connect(own)) {

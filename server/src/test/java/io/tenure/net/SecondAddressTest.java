@@ -11,6 +11,7 @@ import io.tenure.wire.Role;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,22 @@ class SecondAddressTest {
       callUntilHeardOrDismissed(nodeAt(ID, frozen.getLocalPort()));
     }
 
+    assertThat(heard).isDone();
+  }
+
+  @Test
+  void theMapObjectsToAProcessThatHasNone_itIsToldWhyAndReplacesNobody() {
+    var misplaced =
+        new Transport(
+            nodeAt(ID, FreePorts.next()).toBuilder().setRegion("b").build(), loops.next(), _ -> 0);
+    peer.screenNewcomers(node -> Optional.of("wrong").filter(_ -> node.getRegion().equals("b")));
+
+    misplaced.meet(peer.self.getAddress()).join();
+
+    assertThat(misplaced.dismissal())
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo("wrong, says peer");
+    callUntilHeardOrDismissed(newcomer.self);
     assertThat(heard).isDone();
   }
 

@@ -114,7 +114,8 @@ class HalfDoneWorkTest {
       Result retry = bench.await("chooser/payer", "bill", Map.of(), "key");
       assertThat(retry.mayHaveApplied()).isTrue();
       if (NEED_A_NEW_CALL.contains(way)) {
-        assertThat(retry.code()).isEqualTo(Code.OVERLOADED);
+        // An edge that has sent the call twice cannot speak for the first copy.
+        assertThat(retry.code()).isIn(Code.OVERLOADED, Code.TIMEOUT);
         assertThat(retry.explanation().detail()).isEqualTo(FirstFormat.REFUSAL);
       }
     }

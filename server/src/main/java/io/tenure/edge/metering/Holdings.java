@@ -36,6 +36,11 @@ public final class Holdings {
     default boolean awaitsAnswer() {
       return false;
     }
+
+    /** Whether it is a large job that, at its pace so far, ends in good time. */
+    default boolean isOnSchedule() {
+      return false;
+    }
   }
 
   /** A larger value is shared by the connections that send it, instead of copied for each. */
@@ -59,6 +64,12 @@ public final class Holdings {
   private final LongSupplier nanoTime;
   private final SequencedMap<Holder, Held> holders = new LinkedHashMap<>();
   private long shedCount;
+
+  /**
+   * The one large job that may take its time, or null. Without one, two such jobs could evict each
+   * other for ever. With more, one client could keep all the room.
+   */
+  private Holder favoured;
 
   /** Closing one connection runs callbacks, which must not go on to shed the next. */
   private boolean isShedding;
@@ -126,6 +137,9 @@ public final class Holdings {
       Holder oldest = holders.firstEntry().getKey();
       if (isSmall(oldest) && oldest.awaitsAnswer()) {
         renew(oldest);
+      } else if ((favoured == null || oldest.equals(favoured)) && oldest.isOnSchedule()) {
+        favoured = oldest;
+        renew(oldest);
       } else {
         shed(oldest);
       }
@@ -163,6 +177,9 @@ public final class Holdings {
   }
 
   public void release(Holder holder) {
+    if (holder.equals(favoured)) {
+      favoured = null;
+    }
     Held held = holders.remove(holder);
     limiter.addBytes(held == null ? 0 : -held.bytes());
   }

@@ -51,6 +51,9 @@ final class YjsDownload {
   /** Writers can append chunks as fast as they are read, and others wait in the queue. */
   private static final long MOST_JOINING_NANOS = SECONDS.toNanos(60);
 
+  /** A client that needs longer for its document gives way when memory is short. */
+  private static final double MOST_SENDING_NANOS = 60e9;
+
   /** No larger event is a {@link Messages#notice}. */
   private static final int MOST_NOTICE_JSON_BYTES = 18;
 
@@ -73,6 +76,7 @@ final class YjsDownload {
 
   private long firstChunk;
   private long joiningSinceNanos;
+  private long sendingSinceNanos;
   private JoinedPages pages;
   private ByteString message = ByteString.EMPTY;
   private int sentBytes;
@@ -84,7 +88,9 @@ final class YjsDownload {
     this.socket = socket;
     this.loop = loop;
     this.queue = queue;
-    this.memory = new YjsMemory(queue.holdings, () -> fail("this edge is short of memory"));
+    this.memory =
+        new YjsMemory(
+            queue.holdings, this::isOnSchedule, () -> fail("this edge is short of memory"));
   }
 
   boolean isLive() {
@@ -137,6 +143,11 @@ final class YjsDownload {
     lateQuestion = null;
     message = ByteString.EMPTY;
     dropHeldEvents();
+  }
+
+  private boolean isOnSchedule() {
+    double due = (loop.ticker().nanoTime() - sendingSinceNanos) / MOST_SENDING_NANOS;
+    return phase != Phase.SENDING || sentBytes >= due * message.size();
   }
 
   private void passOn(Event event) {
@@ -235,6 +246,7 @@ final class YjsDownload {
     socket.send(isHandshake && lateQuestion == null ? question : Messages.KEEP_ALIVE);
     if (phase != Phase.ENDED) {
       phase = Phase.SENDING;
+      sendingSinceNanos = loop.ticker().nanoTime();
       queue.hasRead(memory, socket.object());
       sendMore();
       count();

@@ -1,13 +1,16 @@
 package io.tenure.edge.yjs;
 
 import io.tenure.edge.metering.Holdings;
+import java.util.function.BooleanSupplier;
 
 /** What one direction of a Yjs socket holds on the heap, as a part of the loop's holdings. */
 final class YjsMemory implements Holdings.Holder {
   private final Holdings holdings;
+  private final BooleanSupplier isOnSchedule;
   private final Runnable onShed;
 
-  YjsMemory(Holdings holdings, Runnable onShed) {
+  YjsMemory(Holdings holdings, BooleanSupplier isOnSchedule, Runnable onShed) {
+    this.isOnSchedule = isOnSchedule;
     this.holdings = holdings;
     this.onShed = onShed;
   }
@@ -19,6 +22,11 @@ final class YjsMemory implements Holdings.Holder {
     } else {
       holdings.hold(this, heldBytes);
     }
+  }
+
+  @Override
+  public boolean isOnSchedule() {
+    return isOnSchedule.getAsBoolean();
   }
 
   @Override

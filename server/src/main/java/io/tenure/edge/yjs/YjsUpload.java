@@ -83,7 +83,9 @@ final class YjsUpload {
     this.socket = socket;
     this.memory =
         new YjsMemory(
-            holdings, () -> fail(Result.refusal(Code.OVERLOADED, "this edge is short of memory")));
+            holdings,
+            /* isOnSchedule= */ () -> !unsaved.isEmpty() && unsaved.element().needsParts,
+            () -> fail(Result.refusal(Code.OVERLOADED, "this edge is short of memory")));
   }
 
   /** Throws {@link MalformedException}. */

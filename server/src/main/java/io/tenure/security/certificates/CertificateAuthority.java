@@ -2,9 +2,12 @@ package io.tenure.security.certificates;
 
 import static io.tenure.security.certificates.TrustedAuthorities.AUTHORITIES_FILE;
 import static io.tenure.security.certificates.TrustedAuthorities.REVOCATIONS_FILE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -46,6 +49,9 @@ import org.bouncycastle.util.IPAddress;
 /** A cluster's own certificate authority, kept in a folder that no node needs to see. */
 public final class CertificateAuthority {
   private static final String KEY_FILE = "ca.key";
+
+  /** Commands that run at once take turns at the revocation list. */
+  static final String LOCK_FILE = ".lock";
 
   /** A certificate counts from a little before it was made, since clocks differ. */
   private static final Duration BACKDATING = Duration.ofHours(1);
@@ -138,10 +144,13 @@ public final class CertificateAuthority {
         new JcaX509v2CRLBuilder(name(), now)
             .setNextUpdate(own.certificate().getNotAfter())
             .addCRLEntry(revoked.getSerialNumber(), now, CRLReason.keyCompromise);
-    for (X509CRL earlier : PemFiles.revocationLists(revocationsFile())) {
-      list.addCRL(new JcaX509CRLHolder(earlier));
+    try (var lockFile = FileChannel.open(folder.resolve(LOCK_FILE), CREATE, WRITE);
+        var _ = lockFile.lock()) {
+      for (X509CRL earlier : PemFiles.revocationLists(revocationsFile())) {
+        list.addCRL(new JcaX509CRLHolder(earlier));
+      }
+      PemFiles.write(revocationsFile(), List.of(list.build(signer())));
     }
-    PemFiles.write(revocationsFile(), List.of(list.build(signer())));
     return revocationsFile();
   }
 

@@ -1,9 +1,9 @@
 package io.tenure.security.certificates;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.tenure.api.spi.TextFiles;
+import io.tenure.kv.Folders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -107,7 +107,8 @@ final class PemFiles {
       }
       Files.setPosixFilePermissions(
           next, PosixFilePermissions.fromString(isSecret ? "rw-------" : "rw-r--r--"));
-      Files.move(next, file, ATOMIC_MOVE);
+      Folders.sync(next);
+      Folders.rename(next, file);
     } finally {
       Files.deleteIfExists(next);
     }

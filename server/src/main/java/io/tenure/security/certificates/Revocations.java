@@ -1,8 +1,10 @@
 package io.tenure.security.certificates;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509CRL;
@@ -23,36 +25,41 @@ import org.slf4j.LoggerFactory;
 public final class Revocations {
   private static final Logger log = LoggerFactory.getLogger(Revocations.class);
   private static final String SAVED_FILE = "revoked.crl";
+  private static final String DAMAGED_FILE = SAVED_FILE + ".damaged";
 
   private volatile List<X509CRL> lists = List.of();
-  private List<X509CRL> saved = List.of();
 
   /** Present exactly while another attempt to save is scheduled. */
   private volatile Optional<String> trouble = Optional.empty();
 
   /** Null until the node has its data folder. */
-  private Path file;
+  private volatile Path file;
 
   /** They take effect at once, even if they cannot be saved. */
   synchronized void addFrom(Path source) throws IOException, GeneralSecurityException {
-    for (X509CRL next : PemFiles.revocationLists(source)) {
+    add(PemFiles.revocationLists(source));
+    if (file != null && trouble.isEmpty()) {
+      save();
+    }
+  }
+
+  private void add(List<X509CRL> more) {
+    for (X509CRL next : more) {
       if (lists.stream().noneMatch(known -> includes(known, next))) {
         lists =
             Stream.concat(lists.stream().filter(known -> !includes(next, known)), Stream.of(next))
                 .toList();
       }
     }
-    if (file != null && trouble.isEmpty()) {
-      save();
-    }
   }
 
   /** A full disk must not keep a renewed certificate out, so this tries again by itself. */
   private synchronized void save() {
     try {
+      List<X509CRL> saved = readSaved();
+      add(saved);
       if (!Set.copyOf(saved).equals(Set.copyOf(lists))) {
         PemFiles.write(file, lists);
-        saved = lists;
       }
       trouble = Optional.empty();
     } catch (IOException e) {
@@ -64,16 +71,32 @@ public final class Revocations {
     }
   }
 
-  /** For an operator, while some revocation is not saved. */
+  private List<X509CRL> readSaved() throws IOException {
+    try {
+      return PemFiles.revocationLists(file);
+    } catch (GeneralSecurityException e) {
+      log.warn("Setting {} aside: {}", file, e.toString());
+      Files.move(file, file.resolveSibling(DAMAGED_FILE), REPLACE_EXISTING);
+      return List.of();
+    }
+  }
+
+  /** For an operator, while some revocation is not saved, or may have been forgotten. */
   public Optional<String> trouble() {
-    return trouble;
+    return trouble.or(
+        () ->
+            Optional.ofNullable(file)
+                .map(it -> it.resolveSibling(DAMAGED_FILE))
+                .filter(Files::exists)
+                .map(
+                    it ->
+                        "saved revocations were lost. See that ca.crl has all, and delete " + it));
   }
 
   /** Adds those that earlier processes have saved in the node's data folder, and saves them all. */
-  public synchronized void keepIn(Path folder) throws IOException, GeneralSecurityException {
+  public synchronized void keepIn(Path folder) {
     file = folder.resolve(SAVED_FILE);
-    saved = PemFiles.revocationLists(file);
-    addFrom(file);
+    save();
   }
 
   boolean include(X509Certificate certificate) {

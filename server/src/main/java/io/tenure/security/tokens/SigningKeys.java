@@ -42,7 +42,8 @@ public final class SigningKeys {
 
   /** The file holds a JSON Web Key Set, or one public key or certificate in PEM form. */
   public static SigningKeys inKeyFile(Path file) throws IOException, GeneralSecurityException {
-    String text = TextFiles.read(file).strip();
+    // The parser of certificates would find one that is commented out.
+    String text = TextFiles.read(file).replaceAll("(?m)^\\h*(#|//|;).*", "").strip();
     if (text.isEmpty()) {
       throw new NoCredentialException("it holds neither a JWKS nor a PEM key");
     }

@@ -39,6 +39,30 @@ class HoldingsTest {
   }
 
   @Test
+  void twoLargeJobsTakeTheirTime_theFirstIsLeftToFinishAndThenTheNext() {
+    Holdings.Holder first = onSchedule("first");
+    holdings.hold(first, 60_000);
+    nowNanos += SECONDS.toNanos(3);
+    holdings.hold(onSchedule("second"), 60_000);
+    holdings.release(first);
+    holdings.hold(onSchedule("second again"), 60_000);
+    nowNanos += SECONDS.toNanos(3);
+    holdings.hold(onSchedule("third"), 60_000);
+
+    assertThat(shed).containsExactly("second", "third");
+  }
+
+  @Test
+  void severalLargeJobsKeepAllTheRoom_onlyTheFirstIsSpared() {
+    holdings.hold(onSchedule("first"), 50_000);
+    holdings.hold(onSchedule("second"), 50_000);
+    nowNanos += SECONDS.toNanos(3);
+    holdings.hold(named("brisk"), 20_000);
+
+    assertThat(shed).containsExactly("second");
+  }
+
+  @Test
   void smallRequestTipsTheScale_itStays() {
     holdings.hold(named("large"), 100_000);
     holdings.hold(named("small"), 500);
@@ -79,5 +103,19 @@ class HoldingsTest {
 
   private Holdings.Holder named(String name) {
     return () -> shed.add(name);
+  }
+
+  private Holdings.Holder onSchedule(String name) {
+    return new Holdings.Holder() {
+      @Override
+      public void shed() {
+        shed.add(name);
+      }
+
+      @Override
+      public boolean isOnSchedule() {
+        return true;
+      }
+    };
   }
 }

@@ -16,9 +16,14 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.tenure.security.NoCredentialException;
+import io.tenure.security.certificates.CertificateAuthority;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.PublicKey;
+import java.time.Duration;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +73,21 @@ class SigningKeysTest {
         .hasMessageContaining("at least 32");
     assertThatThrownBy(() -> SigningKeys.inKeyFile(file(published)))
         .hasMessageContaining("no public key");
+  }
+
+  @Test
+  void aCertificateIsCommentedOut_onlyTheKeyBelowItCounts() throws Exception {
+    var _ = CertificateAuthority.create(folder, Duration.ofDays(1));
+    String withdrawn = Files.readString(folder.resolve("ca.crt")).replaceAll("(?m)^", "# ");
+    KeyPair next = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+
+    var keys = SigningKeys.inKeyFile(file(withdrawn + pemOf(next.getPublic())));
+
+    assertThat(
+            verifierOf(keys).verify(token(JWSAlgorithm.RS256, new RSASSASigner(next.getPrivate()))))
+        .isNotNull();
+    assertThatThrownBy(() -> SigningKeys.inKeyFile(file(withdrawn)))
+        .isInstanceOf(NoCredentialException.class);
   }
 
   private Path file(String text) throws Exception {
