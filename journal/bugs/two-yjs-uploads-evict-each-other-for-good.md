@@ -12,7 +12,7 @@ When an edge is short of memory, `Holdings` sheds whoever has held some for over
 
 ## Fix
 
-One job on each loop is spared while it is on schedule: it waits only for the cluster, or its client reads fast enough to finish in a minute. Sparing all such jobs would let one client keep all the room.
+One job on each loop is spared while it is on schedule: it waits only for the cluster, or its client reads fast enough to finish in a minute. Its connection is spared with it: without that, the slow readers still got nowhere. Sparing all such jobs would let one client keep all the room.
 
 ## Cost
 

@@ -45,6 +45,7 @@ public final class Holding extends ChannelDuplexHandler
   private final DecoderMeter decoderMeter = new DecoderMeter();
   private final int baseBytes;
   private Holdings holdings;
+  private Holdings.Holder job = this;
   private Channel channel;
   private DirectSocket direct = DirectSocket.NONE;
   private long undecodedBytes;
@@ -166,6 +167,16 @@ public final class Holding extends ChannelDuplexHandler
       holdings.renew(this);
     }
     reportLess();
+  }
+
+  /** The connection is spared together with this job, which sends through it. */
+  public void serve(Holdings.Holder job) {
+    this.job = job;
+  }
+
+  @Override
+  public Holdings.Holder job() {
+    return job;
   }
 
   /** Whether bytes have come since the last request was taken. */

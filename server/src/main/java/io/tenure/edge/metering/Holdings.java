@@ -41,6 +41,11 @@ public final class Holdings {
     default boolean isOnSchedule() {
       return false;
     }
+
+    /** The holder whose work would be lost with this one. */
+    default Holder job() {
+      return this;
+    }
   }
 
   /** A larger value is shared by the connections that send it, instead of copied for each. */
@@ -128,6 +133,16 @@ public final class Holdings {
     }
   }
 
+  /**
+   * Whether the job may take its time. The first to ask while it is on schedule keeps that right.
+   */
+  public boolean spares(Holder job) {
+    if ((favoured == null || !favoured.isOnSchedule()) && holders.containsKey(job)) {
+      favoured = job;
+    }
+    return job.equals(favoured) && job.isOnSchedule();
+  }
+
   /** Sheds as many dawdlers as it takes. Returns false if there is still no room. */
   public boolean makeRoomFor(long itemBytes) {
     while (!limiter.hasRoomFor(itemBytes)
@@ -135,10 +150,7 @@ public final class Holdings {
         && !holders.isEmpty()
         && isDawdling(holders.firstEntry())) {
       Holder oldest = holders.firstEntry().getKey();
-      if (isSmall(oldest) && oldest.awaitsAnswer()) {
-        renew(oldest);
-      } else if ((favoured == null || oldest.equals(favoured)) && oldest.isOnSchedule()) {
-        favoured = oldest;
+      if ((isSmall(oldest) && oldest.awaitsAnswer()) || spares(oldest.job())) {
         renew(oldest);
       } else {
         shed(oldest);

@@ -59,10 +59,10 @@ final class YjsDownload {
 
   private static final byte[] EMPTY_STATE = {0};
 
+  final YjsMemory memory;
   private final YjsSocket socket;
   private final EventExecutor loop;
   private final YjsLoadQueue queue;
-  private final YjsMemory memory;
   private final Runnable join = this::join;
 
   /** Those that have come since the latest page was asked for, and which it may therefore lack. */
@@ -147,7 +147,7 @@ final class YjsDownload {
 
   private boolean isOnSchedule() {
     double due = (loop.ticker().nanoTime() - sendingSinceNanos) / MOST_SENDING_NANOS;
-    return phase != Phase.SENDING || sentBytes >= due * message.size();
+    return phase == Phase.JOINING || (phase == Phase.SENDING && sentBytes >= due * message.size());
   }
 
   private void passOn(Event event) {

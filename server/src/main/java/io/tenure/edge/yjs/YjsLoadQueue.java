@@ -84,8 +84,12 @@ final class YjsLoadQueue {
         && !readNanos.isEmpty()
         && loop.ticker().nanoTime() - readNanos.firstEntry().getValue() > STALL_NANOS) {
       Holdings.Holder reader = readNanos.firstEntry().getKey();
-      forget(reader);
-      reader.shed();
+      if (holdings.spares(reader)) {
+        readNanos.putLast(reader, loop.ticker().nanoTime());
+      } else {
+        forget(reader);
+        reader.shed();
+      }
     }
   }
 

@@ -97,6 +97,7 @@ final class YjsSocket extends Socket {
     this.holding = connection.holding;
     this.upload = new YjsUpload(this, channel.eventLoop(), loads.holdings);
     this.download = new YjsDownload(this, channel.eventLoop(), loads);
+    holding.serve(download.memory);
   }
 
   @Override

@@ -53,6 +53,19 @@ class HoldingsTest {
   }
 
   @Test
+  void theSparedJobsConnectionHasUnsentBytes_itIsSparedToo() {
+    Holdings.Holder job = onSchedule("job");
+    var connection = new Holding(holdings);
+    connection.serve(job);
+    holdings.hold(connection, 10_000);
+    holdings.hold(job, 60_000);
+    nowNanos += SECONDS.toNanos(3);
+
+    assertThat(holdings.makeRoomFor(60_000)).isFalse();
+    assertThat(holdings.bytes()).isEqualTo(70_000);
+  }
+
+  @Test
   void severalLargeJobsKeepAllTheRoom_onlyTheFirstIsSpared() {
     holdings.hold(onSchedule("first"), 50_000);
     holdings.hold(onSchedule("second"), 50_000);
