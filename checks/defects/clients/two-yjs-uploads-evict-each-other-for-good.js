@@ -1,7 +1,7 @@
 // Happens: two editors of different rooms come back with offline edits of 25 MB each, through one edge with 1 GiB of heap. The regions are 30 to 150 ms apart. Each upload gets the other closed with 1013, again and again, and neither is saved.
 // Should: offline edits of up to 32 MiB merge. An edge with room for only one should finish that one. (Control: the second editor connects once the first is saved.)
 const { randomBytes } = require('crypto');
-const { check, defect, control, say, until, sleep, Cluster, THREE_NODES, read, must } = require('../typescript/lib');
+const { check, defect, control, say, until, Cluster, THREE_NODES } = require('../typescript/lib');
 const { Y, editor } = require('../clients/lib/editors');
 const { HEAP = '1g', EDITORS = 2, MB = 25, WAIT = 90, FLAGS = '--rtt a-b=30,a-c=80,b-c=150' } = process.env;
 
