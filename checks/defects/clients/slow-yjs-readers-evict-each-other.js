@@ -2,7 +2,7 @@
 // Should: "further clients wait their turn", and each gets the document in its 20 s. (Control: one reader.)
 const { randomBytes } = require('crypto');
 const { check, defect, control, say, until, together, Cluster, THREE_NODES } = require('../typescript/lib');
-const { Y, editor } = require('../clients/lib/editors'), { slowLine } = require('../clients/lib/line');
+const { editor } = require('../clients/lib/editors'), { slowLine } = require('../clients/lib/line');
 const { HEAP = '256m', READERS = 8, MB = 10 } = process.env;
 
 check(async () => {
