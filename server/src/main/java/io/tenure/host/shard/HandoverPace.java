@@ -9,6 +9,9 @@ import java.time.Duration;
  * and only real calls compile it. So the pace starts low, rises while the receiver keeps up, and
  * falls while it does not, as in TCP's slow start. An object that has more calls than a second's
  * allowance stays until the pace has risen that far.
+ *
+ * <p>It falls only soon after a move. A receiver that is often behind for reasons of its own would
+ * otherwise keep it low, and a busy object would never go.
  */
 final class HandoverPace {
   private static final double LEAST_LOAD_PER_SECOND = 50;
@@ -19,21 +22,27 @@ final class HandoverPace {
   private static final double DOUBLING_SECONDS = 2;
   private static final double HALVING_SECONDS = 1;
 
+  /** By then a receiver has said whether a move was too much for it. */
+  private static final long BLAME_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** A pause of this host says nothing about the receiver. */
   private static final long LONGEST_STEP_NANOS = Duration.ofMillis(500).toNanos();
 
   private double loadPerSecond = LEAST_LOAD_PER_SECOND;
   private double allowance = LEAST_LOAD_PER_SECOND;
   private long tickedNanos;
+  private long movedNanos;
 
   HandoverPace(long nowNanos) {
     tickedNanos = nowNanos;
+    movedNanos = nowNanos - BLAME_NANOS;
   }
 
   void tick(boolean receiverKeepsUp, long nowNanos) {
     double seconds = Math.min(nowNanos - tickedNanos, LONGEST_STEP_NANOS) / 1e9;
     tickedNanos = nowNanos;
-    double doublings = receiverKeepsUp ? seconds / DOUBLING_SECONDS : -seconds / HALVING_SECONDS;
+    double halvings = nowNanos - movedNanos < BLAME_NANOS ? seconds / HALVING_SECONDS : 0;
+    double doublings = receiverKeepsUp ? seconds / DOUBLING_SECONDS : -halvings;
     loadPerSecond =
         Math.clamp(
             loadPerSecond * StrictMath.pow(2, doublings),
@@ -46,6 +55,7 @@ final class HandoverPace {
   boolean tryMove(double callsPerSecond) {
     boolean fits = callsPerSecond <= allowance;
     allowance -= fits ? callsPerSecond : 0;
+    movedNanos = fits ? tickedNanos : movedNanos;
     return fits;
   }
 }

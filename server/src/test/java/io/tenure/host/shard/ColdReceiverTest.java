@@ -94,6 +94,22 @@ class ColdReceiverTest {
   }
 
   @Test
+  void theReceiverIsOftenBehindForReasonsOfItsOwn_aBusyObjectStillGoes() {
+    List<String> calls = Collections.nCopies(30, OBJECTS.getLast());
+    callFor(10, calls);
+    host.standInFor("b-1");
+
+    for (int period = 0; period < 5; period++) {
+      host.steadyHosts.add("b-1");
+      callFor(2, calls);
+      host.steadyHosts.clear();
+      callFor(5, calls);
+    }
+
+    assertThat(host.invited).contains(OBJECTS.getLast());
+  }
+
+  @Test
   void whileItsTurnsQueue_aHostWithAPunctualLoopAsksToBeHandedNothing() {
     waitForThread = ofMillis(150);
     callFor(2, FEW);
