@@ -43,12 +43,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     cluster.awaitStart(progress);
     Layout layout = cluster.currentLayout();
     requireAwaitingCluster(layout.map());
-    if (!layout.hasFormat(manifest.format())) {
-      throw new BackupException(
-          "the backup has format %d, which this cluster has not reached. Upgrade all its nodes"
-              .formatted(manifest.format()));
-    }
-
+    manifest.requireFormatIn(layout.map());
     if (!layout.hasFormat(Formats.FOURTH)) {
       throw new BackupException(
           "this command is newer than the cluster. Upgrade all its nodes, or use their release");
@@ -75,6 +70,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
           request(
               withHoldFor(purpose, wanted)
                   .setIdSecret(ByteString.fromHex(manifest.idSecret()))
+                  .setHasLostIdSecret(manifest.hasLostIdSecret())
                   .setSourceCluster(manifest.cluster())
                   .addAllAncestors(manifest.ancestorsOfItsRestore())
                   .addAllSourcePositions(manifest.positions())
@@ -100,7 +96,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
       throws BackupException, IOException, InterruptedException {
     if (backup.manifest.hasLostIdSecret()) {
       progress.accept(
-          "This backup lacks the secret behind randomId(). A call that was under way at %s draws other ids if its client repeats it."
+          "This backup lacks the secret behind randomId(). A call that was under way at %s draws other ids if its client repeats it, and fails if it then calls independently."
               .formatted(backup.manifest.takenAt()));
     }
     Optional<String> danger = UnfinishedCalls.dangerIn(backup);
