@@ -16,7 +16,7 @@ The backlog was spread over the lane, the links, the heir and the clients' conne
 
 ## Results
 
-These are single runs of `peak-region-loss`, with a quarter of the connections and a temporary trace. The servers had six cores of a busy machine, and the generator two.
+These are single runs of `peak-region-loss`, with a quarter of the connections and, in all but one, a temporary trace. The servers had six cores of a busy machine, and the generator two.
 At a quarter of peak the edges were limiting calls even before the fault.
 
 | | Half back, s | The last back, s | The others' p99, s |
@@ -24,12 +24,13 @@ At a quarter of peak the edges were limiting calls even before the fault.
 | A fifth of peak, one edge in each region: as before | 8.6 | 18.0 | 8.8 |
 | 128 places, and at least 4,096 claims under way | 5.1 | 7.3 | 8.8 |
 | `Takeovers`, and a longer target for claims | 6.5, 5.4 | 9.6, 7.7 | 9.5, 6.3 |
-| A quarter of peak, two edges: the same | 7.6 | 14.3 | 12.6 |
-| And [quicker resends and declines by halves](bugs/region-lost-at-peak-comes-back-late.md) | 8.0 | 11.2 | 8.9 |
+| And [quicker resends and declines by halves](bugs/region-lost-at-peak-comes-back-late.md) | 8.0, 7.1 | 11.3, 10.0 | 13.8, 9.4 |
+| A quarter of peak, two edges: `Takeovers`, and a longer target | 7.6 | 14.3 | 12.6 |
+| And quicker resends and declines by halves | 8.0 | 11.2 | 8.9 |
 
-We measured none of these changes quite by itself.
+We measured none of these changes quite by itself. The last two gained at a quarter and lost at a fifth, by about as much as equal runs differ. We kept them because the trace no longer shows an idle heir beside a full one.
 
 ## Cost
 
-The work is only put in another order. Calls to busy objects wait while the lost ones come back, and some get `overloaded`. The slowest write took 11 to 16 s with its retries, against 20 s before.
+The work is only put in another order. Calls to busy objects wait while the lost ones come back, and some get `overloaded`. The slowest write took 11 to 21 s with its retries, against 20 s before.
 The limit applies to all of a lane's new work, even to calls whose host inherits nothing.

@@ -45,4 +45,4 @@ It was read once more for a small fix, and none was built. The first 7,000 calls
 Handing calls back after their objects have been claimed would cost the heir a release for each, which is much of the work that it lacks the time for.
 
 With weights, the far heir now gets over nine tenths of the objects, and nobody declines. [The window of claims](region-lost-at-peak-comes-back-late.md#causes-and-fixes) then held it back, and the script took 14.2 s.
-With that mended it took 10.6 and 10.8 s on a busy machine. Next to no claim waits at the heir. Its first answers come after about 3.5 s, and the script's 4,000 connections then need seven or eight writes each, of 0.6 to 1 s.
+With that mended it took 10.6, 10.8 and 8.0 s on a busy machine. Next to no claim waits at the heir. Its first answers come after about 3.5 s, and the script's 4,000 connections then need seven or eight writes each, of 0.6 to 1 s.

@@ -31,5 +31,5 @@ No format or message has changed. Beside an older node, a decline costs at most 
 
 ## What is left
 
-[At a fifth of peak](../giving-way.md#results) on those cores, the last object is back after 7.7 to 9.6 s, where it took 18 s. At a quarter it took 11.2 s.
+[At a fifth of peak](../giving-way.md#results) on those cores, the last object was back after 10.0 and 11.3 s with all four fixes, and after 7.7 and 9.6 s with two of them. It had taken 18 s. At a quarter it took 11.2 s.
 From the second to the fifth second, compilers take over a third of the cores, and few objects start. That is no wrong decision, and we left it.
