@@ -12,7 +12,9 @@ The library takes the first marker anywhere in the text, and skips what is not b
 
 ## Fix
 
-Lines of comment are dropped first. A file that has nothing else refuses every token, as an empty one does.
+Lines that begin with `#` are dropped first, and so is a `BEGIN` marker that follows other text. A file that has only such comments refuses every token, as an empty one does.
+
+The first fix also dropped lines that begin with `//`. The tester of that fix showed that one line of base64 in 4,096 does.
 
 ## Cost
 

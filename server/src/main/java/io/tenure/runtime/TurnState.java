@@ -72,6 +72,11 @@ public interface TurnState {
     return false;
   }
 
+  /** Whether the turn is a callee's step, which shares its limits with others of a transaction. */
+  default boolean isStep() {
+    return false;
+  }
+
   /** Adds an event for the object's subscribers, and returns its number. */
   long emit(ByteString json);
 

@@ -10,9 +10,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** An object's whole state in a map. */
 public class MemoryState implements TurnState {
+  boolean isStep;
+  Runnable beforeGroupRead = () -> {};
   final NavigableMap<ByteString, ByteString> entries =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   final List<String> events = new ArrayList<>();
@@ -25,6 +28,8 @@ public class MemoryState implements TurnState {
     copy.entries.putAll(entries);
     copy.events.addAll(events);
     copy.outbox.addAll(outbox);
+    copy.isStep = isStep;
+    copy.beforeGroupRead = beforeGroupRead;
     return copy;
   }
 
@@ -92,6 +97,18 @@ public class MemoryState implements TurnState {
   @Override
   public CallJournal callJournal() {
     return new CallJournal();
+  }
+
+  @Override
+  public boolean isStep() {
+    return isStep;
+  }
+
+  @Override
+  public List<Map.Entry<ByteString, ByteString>> group(
+      ByteString from, ByteString to, Supplier<Vicinity> vicinity) {
+    beforeGroupRead.run();
+    return TurnState.super.group(from, to, vicinity);
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -50,6 +52,51 @@ class SqlErasureTest {
 
       assertThat(storedMarks()).as("%d repeats", repeats).isEmpty();
     }
+  }
+
+  @Test
+  void aStepChangesALittleInManyPages_itLeavesTheRoomToItsTransactionButErasesOneRow() {
+    desk.execute("CREATE TABLE t (a TEXT, b TEXT)");
+    desk.execute(COUNT_TO + "INSERT INTO t SELECT 'unread', hex(randomblob(1500)) FROM n", 1000);
+    desk.execute("INSERT INTO t VALUES ('', '<123456>')");
+    desk.object.state.isStep = true;
+    var before = desk.object.state.entries;
+
+    desk.execute("UPDATE t SET a = 'opened'");
+
+    assertThat(
+            desk.object.state.entries.entrySet().stream()
+                .filter(row -> !row.getValue().equals(before.get(row.getKey())))
+                .mapToInt(row -> row.getValue().size())
+                .sum())
+        .isLessThan(128 << 10);
+    desk.execute("DELETE FROM t WHERE rowid = 1001");
+    assertThat(storedMarks()).isEmpty();
+  }
+
+  @Test
+  void freedPagesAreSlowToRead_theDeletionStillEndsWithinItsTime() {
+    desk.execute("CREATE TABLE t (a BLOB)");
+    desk.execute(COUNT_TO + "INSERT INTO t SELECT randomblob(4200) FROM n", 1000);
+    var isSaving = new AtomicBoolean();
+    var reads = new AtomicInteger();
+    desk.object.state.beforeGroupRead =
+        () -> {
+          if (isSaving.get()) {
+            reads.incrementAndGet();
+            LockSupport.parkNanos(8_000_000);
+          }
+        };
+
+    Outcome outcome =
+        desk.attempt(
+            sql -> {
+              sql.execute("DELETE FROM t WHERE rowid % 2 = 0");
+              isSaving.set(true);
+            });
+
+    assertThat(outcome).isInstanceOf(Outcome.Returned.class);
+    assertThat(reads.get()).as("reads for 500 freed pages and the changed ones").isBetween(1, 400);
   }
 
   @Test

@@ -124,6 +124,7 @@ public final class Participant {
    * @throws TurnState.NotLoaded if a row has to be fetched first
    */
   public void beginCall(Transaction transaction, Turn turn, boolean mayWrite) {
+    turn.runAsStep();
     if (mayWrite) {
       var _ = turn.get(StateKeys.OUTBOX_HEAD);
     }

@@ -106,6 +106,7 @@ public final class Turn implements TurnState {
   /** Null until the code cancels an effect. */
   private Cancellations cancellations;
 
+  private boolean isStep;
   private boolean deletesObject;
   private long skipsEventsThrough;
 
@@ -644,6 +645,15 @@ public final class Turn implements TurnState {
   @Override
   public boolean deletesObject() {
     return deletesObject;
+  }
+
+  public void runAsStep() {
+    isStep = true;
+  }
+
+  @Override
+  public boolean isStep() {
+    return isStep;
   }
 
   public void setStrikes(Strikes strikes) {

@@ -230,6 +230,11 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
+  public boolean isStep() {
+    return state.isStep();
+  }
+
+  @Override
   public void deleteObject() {
     admitWrite(0);
     hasWrittenSinceDeletion = false;

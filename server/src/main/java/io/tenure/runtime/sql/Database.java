@@ -193,8 +193,7 @@ final class Database {
           ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(stamp).putInt(pages);
       state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
     }
-    rows.finishChanges();
-    rows.erase(freed);
+    rows.finishChanges(freed);
   }
 
   private boolean hasWrittenOrStaged(int page) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.sql.UnusedBytes.Span;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,6 +42,12 @@ final class PageRows {
   /** Each takes a read and a deletion, which must not make a turn outlast its time. */
   private static final int MOST_ERASED_PAGES = 8192;
 
+  /** Nor must the reads, if each is a round trip to a distant store. */
+  private static final long MOST_ERASING_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A step cannot know how much room the rest of its transaction needs, so it takes little. */
+  private static final int MOST_BYTES_TO_ERASE_IN_STEP = 64 << 10;
+
   /** Large enough that a turn should not make its own. */
   private static final class Buffers {
     final byte[] page = new byte[PAGE_BYTES];
@@ -55,7 +62,8 @@ final class PageRows {
       ByteString base,
       List<Map.Entry<ByteString, ByteString>> rows,
       ByteString nextKey,
-      ByteString change) {
+      ByteString change,
+      boolean onlyErases) {
     long bytesToFold() {
       return bytesToDelete(rows) + bytesToWrite(SqlKeys.row(page, 0), base);
     }
@@ -97,16 +105,17 @@ final class PageRows {
       bytes += row.getValue().size();
       hasStaged |= SqlKeys.isStaged(row.getKey());
     }
-    if (rows.size() < MOST_ROWS
-        && bytes <= MOST_ROW_BYTES
-        && change.size() < PAGE_BYTES / 2
-        && !hasStaged
-        && !removesData) {
+    boolean isShort =
+        rows.size() < MOST_ROWS
+            && bytes <= MOST_ROW_BYTES
+            && change.size() < PAGE_BYTES / 2
+            && !hasStaged;
+    if (isShort && !removesData) {
       state.put(SqlKeys.row(page, rows.size()), change);
     } else {
       ByteString base = baseOf(content);
       ByteString least = changeThatSpares(unused, assemble(rows, schema), content);
-      dueFolds.add(new DueFold(page, base, rows, nextKeyOf(page, rows, schema), least));
+      dueFolds.add(new DueFold(page, base, rows, nextKeyOf(page, rows, schema), least, isShort));
     }
     return true;
   }
@@ -146,19 +155,18 @@ final class PageRows {
   }
 
   /**
-   * Folds as many chains as the turn has room for, the longest first, and extends the others. Only
-   * {@link #erase} may write after this.
+   * Folds as many chains as the turn has room for, the longest first, and extends the others. Then
+   * it erases pages that the turn has freed. These must be the turn's last writes.
    */
-  void finishChanges() {
-    if (dueFolds.isEmpty()) {
-      return;
-    }
+  void finishChanges(BitSet freed) {
+    long erasingBytes = state.isStep() ? MOST_BYTES_TO_ERASE_IN_STEP : Long.MAX_VALUE;
     dueFolds.sort(Comparator.comparingInt(due -> -due.rows().size()));
     long spareBytes =
         Math.max(0, state.roomToWrite() - dueFolds.stream().mapToLong(DueFold::leastBytes).sum());
     for (DueFold due : dueFolds) {
       long furtherBytes = due.bytesToFold() - due.leastBytes();
-      if (furtherBytes <= spareBytes) {
+      if (furtherBytes <= spareBytes && (!due.onlyErases() || furtherBytes <= erasingBytes)) {
+        erasingBytes -= due.onlyErases() ? furtherBytes : 0;
         spareBytes -= furtherBytes;
         due.rows().forEach(row -> state.delete(row.getKey()));
         state.put(SqlKeys.row(due.page(), 0), due.base());
@@ -167,13 +175,16 @@ final class PageRows {
       }
     }
     dueFolds.clear();
+    erase(freed, Math.min(erasingBytes, state.roomToWrite()));
   }
 
-  /** Deletes the rows of as many of these free pages as the turn has room for. */
-  void erase(BitSet pages) {
+  private void erase(BitSet pages, long mostBytes) {
+    long startNanos = System.nanoTime();
+    long bytes = 0;
     for (int page : pages.stream().limit(MOST_ERASED_PAGES).toArray()) {
       List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
-      if (bytesToDelete(rows) > state.roomToWrite()) {
+      bytes += bytesToDelete(rows);
+      if (bytes > mostBytes || System.nanoTime() - startNanos > MOST_ERASING_NANOS) {
         return;
       }
       rows.forEach(row -> state.delete(row.getKey()));

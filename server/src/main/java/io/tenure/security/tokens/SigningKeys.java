@@ -42,14 +42,15 @@ public final class SigningKeys {
 
   /** The file holds a JSON Web Key Set, or one public key or certificate in PEM form. */
   public static SigningKeys inKeyFile(Path file) throws IOException, GeneralSecurityException {
-    // The parser of certificates would find one that is commented out.
-    String text = TextFiles.read(file).replaceAll("(?m)^\\h*(#|//|;).*", "").strip();
+    String text = TextFiles.read(file).replaceAll("(?m)^\\h*#.*", "").strip();
     if (text.isEmpty()) {
       throw new NoCredentialException("it holds neither a JWKS nor a PEM key");
     }
     if (text.startsWith("{")) {
       return ofKeySet(text);
     }
+    // The parser of certificates would find one that is commented out in any other way.
+    text = text.replaceAll("(?m)^\\h*[^-\\s].*-----BEGIN.*", "");
     try {
       JWK key =
           text.contains("BEGIN CERTIFICATE")

@@ -58,11 +58,11 @@ class HoldingsTest {
     var connection = new Holding(holdings);
     connection.serve(job);
     holdings.hold(connection, 10_000);
-    holdings.hold(job, 60_000);
+    holdings.hold(job, 80_000);
     nowNanos += SECONDS.toNanos(3);
 
     assertThat(holdings.makeRoomFor(60_000)).isFalse();
-    assertThat(holdings.bytes()).isEqualTo(70_000);
+    assertThat(holdings.bytes()).isEqualTo(90_000);
   }
 
   @Test

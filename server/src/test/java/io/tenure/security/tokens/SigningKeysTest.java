@@ -1,6 +1,7 @@
 package io.tenure.security.tokens;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JWSAlgorithm;
@@ -16,17 +17,21 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import io.tenure.security.NoCredentialException;
 import io.tenure.security.certificates.CertificateAuthority;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PublicKey;
+import java.security.spec.RSAPublicKeySpec;
 import java.time.Duration;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The forms in which an operator can give an edge its keys. */
 class SigningKeysTest {
@@ -76,9 +81,22 @@ class SigningKeysTest {
   }
 
   @Test
-  void aCertificateIsCommentedOut_onlyTheKeyBelowItCounts() throws Exception {
+  void aLineOfAKeyBeginsLikeAComment_itIsKept() throws Exception {
+    var allOnes = BigInteger.TWO.pow(2048).subtract(BigInteger.ONE);
+    String pem =
+        pemOf(
+            KeyFactory.getInstance("RSA")
+                .generatePublic(new RSAPublicKeySpec(allOnes, BigInteger.valueOf(65_537))));
+
+    assertThat(pem).contains("\n//");
+    assertThatCode(() -> SigningKeys.inKeyFile(file(pem))).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# ", "//", "REM "})
+  void aCertificateIsCommentedOut_onlyTheKeyBelowItCounts(String mark) throws Exception {
     var _ = CertificateAuthority.create(folder, Duration.ofDays(1));
-    String withdrawn = Files.readString(folder.resolve("ca.crt")).replaceAll("(?m)^", "# ");
+    String withdrawn = Files.readString(folder.resolve("ca.crt")).replaceAll("(?m)^", mark);
     KeyPair next = KeyPairGenerator.getInstance("RSA").generateKeyPair();
 
     var keys = SigningKeys.inKeyFile(file(withdrawn + pemOf(next.getPublic())));
@@ -87,7 +105,7 @@ class SigningKeysTest {
             verifierOf(keys).verify(token(JWSAlgorithm.RS256, new RSASSASigner(next.getPrivate()))))
         .isNotNull();
     assertThatThrownBy(() -> SigningKeys.inKeyFile(file(withdrawn)))
-        .isInstanceOf(NoCredentialException.class);
+        .hasMessageContaining("neither a JWKS nor a PEM key");
   }
 
   private Path file(String text) throws Exception {
