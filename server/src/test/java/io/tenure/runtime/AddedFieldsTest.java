@@ -6,13 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
+import java.beans.PropertyChangeSupport;
+import java.math.RoundingMode;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Fields that are added to a stored Java class whose constructors all have parameters. */
+/** Fields that are added to a stored Java class. */
 class AddedFieldsTest {
   record Earlier(String id, long width) {}
 
@@ -155,11 +161,247 @@ class AddedFieldsTest {
   }
 
   static final class Demanding extends Base {
-    int size = 7;
+    final long size;
 
     Demanding(Earlier source) {
       super(source.id(), source.width());
+      size = source.width() + 1;
     }
+  }
+
+  static final class Shortened extends Base {
+    final long size;
+    final String note;
+
+    Shortened(String id) {
+      this(id, 1, null);
+    }
+
+    Shortened(String id, long width, String note) {
+      super(id, width);
+      this.size = width * width;
+      this.note = note;
+    }
+  }
+
+  static final class Copyable extends Base {
+    int size;
+    List<String> tags = new ArrayList<>();
+
+    Copyable(String raw, int half) {
+      super(raw.strip(), 2L * half);
+      size = 7;
+    }
+
+    Copyable(Copyable other) {
+      super(other.id, other.width);
+      size = other.size();
+      tags = new ArrayList<>(other.tags);
+    }
+
+    int size() {
+      return size;
+    }
+  }
+
+  static final class BuiltWithDefaults extends Base {
+    static final class Builder {
+      String id;
+      int size = 7;
+
+      int size() {
+        return size;
+      }
+    }
+
+    final int size;
+    final List<String> tags = new ArrayList<>();
+
+    BuiltWithDefaults(Builder builder) {
+      super(builder.id, 1);
+      size = builder.size();
+    }
+  }
+
+  static final class Bean {
+    final transient PropertyChangeSupport listeners = new PropertyChangeSupport(this);
+    String id = UUID.randomUUID().toString();
+    long width = 7;
+    int size = (int) width;
+    List<String> tags = new ArrayList<>();
+
+    Bean() {}
+
+    Bean(String id, long width, int size, List<String> tags) {
+      this.id = id;
+      this.width = width;
+      this.size = size;
+      this.tags = new ArrayList<>(tags);
+    }
+  }
+
+  static final class Summing {
+    final String id = getClass().getSimpleName();
+    long width;
+    int size = 7;
+    List<String> tags = new ArrayList<>();
+
+    Summing(List<Long> parts) {
+      parts.forEach(part -> width += part);
+    }
+  }
+
+  static final class OfEveryKind extends Base {
+    boolean flag = true;
+    char letter = 'x';
+    Long boxed = 0L;
+    Duration pause = Duration.ofSeconds(5, 0).plusMillis(1);
+    RoundingMode mode = RoundingMode.UP;
+
+    OfEveryKind(Earlier source) {
+      super(source.id(), source.width());
+    }
+  }
+
+  static final class Widened extends Base {
+    final long size;
+    final List<String> tags = Arrays.asList("a", "b");
+
+    Widened(String id, long extra) {
+      super(id, Math.max(4, extra));
+      size = extra;
+    }
+  }
+
+  static final class Promoted extends Base {
+    final long size;
+
+    Promoted(String id, long size) {
+      super(id, 2 * size);
+      this.size = size;
+    }
+  }
+
+  static final class Drawn {
+    final String id = UUID.randomUUID().toString();
+    long width;
+    final int size = id.length();
+  }
+
+  static final class Changing {
+    String id;
+    long width;
+    final long size;
+
+    Changing(long width) {
+      this.width = width;
+      size = width;
+    }
+  }
+
+  static final class AlsoBare {
+    String id;
+    long width;
+    int size;
+
+    AlsoBare() {}
+
+    AlsoBare(String id) {
+      this.id = id;
+      size = 7;
+    }
+  }
+
+  static final class Child extends Base {
+    final int size;
+
+    Child(String id, long width) {
+      super(id, width);
+      size = 0;
+    }
+
+    Child(Child parent) {
+      super(parent.id, parent.width);
+      size = parent.size + 1;
+    }
+  }
+
+  static final class Helped {
+    final String id = UUID.randomUUID().toString();
+    long width;
+    int size;
+
+    Helped() {
+      measure(this);
+    }
+
+    static void measure(Helped helped) {
+      helped.size = helped.id.length();
+    }
+  }
+
+  static final class Linked extends Base {
+    final String key = UUID.randomUUID().toString();
+    final String link = "/" + key;
+
+    Linked(String id, long width) {
+      super(id, width);
+    }
+  }
+
+  record Listed(List<String> lines) {}
+
+  static final class Viewed {
+    final List<String> lines = new ArrayList<>();
+    final List<String> view = Collections.unmodifiableList(lines);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Copyable.class, BuiltWithDefaults.class, Bean.class, Summing.class})
+  void everyNewInstanceStartsWithTheSameValue_aStoredOneGetsItToo(Class<?> type) {
+    assertThat(readAs(type))
+        .extracting("id", "width", "size", "tags")
+        .containsExactly("a", 4L, 7, List.of());
+  }
+
+  @Test
+  void constructorCannotRunWithoutItsArguments_initializersStillGiveTheirValues() {
+    assertThat(readAs(OfEveryKind.class))
+        .extracting("flag", "letter", "boxed", "pause", "mode")
+        .containsExactly(true, 'x', 0L, Duration.ofMillis(5001), RoundingMode.UP);
+  }
+
+  @Test
+  void shorterConstructorWouldContradictAStoredMember_theStoredOneCounts() {
+    assertThat(readAs(Shortened.class)).extracting("size", "note").containsExactly(16L, null);
+  }
+
+  @Test
+  void newParameterAlsoFeedsAStoredMember_itIsNotGivenThatMember() {
+    assertThat(readAs(Widened.class)).extracting("size").isEqualTo(0L);
+  }
+
+  @Test
+  void addedFieldRestsOnAnAddedRandomOne_theyAgree() {
+    var linked = (Linked) readAs(Linked.class);
+
+    assertThat(linked.link).isEqualTo("/" + linked.key);
+  }
+
+  @Test
+  void addedViewWouldShowAnotherListThanTheStoredOne_itIsRefused() {
+    var stored = codecOf(Listed.class).encode(new Listed(new ArrayList<>()), 1);
+
+    assertThatThrownBy(() -> codecOf(Viewed.class).decode(stored))
+        .hasMessageContainingAll("Viewed.view", "write a migration");
+  }
+
+  @Test
+  void emptyFieldCouldNotBeAddedAgain_anOlderJarDoesNotDropIt() {
+    var stored = codecOf(AlsoBare.class).encode(new AlsoBare(), 1);
+
+    assertThatThrownBy(() -> codecOf(Earlier.class).decode(stored))
+        .hasMessageContaining("Earlier.size");
   }
 
   @Test
@@ -193,7 +435,7 @@ class AddedFieldsTest {
         Looping.class,
         Catching.class,
         Ambiguous.class,
-        Demanding.class
+        Demanding.class, Promoted.class, Drawn.class, Changing.class, AlsoBare.class, Child.class, Helped.class
       })
   void itsValueCannotBeKnown_theStoredValueIsRefused(Class<?> type) {
     assertThatThrownBy(() -> readAs(type))

@@ -131,6 +131,11 @@ fun survey(plot: HelpedPlot) { plot.area = plot.width * plot.height }
 class AppliedPlot(val id: String, w: Int = 1, val height: Int = 1) { val width = w + 1; val area = ArrayList<Int>().apply { repeat(w) { add(1) } } }
 class ResizedPlot(val id: String, w: Int = 1, val height: Int = 1) { var width = w; val area = w }
 class CappedPlot(val id: String, w: Int, val height: Int) { val width = minOf(w, 3); val area = w * height }
+class PromotedPlot(val id: String, val width: Int, val area: Int = 3) { val height = area / width }
+class DrawnPlot(val width: Int, val height: Int) { val id = java.util.UUID.randomUUID().toString(); val area = "/plots/$id" }
+class SecondPlot(val id: String, val width: Int) { var height = 0; var area = 0; constructor(id: String, w: Int, h: Int) : this(id, w) { height = h; area = w * h } }
+data class SquarePlot(val id: String, var width: Int, val height: Int) { val area = width * height; constructor(side: String) : this("", side.toInt(), side.toInt()) }
+data class TrimmedPlot(val id: String, val width: Int, val area: Int = 12) { val height = area / width }
 class TaxedPlot(val id: String, w: Int = 1, h: Int = 1, val tax: Int = 7) { val width = w; val height = h; val uses = listOf("hay") }
 class SeededPlot(val id: String, seed: Int = 6) { var width = 0; var height = 1; val tax = seed + 1 }
 

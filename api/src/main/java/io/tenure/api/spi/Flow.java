@@ -15,12 +15,39 @@ final class Flow {
   /** Whether code that gets hold of it can change its contents. */
   final boolean isMutable;
 
+  /** The literal or the call that gave it, without its operands. Null for any other value. */
+  private Expression step;
+
+  private List<Flow> operands = List.of();
+  private int uses;
+
   Flow(boolean isMutable) {
     this.isMutable = isMutable;
   }
 
   static Flow ofType(ClassDesc type) {
     return new Flow(!type.isPrimitive() && !type.equals(ConstantDescs.CD_String));
+  }
+
+  static Flow of(Expression literal) {
+    var value = new Flow(/* isMutable= */ false);
+    value.comeFrom(literal, List.of());
+    return value;
+  }
+
+  void comeFrom(Expression step, List<Flow> operands) {
+    this.step = step;
+    this.operands = operands;
+    uses = 0;
+  }
+
+  /** Null if it needs more than an expression has, or if other code has seen a part of it. */
+  Expression expression() {
+    if (step == null || (uses > 1 && !step.isLiteral())) {
+      return null;
+    }
+    List<Expression> parts = operands.stream().map(Flow::expression).toList();
+    return parts.contains(null) ? null : new Expression(step.author(), step.operation(), parts);
   }
 
   void dependOn(Collection<Flow> others) {
@@ -30,6 +57,7 @@ final class Flow {
   /** Whatever made this of the others may also have changed them, or have kept them in this. */
   Flow madeOf(Collection<Flow> others) {
     dependOn(others);
+    Set.copyOf(others).forEach(each -> each.uses++);
     others.stream().filter(each -> each.isMutable).forEach(each -> each.inputs.add(this));
     return this;
   }

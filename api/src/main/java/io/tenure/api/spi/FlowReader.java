@@ -1,5 +1,6 @@
 package io.tenure.api.spi;
 
+import io.tenure.api.spi.Initializers.Callee;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
@@ -32,6 +33,10 @@ import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DirectMethodHandleDesc.Kind;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +56,7 @@ final class FlowReader {
   private record Branch(int from, int to, Flow condition) {}
 
   private final Initializers object;
+  private final Class<?> author;
   private final List<CodeElement> code;
   private final List<Flow> arguments;
   private final Map<Label, Integer> positions = new HashMap<>();
@@ -63,7 +70,10 @@ final class FlowReader {
   /** The slots that are assigned to. Any other keeps its argument. */
   private final Map<Integer, Flow> variables = new HashMap<>();
 
-  private final Flow result = new Flow(/* isMutable= */ true);
+  private final List<Flow> results = new ArrayList<>();
+
+  /** What decides which of the results is returned. */
+  private final List<Flow> choices = new ArrayList<>();
 
   /** Null after an instruction that never goes on to the next. */
   private List<Flow> stack = new ArrayList<>();
@@ -72,13 +82,15 @@ final class FlowReader {
 
   /**
    * @param arguments what each slot holds at first
-   * @param condition decides whether the method is called
+   * @param conditions decide whether the method is called
    */
-  FlowReader(Initializers object, CodeModel method, List<Flow> arguments, Flow condition) {
+  FlowReader(Initializers object, Callee callee, List<Flow> arguments, List<Flow> conditions) {
+    CodeModel method = callee.method().code().orElseThrow();
     this.object = object;
+    this.author = callee.author();
     this.code = method.elementList();
     this.arguments = arguments;
-    branches.add(new Branch(0, code.size(), condition));
+    conditions.forEach(each -> branches.add(new Branch(0, code.size(), each)));
     for (int at = 0; at < code.size(); at++) {
       switch (code.get(at)) {
         case LabelTarget target -> positions.put(target.label(), at);
@@ -102,6 +114,11 @@ final class FlowReader {
         step(code.get(position));
       }
     }
+    if (Set.copyOf(results).size() == 1) {
+      return results.getFirst();
+    }
+    Flow result = new Flow(/* isMutable= */ true).madeOf(results);
+    result.dependOn(choices);
     return result;
   }
 
@@ -127,11 +144,10 @@ final class FlowReader {
           variables.get(store.slot()).madeOf(List.of(mix(pop(store.typeKind().slotSize()))));
       case IncrementInstruction increment -> variables.get(increment.slot()).dependOn(conditions());
       case ConstantInstruction constant ->
-          push(constant.typeKind(), ClassFiles.isZero(constant) ? object.zero : newScalar());
+          push(constant.typeKind(), ClassFiles.isZero(constant) ? object.zero : Flow.of(new Expression(author, constant.constantValue(), List.of())));
       case FieldInstruction use -> access(use);
       case InvokeInstruction call -> invoke(call);
-      case InvokeDynamicInstruction call ->
-          compute(pop(slotsOf(call.typeSymbol())), call.typeSymbol().returnType());
+      case InvokeDynamicInstruction call -> link(call);
       case OperatorInstruction operator -> operate(operator);
       case ConvertInstruction convert -> compute(convert.fromType().slotSize(), convert.toType());
       case TypeCheckInstruction check when check.opcode() == Opcode.INSTANCEOF ->
@@ -148,7 +164,8 @@ final class FlowReader {
       case TableSwitchInstruction choice -> choose(choice.defaultTarget(), choice.cases());
       case LookupSwitchInstruction choice -> choose(choice.defaultTarget(), choice.cases());
       case ReturnInstruction exit -> {
-        result.madeOf(List.of(mix(pop(exit.typeKind().slotSize()))));
+        results.addAll(pop(exit.typeKind().slotSize()));
+ choices.addAll(conditions());
         branches.add(new Branch(position, code.size(), scalarOf(List.of())));
         stack = null;
       }
@@ -171,14 +188,14 @@ final class FlowReader {
   private void access(FieldInstruction use) {
     TypeKind kind = TypeKind.from(use.typeSymbol());
     switch (use.opcode()) {
-      case GETSTATIC -> compute(List.of(), use.typeSymbol());
+      case GETSTATIC -> callUnread(MethodHandleDesc.ofField(Kind.STATIC_GETTER, use.owner().asSymbol(), use.name().stringValue(), use.typeSymbol()), List.of());
       case PUTSTATIC -> compute(kind.slotSize(), TypeKind.VOID);
       case GETFIELD -> push(kind, object.read(pop(1).getFirst(), use));
       default -> {
         List<Flow> operands = pop(1 + kind.slotSize());
         // Any other owner may be the new object too, by way of a variable.
         Flow value = operands.getFirst().equals(object.self) ? operands.getLast() : mix(operands);
-        object.fieldOf(use).ifPresent(field -> object.assign(field, value, conditions()));
+        object.assign(use, value, conditions());
       }
     }
   }
@@ -187,17 +204,74 @@ final class FlowReader {
     boolean isStatic = call.opcode() == Opcode.INVOKESTATIC;
     List<Flow> given = pop(slotsOf(call.typeSymbol()) + (isStatic ? 0 : 1));
     ClassDesc type = call.typeSymbol().returnType();
-    boolean isOwn = !isStatic && given.getFirst().equals(object.self);
-    Optional<CodeModel> callee = isOwn ? object.codeOf(call) : Optional.empty();
-    if (callee.isPresent()) {
-      var reader = new FlowReader(object, callee.get(), given, scalarOf(List.of()));
-      push(TypeKind.from(type), reader.read());
-    } else if (call.owner().asInternalName().equals("java/util/Objects")
-        && call.name().equalsString("requireNonNull")) {
-      push(TypeKind.REFERENCE, given.getFirst());
-    } else if (!isOwn || !call.name().equalsString("<init>")) {
-      // That leaves out the constructor of the JDK's superclass, which sets no field.
+    if (call.owner().asSymbol().isArray()) {
       compute(given, type);
+      return;
+    }
+    DirectMethodHandleDesc target = targetOf(call);
+    String owner = call.owner().asInternalName();
+    boolean isOwn = !isStatic && given.getFirst().equals(object.self);
+    Callee callee = isStatic ? null : object.calleeOf(given.getFirst(), target).orElse(null);
+    if (callee != null) {
+      push(TypeKind.from(type), new FlowReader(object, callee, given, conditions()).read());
+      object.returnedFrom(callee);
+    } else if (owner.equals("java/util/Objects") && call.name().equalsString("requireNonNull")) {
+      push(TypeKind.REFERENCE, given.getFirst());
+    } else if (isOwn && Set.of("<init>", "getClass").contains(target.methodName())) {
+      // These are the JDK's, and use no field.
+      compute(List.of(), type);
+    } else if (owner.startsWith("java/") && !call.isInterface()) {
+      // The JDK's classes may look at the new object, but assign to none of its fields.
+      callUnread(
+          target, given.stream().map(it -> it.equals(object.self) ? object.contents : it).toList());
+    } else {
+      callUnread(target, given);
+    }
+  }
+
+  private static DirectMethodHandleDesc targetOf(InvokeInstruction call) {
+    boolean isInterface = call.isInterface();
+    Kind kind =
+        switch (call.opcode()) {
+          case INVOKESTATIC -> isInterface ? Kind.INTERFACE_STATIC : Kind.STATIC;
+          case INVOKESPECIAL -> call.name().equalsString("<init>") ? Kind.CONSTRUCTOR : Kind.SPECIAL;
+          default -> isInterface ? Kind.INTERFACE_VIRTUAL : Kind.VIRTUAL;
+        };
+    return MethodHandleDesc.ofMethod(
+        kind, call.owner().asSymbol(), call.name().stringValue(), call.typeSymbol());
+  }
+
+  private void callUnread(DirectMethodHandleDesc target, List<Flow> given) {
+    boolean isConstructor = target.kind() == Kind.CONSTRUCTOR;
+    MethodTypeDesc type = target.invocationType();
+    Flow result = compute(given, isConstructor ? ConstantDescs.CD_void : type.returnType());
+    List<Flow> operands = new ArrayList<>();
+    int slot = isConstructor ? 1 : 0;
+    for (ClassDesc parameter : type.parameterList()) {
+      operands.add(given.get(slot));
+      slot += TypeKind.from(parameter).slotSize();
+    }
+    Flow made = isConstructor ? given.getFirst() : result;
+    made.comeFrom(new Expression(author, target, List.of()), operands);
+  }
+
+  /** A lambda that captures the new object is read as if whoever holds it called it here. */
+  private void link(InvokeDynamicInstruction call) {
+    List<Flow> captured = pop(slotsOf(call.typeSymbol()));
+    Optional<Callee> body =
+        captured.contains(object.self)
+                && call.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")
+                && call.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target
+            ? object.calleeOf(object.self, target)
+            : Optional.empty();
+    Flow lambda =
+        compute(
+            captured.stream().filter(it -> body.isEmpty() || !it.equals(object.self)).toList(),
+            call.typeSymbol().returnType());
+    if (body.isPresent()) {
+      List<Flow> slots = new ArrayList<>(captured);
+      slots.addAll(Collections.nCopies(slotsOf(body.get().method().methodTypeSymbol()), lambda));
+      lambda.madeOf(List.of(new FlowReader(object, body.get(), slots, List.of(lambda)).read()));
     }
   }
 
@@ -276,10 +350,11 @@ final class FlowReader {
     compute(pop(slots), kind.upperBound());
   }
 
-  private void compute(List<Flow> operands, ClassDesc type) {
+  private Flow compute(List<Flow> operands, ClassDesc type) {
     Flow value = Flow.ofType(type).madeOf(operands);
     value.dependOn(conditions());
     push(TypeKind.from(type), value);
+    return value;
   }
 
   private Flow mix(List<Flow> operands) {

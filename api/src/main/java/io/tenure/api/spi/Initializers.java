@@ -1,11 +1,10 @@
 package io.tenure.api.spi;
 
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -23,44 +22,78 @@ import java.util.stream.Stream;
 import tools.jackson.databind.util.ClassUtil;
 
 /**
- * Tells which parameters of a constructor each field's first value may depend on. It reads the
- * constructor, and the constructors and methods that this calls on the new object. Any other code
- * is assumed to mix all that it is given. None of the class's code is run.
+ * Tells where one constructor gets each field's first value from. It reads the constructor, and the
+ * constructors, methods and lambdas that this runs on the new object. Any other code is assumed to
+ * mix all that it is given. None of the class's code is run.
  */
 public final class Initializers {
+  /**
+   * Where a field's first value comes from.
+   *
+   * @param expression null unless that is all that it is given
+   * @param parameter the position of the parameter that it is given unchanged, or -1
+   * @param parameters the positions of those that it may depend on
+   * @param fields the other fields that it may depend on
+   * @param isCopied whether this is a copy constructor, which takes it from the original
+   * @param isDelegated whether it is left to the constructor that this one calls by {@code this}
+   * @param isExposed whether code that was not read may change it besides
+   */
+  public record Source(
+      Expression expression,
+      int parameter,
+      List<Integer> parameters,
+      List<Field> fields,
+      boolean isCopied,
+      boolean isDelegated,
+      boolean isExposed) {
+    public boolean isLiteral() {
+      return expression != null && expression.isLiteral();
+    }
+  }
+
+  /** A method that has code, and its class. */
+  record Callee(Class<?> author, MethodModel method) {}
+
   /** Further calls, such as those of a recursion, count as calls of unknown code. */
   private static final int MOST_CALLS = 200;
 
   /** The new object. */
   final Flow self = new Flow(/* isMutable= */ true);
 
+  /** The new object, in the hands of code that can only look at it. */
+  final Flow contents = new Flow(/* isMutable= */ false);
+
   /** Stands for each literal null, zero and false. */
-  final Flow zero = new Flow(/* isMutable= */ false);
+  final Flow zero = Flow.of(Expression.ZERO);
 
   private final List<Class<?>> lineage;
+  private final List<Class<?>> parameterTypes;
   private final List<String> names;
   private final List<Flow> parameters;
   private final Map<Field, Flow> fields = new HashMap<>();
-  private final Map<Field, Set<Flow>> assigned = new HashMap<>();
+  private final Map<Field, Flow> lastAssigned = new HashMap<>();
+  private final Set<Field> everRead = new HashSet<>();
+  private final Set<Field> usedSinceDelegation = new HashSet<>();
   private final Map<Class<?>, List<MethodModel>> methods = new HashMap<>();
 
-  /** The values that were read from a builder or another instance, with their fields' names. */
-  private final Map<Flow, String> copies = new HashMap<>();
+  /** The fields that were read from a builder, or from the original of a copy. */
+  private final Map<Field, Flow> ofTemplate = new HashMap<>();
+
+  /** How much had flowed into the new object when {@code this(...)} returned, or -1. */
+  private int exposureAtDelegation = -1;
 
   private int calls;
 
   public Initializers(Constructor<?> constructor) {
-    lineage =
-        Stream.<Class<?>>iterate(
-                constructor.getDeclaringClass(),
-                each -> !ClassUtil.isJDKClass(each),
-                Class::getSuperclass)
-            .toList();
+    Class<?> type = constructor.getDeclaringClass();
+    lineage = lineageOf(type);
     names = ClassFiles.parameterNames(constructor);
-    parameters = Arrays.stream(constructor.getParameterTypes()).map(Initializers::flowOf).toList();
+    parameterTypes = List.of(constructor.getParameterTypes());
+    parameters = parameterTypes.stream().map(Initializers::flowOf).toList();
     lineage.stream()
         .flatMap(each -> Arrays.stream(each.getDeclaredFields()))
         .forEach(field -> fields.put(field, flowOf(field.getType())));
+    contents.dependOn(fields.values());
     List<Flow> slots = new ArrayList<>(List.of(self));
     List<Integer> starts = ClassFiles.parameterSlots(constructor);
     for (int i = 0; i < starts.size(); i++) {
@@ -68,14 +101,10 @@ public final class Initializers {
         slots.add(parameters.get(i));
       }
     }
-    Flow always = new Flow(/* isMutable= */ false);
     ClassFiles.modelOf(constructor)
-        .flatMap(MethodModel::code)
         .ifPresentOrElse(
-            code -> new FlowReader(this, code, slots, always).read(), () -> self.dependOn(slots));
-    if (self.origins().size() > 1) {
-      exposeAllFields();
-    }
+            code -> new FlowReader(this, new Callee(type, code), slots, List.of()).read(),
+            () -> self.dependOn(slots));
   }
 
   /** An element is null if that name is not known. */
@@ -83,85 +112,157 @@ public final class Initializers {
     return names;
   }
 
-  /** Whether the field is given nothing but zero, or its namesake in a builder or an original. */
-  public boolean givesNoValueTo(Field field) {
-    return assigned.getOrDefault(field, Set.of()).stream()
-        .allMatch(value -> value.equals(zero) || field.getName().equals(copies.get(value)));
+  public Source sourceOf(Field field) {
+    Flow flow = fields.get(field);
+    Set<Flow> origins = flow.origins().contains(self) ? contents.origins() : flow.origins();
+    int exposure = self.origins().size();
+    return new Source(
+        // Code that reads the field may change what it holds.
+        flow.isMutable && everRead.contains(field) && lastAssigned.containsKey(field)
+            ? null
+            : expressionOf(lastAssigned.getOrDefault(field, zero), field),
+        parameters.indexOf(lastAssigned.getOrDefault(field, zero)),
+        IntStream.range(0, parameters.size())
+            .filter(i -> origins.contains(parameters.get(i)))
+            .boxed()
+            .toList(),
+        fields.keySet().stream()
+            .filter(other -> !other.equals(field) && origins.contains(fields.get(other)))
+            .toList(),
+        isCopied(field) && isCopyConstructor(),
+        exposure == exposureAtDelegation && !usedSinceDelegation.contains(field),
+        exposure > 1 && (flow.isMutable || !Modifier.isFinal(field.getModifiers())));
   }
 
-  /** The position of the parameter that the field is given unchanged, or -1. */
-  public int parameterIn(Field field) {
-    List<Flow> values =
-        assigned.getOrDefault(field, Set.of()).stream().filter(it -> !it.equals(zero)).toList();
-    return values.size() == 1 ? parameters.indexOf(values.getFirst()) : -1;
+  private Expression expressionOf(Flow value, Field field) {
+    return ofTemplate.keySet().stream()
+        .filter(it -> ofTemplate.get(it).equals(value) && !fields.containsKey(it))
+        .filter(it -> it.getName().equals(field.getName()) && isOnlyIn(field, value))
+        .findAny()
+        .map(Initializers::defaultInBuilder)
+        .orElseGet(value::expression);
   }
 
-  /** The positions of the parameters that the field may depend on. */
-  public List<Integer> parametersBehind(Field field) {
-    Set<Flow> origins = fields.get(field).origins();
-    return IntStream.range(0, parameters.size())
-        .filter(i -> origins.contains(parameters.get(i)))
-        .boxed()
-        .toList();
+  private boolean isOnlyIn(Field field, Flow value) {
+    return fields.keySet().stream()
+        .noneMatch(other -> !other.equals(field) && fields.get(other).origins().contains(value));
   }
 
-  /** Unknown code has got hold of the new object. */
-  private void exposeAllFields() {
-    self.dependOn(fields.values());
-    fields.forEach(
-        (field, flow) -> {
-          if (!Modifier.isFinal(field.getModifiers())) {
-            assign(field, self, List.of());
-          } else if (flow.isMutable) {
-            flow.dependOn(List.of(self));
-          }
-        });
+  /** What a builder's field holds if the caller says nothing about it. Null if that is unknown. */
+  private static Expression defaultInBuilder(Field field) {
+    Set<Expression> found = new HashSet<>();
+    for (Constructor<?> constructor : field.getDeclaringClass().getDeclaredConstructors()) {
+      var code = new Initializers(constructor);
+      Flow value = code.lastAssigned.getOrDefault(field, code.zero);
+      // A constructor that takes an instance to start from says nothing about the default.
+      if (code.parameterTypes.stream()
+          .noneMatch(it -> it == field.getDeclaringClass().getEnclosingClass() || isBuilder(it))) {
+        boolean isGiven = code.parameters.contains(value) && code.isOnlyIn(field, value);
+        found.add(isGiven ? Expression.ZERO : code.sourceOf(field).expression());
+      }
+    }
+    return found.size() == 1 ? found.iterator().next() : null;
+  }
+
+  /** Whether the only parameter is another instance, which serves for nothing but to be copied. */
+  private boolean isCopyConstructor() {
+    return parameters.size() == 1
+        && fields.keySet().stream()
+            .allMatch(it -> isCopied(it) || !fields.get(it).origins().containsAll(parameters));
+  }
+
+  /** A collection or an array may be copied in its turn. Anything else has to be unchanged. */
+  private boolean isCopied(Field field) {
+    Flow original = ofTemplate.get(field);
+    Class<?> type = field.getType();
+    return type.isArray() || Iterable.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)
+        ? fields.get(field).origins().contains(original)
+        : original != null && original.equals(lastAssigned.get(field));
   }
 
   Flow read(Flow owner, FieldInstruction use) {
-    Optional<Field> own = owner.equals(self) ? fieldOf(use) : Optional.empty();
-    if (own.isPresent()) {
-      return fields.get(own.get());
+    Field field = fieldOf(lineageOf(owner), use).orElse(null);
+    if (field == null) {
+      return Flow.ofType(use.typeSymbol()).madeOf(List.of(owner));
+    } else if (!owner.equals(self)) {
+      Flow value = ofTemplate.computeIfAbsent(field, _ -> flowOf(field.getType()));
+      value.dependOn(List.of(owner));
+      return value;
     }
-    Flow value = Flow.ofType(use.typeSymbol()).madeOf(List.of(owner));
-    if (fieldOf(use).isPresent() || use.owner().asInternalName().endsWith("Builder")) {
-      copies.put(value, use.name().stringValue());
-    }
-    return value;
+    everRead.add(field);
+    usedSinceDelegation.add(field);
+    return fields.get(field);
   }
 
-  void assign(Field field, Flow value, List<Flow> conditions) {
-    fields.get(field).madeOf(List.of(value)).dependOn(conditions);
-    assigned.computeIfAbsent(field, _ -> new HashSet<>()).add(value);
+  void assign(FieldInstruction use, Flow value, List<Flow> conditions) {
+    fieldOf(lineage, use)
+        .ifPresent(
+            field -> {
+              fields.get(field).madeOf(List.of(value)).dependOn(conditions);
+              lastAssigned.put(field, conditions.isEmpty() ? value : fields.get(field));
+              usedSinceDelegation.add(field);
+            });
   }
 
-  Optional<Field> fieldOf(FieldInstruction use) {
-    return lineageFrom(use.owner().asSymbol())
-        .flatMap(each -> Arrays.stream(each.getDeclaredFields()))
-        .filter(field -> use.name().equalsString(field.getName()))
+  void returnedFrom(Callee callee) {
+    if (callee.author() == lineage.getFirst()
+        && callee.method().methodName().equalsString("<init>")) {
+      usedSinceDelegation.clear();
+      exposureAtDelegation = self.origins().size();
+    }
+  }
+
+  /** What runs if this is called on the receiver. Empty if that is not known. */
+  Optional<Callee> calleeOf(Flow receiver, DirectMethodHandleDesc call) {
+    List<Class<?>> classes = lineageOf(receiver);
+    if (classes.isEmpty() || ++calls > MOST_CALLS) {
+      return Optional.empty();
+    }
+    boolean isVirtual =
+        call.kind() == DirectMethodHandleDesc.Kind.VIRTUAL
+            || call.kind() == DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL;
+    return find(call, from(call.owner(), classes))
+        .filter(it -> !isVirtual || it.method().flags().has(AccessFlag.PRIVATE))
+        .or(() -> isVirtual ? find(call, classes.stream()) : Optional.empty())
+        .filter(it -> it.method().code().isPresent());
+  }
+
+  private Optional<Callee> find(DirectMethodHandleDesc call, Stream<Class<?>> owners) {
+    MethodTypeDesc type = MethodTypeDesc.ofDescriptor(call.lookupDescriptor());
+    return owners
+        .flatMap(
+            owner ->
+                methods.computeIfAbsent(owner, Initializers::methodsOf).stream()
+                    .filter(method -> method.methodName().equalsString(call.methodName()))
+                    .filter(method -> method.methodTypeSymbol().equals(type))
+                    .map(method -> new Callee(owner, method)))
         .findFirst();
   }
 
-  /** What runs if this is called on the new object. Empty if that is not known. */
-  Optional<CodeModel> codeOf(InvokeInstruction call) {
-    if (++calls > MOST_CALLS) {
-      return Optional.empty();
+  /** Empty unless the value is the new object, or a builder or other instance that it is given. */
+  private List<Class<?>> lineageOf(Flow value) {
+    if (value.equals(self)) {
+      return lineage;
     }
-    return find(call, lineageFrom(call.owner().asSymbol()))
-        .filter(it -> call.opcode() == Opcode.INVOKESPECIAL || it.flags().has(AccessFlag.PRIVATE))
-        .or(
-            () ->
-                call.opcode() == Opcode.INVOKESPECIAL
-                    ? Optional.empty()
-                    : find(call, lineage.stream()))
-        .flatMap(MethodModel::code);
+    Class<?> type =
+        parameters.contains(value) ? parameterTypes.get(parameters.indexOf(value)) : Object.class;
+    return lineage.contains(type) || isBuilder(type) ? lineageOf(type) : List.of();
   }
 
-  private Optional<MethodModel> find(InvokeInstruction call, Stream<Class<?>> owners) {
-    return owners
-        .flatMap(owner -> methods.computeIfAbsent(owner, Initializers::methodsOf).stream())
-        .filter(method -> method.methodName().equalsString(call.name().stringValue()))
-        .filter(method -> method.methodTypeSymbol().equals(call.typeSymbol()))
+  private static List<Class<?>> lineageOf(Class<?> type) {
+    return Stream.<Class<?>>iterate(
+            type, each -> each != null && !ClassUtil.isJDKClass(each), Class::getSuperclass)
+        .toList();
+  }
+
+  private static boolean isBuilder(Class<?> type) {
+    return type.getName().endsWith("Builder");
+  }
+
+  private static Optional<Field> fieldOf(List<Class<?>> classes, FieldInstruction use) {
+    return from(use.owner().asSymbol(), classes)
+        .flatMap(each -> Arrays.stream(each.getDeclaredFields()))
+        .filter(field -> use.name().equalsString(field.getName()))
         .findFirst();
   }
 
@@ -169,8 +270,8 @@ public final class Initializers {
     return ClassFiles.modelOf(type).map(model -> model.methods()).orElse(List.of());
   }
 
-  private Stream<Class<?>> lineageFrom(ClassDesc first) {
-    return lineage.stream()
+  private static Stream<Class<?>> from(ClassDesc first, List<Class<?>> classes) {
+    return classes.stream()
         .dropWhile(it -> !it.descriptorString().equals(first.descriptorString()));
   }
 

@@ -1,30 +1,31 @@
 package io.tenure.runtime.values;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
+import io.tenure.api.spi.Expression;
 import io.tenure.api.spi.KotlinClasses;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Gives values to the members that a class has gained since an instance was stored, if that takes a
- * constructor with parameters. In Kotlin it is the primary one. In Java nothing says which made the
- * instance, so those that the stored members fit best have to agree.
+ * Gives values to the members that a class has gained since an instance was stored. Nothing says
+ * which constructor made that instance. So each one that has a say must give the member the same
+ * value, from inputs that are known, or else the instance is refused.
  */
 final class AddedMembers {
   private final Struct struct;
   private final List<Reconstruction> constructors;
+
+  /** Null unless it is a Kotlin class that has a primary constructor. */
+  private final Reconstruction primary;
 
   /**
    * For each member, the method to which Lombok's {@code Builder.Default} has moved its
@@ -32,30 +33,34 @@ final class AddedMembers {
    */
   private final List<Optional<Method>> movedInitializers;
 
-  private final BitSet zero = new BitSet();
+  /** For each member, what every instance that lacks only it is given, if that takes no run. */
+  private final List<Optional<Expression>> defaults;
 
   AddedMembers(Struct struct) {
     this.struct = struct;
-    List<Constructor<?>> usable =
-        KotlinClasses.primaryConstructorOf(struct.type)
-            .map(primary -> List.<Constructor<?>>of((Constructor<?>) primary.function()))
-            .orElseGet(() -> List.of(struct.type.getDeclaredConstructors()));
     this.constructors =
-        usable.stream()
+        Arrays.stream(struct.type.getDeclaredConstructors())
             .filter(each -> !each.isSynthetic())
             .map(each -> new Reconstruction(struct, each))
             .toList();
+    this.primary =
+        KotlinClasses.primaryConstructorOf(struct.type)
+            .map(it -> new Reconstruction(struct, (Constructor<?>) it.function()))
+            .orElse(null);
     this.movedInitializers =
         Arrays.stream(struct.members).map(member -> movedInitializerOf(member.field)).toList();
-    IntStream.range(0, struct.members.length)
-        .filter(i -> movedInitializers.get(i).isEmpty())
-        .filter(i -> constructors.stream().allMatch(each -> each.leavesZero(i)))
-        .forEach(zero::set);
+    this.defaults = IntStream.range(0, struct.members.length).mapToObj(this::findDefault).toList();
   }
 
   /** Whether the member comes back as null, zero or false if it is absent. */
   boolean leaveZero(int member) {
-    return zero.get(member);
+    return movedInitializers.get(member).isEmpty()
+        && Expression.ZERO.equals(defaults.get(member).orElse(null));
+  }
+
+  /** Whether the member is given the same in every instance that lacks it. */
+  boolean haveDefault(int member) {
+    return movedInitializers.get(member).isPresent() || defaults.get(member).isPresent();
   }
 
   /**
@@ -64,28 +69,31 @@ final class AddedMembers {
    * @throws UnfitValue if the value of one cannot be known
    */
   Object[] addTo(Object[] stored) {
-    Object[] values = stored.clone();
+    Object[] known = stored.clone();
     for (int i : absentIn(stored)) {
-      movedInitializers.get(i).ifPresent(initializer -> values[i] = run(initializer));
+      movedInitializers.get(i).ifPresent(initializer -> known[i] = run(initializer));
     }
-    int[] absent = absentIn(values);
-    List<Object> instances = instancesLike(values);
-    for (int i : absent) {
-      Struct.Member member = struct.members[i];
-      values[i] = member.get(instances.getFirst());
-      if (!member.isLock
-          && !instances.stream().allMatch(each -> struct.areAlike(values[i], member.get(each)))) {
-        throw refusalOf(i, "the constructors give it different values", null);
+    Object[] values = known.clone();
+    Map<Reconstruction, Object> remade = new HashMap<>();
+    for (int i : absentIn(known)) {
+      try {
+        values[i] = valueOf(i, known, remade);
+      } catch (UnfitValue e) {
+        throw new UnfitValue("it is not stored, and " + e.getMessage() + "; write a migration", e)
+            .within(struct.type, struct.members[i].name);
       }
+    }
+    if (!struct.isRecord) {
+      // An added member may refer to the instance that made it.
+      remade.values().forEach(each -> struct.fill(each, values));
     }
     return values;
   }
 
   /** Runs Kotlin's primary constructor again, for what its lazy properties capture. */
   Object remake(Object[] values) {
-    Reconstruction primary = constructors.getFirst();
     Object made = primary.construct(values);
-    if (!primary.lostArgumentsOf(made, values).isEmpty()) {
+    if (!primary.reproducesArguments(made, values)) {
       throw new UnfitValue(
           "a lazy property of %s may depend on a constructor's argument that is not stored; let it use only properties"
               .formatted(UnfitValue.nameOf(struct.type)));
@@ -93,54 +101,97 @@ final class AddedMembers {
     return made;
   }
 
-  /** At least one. A constructor that rejects the stored members is passed over. */
-  private List<Object> instancesLike(Object[] values) {
-    UnfitValue failure = null;
-    for (List<Reconstruction> equallyFit : byFitness(values)) {
-      List<Object> instances = new ArrayList<>();
-      for (Reconstruction constructor : equallyFit) {
-        try {
-          instances.add(constructor.newInstance(values));
-        } catch (UnfitValue e) {
-          failure = e;
-          continue;
-        }
-        int doubtful =
-            constructor.doubtfulMembersOf(instances.getLast(), values).findFirst().orElse(-1);
-        if (doubtful >= 0) {
-          throw refusalOf(
-              doubtful,
-              "it may depend on a constructor's argument that is not stored either",
-              null);
-        }
-      }
-      if (!instances.isEmpty()) {
-        if (!struct.isRecord) {
-          // An added member may refer to the instance that made it.
-          instances.forEach(each -> struct.fill(each, values));
-        }
-        return instances;
-      }
+  private Object valueOf(int member, Object[] values, Map<Reconstruction, Object> remade) {
+    List<Reconstruction> deciding = decidersOf(member, values);
+    if (sharedExpression(deciding, member, values).isPresent()) {
+      deciding = deciding.subList(0, 1);
     }
-    int member =
-        Arrays.stream(absentIn(values)).filter(i -> !zero.get(i)).findFirst().orElseThrow();
-    throw refusalOf(
-        member, "no constructor gives it a value (" + failure.getMessage() + ")", failure);
+    List<Object> answers =
+        deciding.stream().map(each -> answerOf(each, member, values, remade)).toList();
+    if (!struct.members[member].isLock
+        && !answers.stream().allMatch(each -> struct.areAlike(answers.getFirst(), each))) {
+      throw new UnfitValue("the constructors give it different values");
+    }
+    return answers.getFirst();
   }
 
-  private Collection<List<Reconstruction>> byFitness(Object[] values) {
-    return constructors.stream()
-        .collect(groupingBy(each -> each.countUnknownArguments(values), TreeMap::new, toList()))
-        .values();
+  private Object answerOf(
+      Reconstruction constructor, int index, Object[] values, Map<Reconstruction, Object> remade) {
+    Struct.Member member = struct.members[index];
+    Expression expression = constructor.expressionOf(index, values);
+    // Added members that rest on each other, as a link on a random id, must come from one run.
+    boolean isNeededByAnother =
+        Arrays.stream(absentIn(values))
+            .anyMatch(i -> constructor.sourceOf(i).fields().contains(member.field));
+    if (expression != null && !isNeededByAnother) {
+      return evaluate(expression, member);
+    }
+    Object made = remade.computeIfAbsent(constructor, _ -> constructor.construct(values));
+    if (!constructor.isTrusted(index, made, values) || (isSetFromOutside(constructor, index, made) && !constructor.mayRestOnAnyMember(index, made, values))) {
+      throw new UnfitValue("it may depend on an argument or a first value that is not stored either");
+    }
+    return member.get(made);
+  }
+
+  /** Whether code that was handed the new object has changed the member. */
+  private boolean isSetFromOutside(Reconstruction constructor, int index, Object made) {
+    Struct.Member member = struct.members[index];
+    Expression own = constructor.sourceOf(index).expression();
+    return constructor.sourceOf(index).isExposed()
+        && own != null
+        && !member.isLock
+        && !struct.areAlike(evaluate(own, member), member.get(made));
+  }
+
+  /** The constructors that have a say in the member's value. There is at least one. */
+  private List<Reconstruction> decidersOf(int member, Object[] values) {
+    List<Reconstruction> makers =
+        constructors.stream().filter(each -> !onlyCopies(each, member, values)).toList();
+    // In Java, one constructor states a new parameter's default by passing it to another.
+    boolean mayBePassed =
+        primary == null && makers.stream().anyMatch(it -> it.restsOnANewParameter(member, values));
+    List<Reconstruction> deciding =
+        makers.stream()
+            .filter(
+                each ->
+                    mayBePassed
+                        ? !isNewOverload(each, member, values)
+                        : !each.sourceOf(member).isDelegated())
+            .toList();
+    return deciding.isEmpty() ? constructors : deciding;
+  }
+
+  private boolean onlyCopies(Reconstruction constructor, int member, Object[] values) {
+    return constructor.sourceOf(member).isCopied()
+        && constructors.stream()
+            .flatMapToInt(each -> each.basisOf(member, values))
+            .allMatch(i -> constructor.sourceOf(i).isCopied());
+  }
+
+  /** Whether the member is this constructor's argument, and another serves those who give none. */
+  private boolean isNewOverload(Reconstruction constructor, int member, Object[] values) {
+    List<Class<?>> former = constructor.formerParameterTypes(values);
+    return constructor.restsOnANewParameter(member, values)
+        && constructors.stream()
+            .map(Reconstruction::parameterTypes)
+            .anyMatch(types -> types.isEmpty() || types.equals(former));
+  }
+
+  private Optional<Expression> findDefault(int member) {
+    Object[] values = Arrays.stream(struct.members).map(each -> each.zero).toArray();
+    values[member] = Struct.ABSENT;
+    return sharedExpression(decidersOf(member, values), member, values);
+  }
+
+  private static Optional<Expression> sharedExpression(
+      List<Reconstruction> deciding, int member, Object[] values) {
+    Set<Expression> all = new HashSet<>();
+    deciding.forEach(each -> all.add(each.expressionOf(member, values)));
+    return Optional.ofNullable(all.size() == 1 ? all.iterator().next() : null);
   }
 
   private static int[] absentIn(Object[] values) {
     return IntStream.range(0, values.length).filter(i -> Struct.ABSENT.equals(values[i])).toArray();
-  }
-
-  private UnfitValue refusalOf(int member, String why, Throwable cause) {
-    return new UnfitValue("it is not stored, and " + why + "; write a migration", cause)
-        .within(struct.type, struct.members[member].name);
   }
 
   private static Optional<Method> movedInitializerOf(Field field) {
@@ -149,6 +200,14 @@ final class AddedMembers {
           .filter(Method::trySetAccessible);
     } catch (NoSuchMethodException | NoClassDefFoundError _) {
       return Optional.empty();
+    }
+  }
+
+  private Object evaluate(Expression expression, Struct.Member member) {
+    try {
+      return expression.valueFor(member.field);
+    } catch (InvocationTargetException e) {
+      throw Struct.failureOfConstructor(struct.type, e);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.tenure.runtime.values;
 
+import io.tenure.api.spi.Expression;
 import io.tenure.api.spi.Initializers;
+import io.tenure.api.spi.Initializers.Source;
 import io.tenure.api.spi.KotlinParameters;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
@@ -12,22 +14,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Works out what one constructor would have given the members that a stored value lacks.
+ * Runs one constructor again for a stored value, and tells which of the members that it makes can
+ * be trusted.
  *
- * <p>A parameter stands for the member of its name, or else for a final member that keeps it
- * unchanged. It is given that member if it is stored, and otherwise its default or zero. The
- * argument of any other parameter is lost. The constructor then gets a stand-in, and no absent
- * member may depend on that.
+ * <p>A parameter is given the stored member that keeps it. One that was added along with an absent
+ * member is given its default or zero. Any other argument is lost, and nothing that depends on its
+ * stand-in is trusted.
  */
 final class Reconstruction {
-  /**
-   * What the constructor does with one member.
-   *
-   * @param parameter the one that it is given unchanged, or -1
-   * @param inputs the parameters that it may depend on
-   */
-  private record Source(boolean isLeftAlone, int parameter, List<Integer> inputs) {}
-
   private final Struct struct;
   private final Constructor<?> constructor;
 
@@ -39,69 +33,60 @@ final class Reconstruction {
 
   private final List<Source> sources;
 
-  /** For each parameter, the members that it may stand for, the best first. */
-  private final List<List<Integer>> candidates;
-
   Reconstruction(Struct struct, Constructor<?> constructor) {
     this.struct = struct;
     this.constructor = constructor;
     this.kotlin = KotlinParameters.of(constructor).orElse(null);
     var code = new Initializers(constructor);
     this.names = code.parameterNames();
-    this.sources =
-        Arrays.stream(struct.members)
-            .map(member -> member.field)
-            .map(
-                it ->
-                    new Source(
-                        code.givesNoValueTo(it), code.parameterIn(it), code.parametersBehind(it)))
-            .toList();
-    this.candidates = parameters().mapToObj(i -> candidatesFor(i, names.get(i))).toList();
+    this.sources = Arrays.stream(struct.members).map(it -> code.sourceOf(it.field)).toList();
     constructor.setAccessible(true);
   }
 
-  private List<Integer> candidatesFor(int parameter, String name) {
-    IntStream named = members().filter(i -> struct.members[i].field.getName().equals(name));
-    IntStream keepers = members().filter(i -> sources.get(i).parameter() == parameter);
-    return IntStream.concat(named, keepers).distinct().boxed().toList();
+  Source sourceOf(int member) {
+    return sources.get(member);
   }
 
-  /** How many of the parameters stand for no stored member. */
-  long countUnknownArguments(Object[] values) {
-    return parameters().filter(i -> storedMemberFor(i, values) < 0).count();
+  List<Class<?>> parameterTypes() {
+    return List.of(constructor.getParameterTypes());
   }
 
-  /** Whether the member would be null, zero or false if it alone were absent. */
-  boolean leavesZero(int member) {
-    int parameter = sources.get(member).parameter();
-    return sources.get(member).isLeftAlone()
-        || (parameter >= 0 && candidates.get(parameter).size() == 1 && takesZero(parameter));
+  /** The parameters that this constructor had when the value was stored. */
+  List<Class<?>> formerParameterTypes(Object[] values) {
+    return parameters().filter(i -> !isNew(i, values)).<Class<?>>mapToObj(parameterTypes()::get).toList();
   }
 
-  private boolean takesZero(int parameter) {
-    return hasDefault(parameter) ? kotlin.defaultsToZero(parameter) : !refusesNull(parameter);
+  boolean restsOnANewParameter(int member, Object[] values) {
+    return sourceOf(member).parameters().stream().anyMatch(i -> isNew(i, values));
   }
 
-  /** Runs the constructor, unless it has nothing to give to the absent members. */
-  Object newInstance(Object[] values) {
-    return inNeed(values).findAny().isEmpty() ? struct.allocate() : construct(values);
+  /** What an absent member is given whatever the stored ones are. Null if it takes a run. */
+  Expression expressionOf(int member, Object[] values) {
+    Source source = sourceOf(member);
+    int parameter = source.parameter();
+    if (source.isExposed()) {
+      return null;
+    } else if (parameter < 0) {
+      return source.expression();
+    }
+    boolean isZero =
+        hasDefault(parameter) ? kotlin.defaultsToZero(parameter) : !refusesNull(parameter);
+    return isZero && storedBehind(parameter, values).findAny().isEmpty() ? Expression.ZERO : null;
   }
 
   Object construct(Object[] values) {
     var arguments = new Object[constructor.getParameterCount()];
     var defaulted = new BitSet();
     for (int i = 0; i < arguments.length; i++) {
-      int stored = storedMemberFor(i, values);
-      int absent = absentMemberFor(i, values);
-      if (stored >= 0) {
-        arguments[i] = values[stored];
+      int member = memberFor(i, values);
+      if (member >= 0 && isStored(member, values)) {
+        arguments[i] = values[member];
       } else if (hasDefault(i)) {
         defaulted.set(i);
-      } else if (absent >= 0 && refusesNull(i)) {
-        throw new UnfitValue(
-            struct.members[absent].name + " may not be null, so give it a default");
+      } else if (member >= 0 && refusesNull(i)) {
+        throw new UnfitValue(struct.members[member].name + " may not be null, so give it a default");
       } else {
-        arguments[i] = absent >= 0 ? zeroFor(i) : standInFor(i, values);
+        arguments[i] = member >= 0 ? zeroFor(i) : standInFor(i, values);
       }
     }
     try {
@@ -113,63 +98,90 @@ final class Reconstruction {
     }
   }
 
-  /** The absent members of a {@link #newInstance} that may rest on a wrong argument. */
-  IntStream doubtfulMembersOf(Object made, Object[] values) {
-    BitSet lost = lostArgumentsOf(made, values);
-    return inNeed(values).filter(i -> sources.get(i).inputs().stream().anyMatch(lost::get));
+  /** Whether an absent member of what {@link #construct} has made rests only on known inputs. */
+  boolean isTrusted(int member, Object made, Object[] values) {
+    return sourceOf(member).parameters().stream().allMatch(i -> isKnown(i, values))
+        && basisOf(member, values).allMatch(i -> canStandFor(i, member, made, values))
+        && (!sourceOf(member).isExposed() || reproducesArguments(made, values));
   }
 
-  /** The parameters that {@link #construct} may have given other arguments than they first had. */
-  BitSet lostArgumentsOf(Object made, Object[] values) {
-    var lost = new BitSet();
-    for (int i = 0; i < constructor.getParameterCount(); i++) {
-      int stored = storedMemberFor(i, values);
-      if (stored >= 0) {
-        lost.set(i, differs(stored, made, values));
-      } else if (hasDefault(i) && kotlin.defaultReadsOthers(i) && !lost.isEmpty()) {
-        lost.set(i);
-      } else if (absentMemberFor(i, values) < 0) {
-        // A parameter with a default counts as new, unless a stored member was made of it.
-        lost.set(i, !hasDefault(i) || storedBehind(i, values).findAny().isPresent());
+  /** Whether it would do no harm if the absent member rested on every stored one. */
+  boolean mayRestOnAnyMember(int member, Object made, Object[] values) {
+    return stored(values).allMatch(i -> canStandFor(i, member, made, values));
+  }
+
+  /** Whether every argument was a member or new, and those members have come out as stored. */
+  boolean reproducesArguments(Object made, Object[] values) {
+    return parameters().allMatch(i -> memberFor(i, values) >= 0 || isNew(i, values))
+        && parameters()
+            .flatMap(i -> witnessesOf(i, values))
+            .allMatch(i -> isReproduced(i, made, values));
+  }
+
+  /** The stored members that have to come out as they are stored, if this one is to be right. */
+  IntStream basisOf(int member, Object[] values) {
+    Source source = sourceOf(member);
+    return IntStream.concat(
+        stored(values).filter(i -> source.fields().contains(struct.members[i].field)),
+        source.parameters().stream().flatMapToInt(i -> witnessesOf(i, values)));
+  }
+
+  /** The stored members that would show that a parameter was given the wrong argument. */
+  private IntStream witnessesOf(int parameter, Object[] values) {
+    int member = memberFor(parameter, values);
+    return member >= 0 && isStored(member, values)
+        ? IntStream.of(member)
+        : storedBehind(parameter, values);
+  }
+
+  /** Whether the remade input has served the added member as the stored one would have. */
+  private boolean canStandFor(int input, int added, Object made, Object[] values) {
+    // A variable that starts as a literal did so in the stored instance too.
+    return struct.members[input].isLock || (sourceOf(input).isLiteral() && !isFinal(input))
+        || (isReproduced(input, made, values)
+            && struct.shareAlike(
+                struct.members[added].get(made), struct.members[input].get(made), values[input]));
+  }
+
+  private boolean isReproduced(int member, Object made, Object[] values) {
+    return struct.areAlike(values[member], struct.members[member].get(made));
+  }
+
+  /** A {@code var} of Kotlin's constructor counts with its present value, as it does in a copy. */
+  private boolean isKnown(int parameter, Object[] values) {
+    if (isNew(parameter, values)) {
+      return !(hasDefault(parameter) && kotlin.defaultReadsOthers(parameter))
+          || IntStream.range(0, parameter).allMatch(i -> isKnown(i, values));
+    }
+    int member = memberFor(parameter, values);
+    return member >= 0
+        && sourceOf(member).parameter() == parameter
+        && (isFinal(member) || (kotlin != null && isNamesake(parameter, member)));
+  }
+
+  private boolean isNew(int parameter, Object[] values) {
+    int member = memberFor(parameter, values);
+    return member >= 0
+        ? !isStored(member, values)
+        : hasDefault(parameter) && storedBehind(parameter, values).findAny().isEmpty();
+  }
+
+  /** A member that keeps the parameter or has its name, or -1. A stored and final one is best. */
+  private int memberFor(int parameter, Object[] values) {
+    int best = -1;
+    for (int i = 0; i < values.length; i++) {
+      if (sourceOf(i).parameter() != parameter && !isNamesake(parameter, i)) {
+        continue;
+      } else if (!isStored(i, values)) {
+        best = best < 0 ? i : best;
+      } else if (fits(parameter, values[i])) {
+        best = i;
+        if (isFinal(i) && sourceOf(i).parameter() == parameter) {
+          break;
+        }
       }
     }
-    return lost;
-  }
-
-  private boolean differs(int member, Object made, Object[] values) {
-    return !struct.areAlike(values[member], struct.members[member].get(made));
-  }
-
-  /** Returns -1 if there is none. A member that can change tells only of its namesake. */
-  private int storedMemberFor(int parameter, Object[] values) {
-    return candidates.get(parameter).stream()
-        .filter(i -> isStored(i, values) && fits(parameter, values[i]))
-        .filter(
-            i ->
-                isNamesake(parameter, i)
-                    || Modifier.isFinal(struct.members[i].field.getModifiers()))
-        .findFirst()
-        .orElse(-1);
-  }
-
-  /** The member that the parameter was added for, or -1. */
-  private int absentMemberFor(int parameter, Object[] values) {
-    return candidates.get(parameter).stream()
-        .filter(i -> !isStored(i, values))
-        .filter(
-            i -> isNamesake(parameter, i) || storedBehind(parameter, values).findAny().isEmpty())
-        .findFirst()
-        .orElse(-1);
-  }
-
-  /**
-   * In a class that was compiled without names, a parameter is named by the member that keeps it.
-   */
-  private boolean isNamesake(int parameter, int member) {
-    String name = names.get(parameter);
-    return name == null
-        ? candidates.get(parameter).size() == 1
-        : name.equals(struct.members[member].field.getName());
+    return best;
   }
 
   /** A member that was made of the parameter is likely to pass the constructor's checks. */
@@ -179,6 +191,13 @@ final class Reconstruction {
         .filter(value -> value != null && fits(parameter, value))
         .findFirst()
         .orElseGet(() -> zeroFor(parameter));
+  }
+
+  /** The stored members that may be made of the parameter, and do not merely keep another. */
+  private IntStream storedBehind(int parameter, Object[] values) {
+    return stored(values)
+        .filter(i -> sourceOf(i).parameters().contains(parameter))
+        .filter(i -> sourceOf(i).parameter() < 0 || sourceOf(i).parameter() == parameter);
   }
 
   private Object zeroFor(int parameter) {
@@ -200,23 +219,20 @@ final class Reconstruction {
     return kotlin != null && kotlin.refusesNull(parameter);
   }
 
-  /** The stored members that may depend on the parameter. */
-  private IntStream storedBehind(int parameter, Object[] values) {
-    return members()
-        .filter(i -> isStored(i, values) && sources.get(i).inputs().contains(parameter));
+  private boolean isNamesake(int parameter, int member) {
+    return struct.members[member].field.getName().equals(names.get(parameter));
   }
 
-  /** The absent members that only the constructor can give their values. */
-  private IntStream inNeed(Object[] values) {
-    return members().filter(i -> !isStored(i, values) && !leavesZero(i));
+  private boolean isFinal(int member) {
+    return Modifier.isFinal(struct.members[member].field.getModifiers());
   }
 
   private static boolean isStored(int member, Object[] values) {
     return !Struct.ABSENT.equals(values[member]);
   }
 
-  private IntStream members() {
-    return IntStream.range(0, struct.members.length);
+  private static IntStream stored(Object[] values) {
+    return IntStream.range(0, values.length).filter(i -> isStored(i, values));
   }
 
   private IntStream parameters() {

@@ -98,7 +98,7 @@ final class Struct implements ClassLayout {
   /** Null unless the class has lazy properties, and its primary constructor can restore it. */
   private final KotlinConstruction kotlin;
 
-  /** Whether absent members are left to {@link AddedMembers}. */
+  /** Whether the class has no constructor without parameters, or has a primary one of Kotlin's. */
   private final boolean needsArguments;
 
   /** Null until needed. */
@@ -153,7 +153,7 @@ final class Struct implements ClassLayout {
   }
 
   private boolean needsAddedMembers(Object[] values) {
-    return needsArguments && Arrays.asList(values).contains(ABSENT);
+    return (needsArguments || !isRecord) && Arrays.asList(values).contains(ABSENT);
   }
 
   private AddedMembers addedMembers() {
@@ -183,7 +183,7 @@ final class Struct implements ClassLayout {
     return fill(hasDefaults ? addedMembers().remake(values) : bare, values);
   }
 
-  /** Gives absent members their values, if that takes a constructor with parameters. */
+  /** Gives absent members their values, except in a Java record. */
   Object[] withAddedMembers(Object[] stored) {
     return needsAddedMembers(stored) ? addedMembers().addTo(stored) : stored;
   }
@@ -211,6 +211,19 @@ final class Struct implements ClassLayout {
     }
   }
 
+  /** Whether a value shares with one of two like values just what it shares with the other. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean shareAlike(Object value, Object one, Object other) {
+    DeclaredType any = new DeclaredTypes(type.getClassLoader()).of(Object.class);
+    try {
+      return one == other
+          || ValueWriter.referencesIn(Arrays.asList(value, one), any)
+              == ValueWriter.referencesIn(Arrays.asList(value, other), any);
+    } catch (UnfitValue _) {
+      return false;
+    }
+  }
+
   /**
    * Whether the member would be read as this same value if it were not stored. In a plain class
    * only an empty value counts, since any other that a constructor gives may differ the next time.
@@ -223,6 +236,8 @@ final class Struct implements ClassLayout {
       return false;
     } else if (needsArguments) {
       return Objects.equals(member.zero, value) && addedMembers().leaveZero(index);
+    } else if (!addedMembers().haveDefault(index)) {
+      return false;
     }
     if (fresh == null) {
       fresh = newInstance();

@@ -41,6 +41,8 @@ final class ValueWriter {
   /** Where each mutable object was written. Null until there is one. */
   private IdentityHashMap<Object, Integer> offsets;
 
+  private int references;
+
   /** Null until there is one. */
   private Views views;
 
@@ -80,6 +82,13 @@ final class ValueWriter {
     var sink = new ByteSink(ValueCodec.MAX_CONTENTS_BYTES);
     new ValueWriter(sink, true, 0).write(value, declared);
     return sink.toByteArray();
+  }
+
+  /** How often the value, as it would be stored, refers to a part that it has already. */
+  static int referencesIn(Object value, DeclaredType declared) {
+    var writer = new ValueWriter(new ByteSink(ValueCodec.MAX_CONTENTS_BYTES));
+    writer.writeWhole(value, declared);
+    return writer.references;
   }
 
   boolean needsReadBack() {
@@ -193,6 +202,7 @@ final class ValueWriter {
       throw new UnfitValue("the " + nameOf(value.getClass()) + " contains itself");
     }
     out.setBits(offset, Tag.REFERENCED);
+    references++;
     out.writeByte(Tag.REFERENCE);
     out.writeUnsigned(offset);
     needsReadBack = true;
