@@ -435,7 +435,13 @@ class AddedFieldsTest {
         Looping.class,
         Catching.class,
         Ambiguous.class,
-        Demanding.class, Promoted.class, Drawn.class, Changing.class, AlsoBare.class, Child.class, Helped.class
+        Demanding.class,
+        Promoted.class,
+        Drawn.class,
+        Changing.class,
+        AlsoBare.class,
+        Child.class,
+        Helped.class
       })
   void itsValueCannotBeKnown_theStoredValueIsRefused(Class<?> type) {
     assertThatThrownBy(() -> readAs(type))

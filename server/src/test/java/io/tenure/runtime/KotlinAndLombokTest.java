@@ -328,7 +328,15 @@ class KotlinAndLombokTest {
   void addedPropertyRestsOnArgumentsThatAreStored_itIsWorkedOutFromThem() throws Exception {
     ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
 
-    for (String name : List.of("Plot", "OptionalPlot", "GivenPlot", "EmptyPlot", "MeasuredPlot", "SquarePlot", "TrimmedPlot")) {
+    for (String name :
+        List.of(
+            "Plot",
+            "OptionalPlot",
+            "GivenPlot",
+            "EmptyPlot",
+            "MeasuredPlot",
+            "SquarePlot",
+            "TrimmedPlot")) {
       assertThat(codecOf(name).decode(stored)).as(name).extracting("area").isEqualTo(12);
     }
     assertThat(codecOf("GrownPlot").decode(stored)).extracting("area").isEqualTo(List.of(12));
@@ -347,7 +355,10 @@ class KotlinAndLombokTest {
             "HelpedPlot",
             "AppliedPlot",
             "ResizedPlot",
-            "CappedPlot", "PromotedPlot", "DrawnPlot", "SecondPlot")) {
+            "CappedPlot",
+            "PromotedPlot",
+            "DrawnPlot",
+            "SecondPlot")) {
       assertThatThrownBy(() -> codecOf(name).decode(stored), "%s", name)
           .hasMessageContainingAll(name + ".area", "write a migration");
     }

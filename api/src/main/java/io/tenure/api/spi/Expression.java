@@ -38,7 +38,8 @@ public record Expression(Class<?> author, ConstantDesc operation, List<Expressio
       return null;
     }
     Object resolved =
-        operation.resolveConstantDesc(MethodHandles.privateLookupIn(author, MethodHandles.lookup()));
+        operation.resolveConstantDesc(
+            MethodHandles.privateLookupIn(author, MethodHandles.lookup()));
     return isLiteral() ? resolved : call((MethodHandle) resolved, operands);
   }
 

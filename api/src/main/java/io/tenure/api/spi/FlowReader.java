@@ -144,7 +144,11 @@ final class FlowReader {
           variables.get(store.slot()).madeOf(List.of(mix(pop(store.typeKind().slotSize()))));
       case IncrementInstruction increment -> variables.get(increment.slot()).dependOn(conditions());
       case ConstantInstruction constant ->
-          push(constant.typeKind(), ClassFiles.isZero(constant) ? object.zero : Flow.of(new Expression(author, constant.constantValue(), List.of())));
+          push(
+              constant.typeKind(),
+              ClassFiles.isZero(constant)
+                  ? object.zero
+                  : Flow.of(new Expression(author, constant.constantValue(), List.of())));
       case FieldInstruction use -> access(use);
       case InvokeInstruction call -> invoke(call);
       case InvokeDynamicInstruction call -> link(call);
@@ -165,7 +169,7 @@ final class FlowReader {
       case LookupSwitchInstruction choice -> choose(choice.defaultTarget(), choice.cases());
       case ReturnInstruction exit -> {
         results.addAll(pop(exit.typeKind().slotSize()));
- choices.addAll(conditions());
+        choices.addAll(conditions());
         branches.add(new Branch(position, code.size(), scalarOf(List.of())));
         stack = null;
       }
@@ -188,7 +192,14 @@ final class FlowReader {
   private void access(FieldInstruction use) {
     TypeKind kind = TypeKind.from(use.typeSymbol());
     switch (use.opcode()) {
-      case GETSTATIC -> callUnread(MethodHandleDesc.ofField(Kind.STATIC_GETTER, use.owner().asSymbol(), use.name().stringValue(), use.typeSymbol()), List.of());
+      case GETSTATIC ->
+          callUnread(
+              MethodHandleDesc.ofField(
+                  Kind.STATIC_GETTER,
+                  use.owner().asSymbol(),
+                  use.name().stringValue(),
+                  use.typeSymbol()),
+              List.of());
       case PUTSTATIC -> compute(kind.slotSize(), TypeKind.VOID);
       case GETFIELD -> push(kind, object.read(pop(1).getFirst(), use));
       default -> {
@@ -234,7 +245,8 @@ final class FlowReader {
     Kind kind =
         switch (call.opcode()) {
           case INVOKESTATIC -> isInterface ? Kind.INTERFACE_STATIC : Kind.STATIC;
-          case INVOKESPECIAL -> call.name().equalsString("<init>") ? Kind.CONSTRUCTOR : Kind.SPECIAL;
+          case INVOKESPECIAL ->
+              call.name().equalsString("<init>") ? Kind.CONSTRUCTOR : Kind.SPECIAL;
           default -> isInterface ? Kind.INTERFACE_VIRTUAL : Kind.VIRTUAL;
         };
     return MethodHandleDesc.ofMethod(

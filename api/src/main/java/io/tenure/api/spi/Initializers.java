@@ -175,9 +175,11 @@ public final class Initializers {
   private boolean isCopied(Field field) {
     Flow original = ofTemplate.get(field);
     Class<?> type = field.getType();
-    return type.isArray() || Iterable.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)
+    boolean hasElements =
+        type.isArray() || Iterable.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
+    return hasElements
         ? fields.get(field).origins().contains(original)
-        : original != null && original.equals(lastAssigned.get(field));
+        : (original != null && original.equals(lastAssigned.get(field)));
   }
 
   Flow read(Flow owner, FieldInstruction use) {

@@ -127,8 +127,11 @@ final class AddedMembers {
       return evaluate(expression, member);
     }
     Object made = remade.computeIfAbsent(constructor, _ -> constructor.construct(values));
-    if (!constructor.isTrusted(index, made, values) || (isSetFromOutside(constructor, index, made) && !constructor.mayRestOnAnyMember(index, made, values))) {
-      throw new UnfitValue("it may depend on an argument or a first value that is not stored either");
+    if (!constructor.isTrusted(index, made, values)
+        || (isSetFromOutside(constructor, index, made)
+            && !constructor.mayRestOnAnyMember(index, made, values))) {
+      throw new UnfitValue(
+          "it may depend on an argument or a first value that is not stored either");
     }
     return member.get(made);
   }

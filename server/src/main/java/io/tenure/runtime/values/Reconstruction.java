@@ -53,7 +53,10 @@ final class Reconstruction {
 
   /** The parameters that this constructor had when the value was stored. */
   List<Class<?>> formerParameterTypes(Object[] values) {
-    return parameters().filter(i -> !isNew(i, values)).<Class<?>>mapToObj(parameterTypes()::get).toList();
+    return parameters()
+        .filter(i -> !isNew(i, values))
+        .<Class<?>>mapToObj(parameterTypes()::get)
+        .toList();
   }
 
   boolean restsOnANewParameter(int member, Object[] values) {
@@ -84,7 +87,8 @@ final class Reconstruction {
       } else if (hasDefault(i)) {
         defaulted.set(i);
       } else if (member >= 0 && refusesNull(i)) {
-        throw new UnfitValue(struct.members[member].name + " may not be null, so give it a default");
+        throw new UnfitValue(
+            struct.members[member].name + " may not be null, so give it a default");
       } else {
         arguments[i] = member >= 0 ? zeroFor(i) : standInFor(i, values);
       }
@@ -137,7 +141,8 @@ final class Reconstruction {
   /** Whether the remade input has served the added member as the stored one would have. */
   private boolean canStandFor(int input, int added, Object made, Object[] values) {
     // A variable that starts as a literal did so in the stored instance too.
-    return struct.members[input].isLock || (sourceOf(input).isLiteral() && !isFinal(input))
+    return struct.members[input].isLock
+        || (sourceOf(input).isLiteral() && !isFinal(input))
         || (isReproduced(input, made, values)
             && struct.shareAlike(
                 struct.members[added].get(made), struct.members[input].get(made), values[input]));
@@ -172,7 +177,8 @@ final class Reconstruction {
     for (int i = 0; i < values.length; i++) {
       if (sourceOf(i).parameter() != parameter && !isNamesake(parameter, i)) {
         continue;
-      } else if (!isStored(i, values)) {
+      }
+      if (!isStored(i, values)) {
         best = best < 0 ? i : best;
       } else if (fits(parameter, values[i])) {
         best = i;
