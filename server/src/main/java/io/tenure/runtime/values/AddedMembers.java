@@ -58,9 +58,12 @@ final class AddedMembers {
         && Expression.ZERO.equals(defaults.get(member).orElse(null));
   }
 
-  /** Whether the member is given the same in every instance that lacks it. */
+  /** Whether every instance that lacks the member is given what a new instance starts with. */
   boolean haveDefault(int member) {
-    return movedInitializers.get(member).isPresent() || defaults.get(member).isPresent();
+    // A constructor that is written by hand may leave out the initializer that Lombok has moved.
+    return movedInitializers.get(member).isPresent()
+        ? constructors.stream().noneMatch(each -> each.sourceOf(member).isLiteral())
+        : defaults.get(member).isPresent();
   }
 
   /**
