@@ -10,10 +10,10 @@
 | `ALTER TABLE … RENAME` beside a text in double quotes | [Fixed](bugs/rename-fails-for-another-tables-quotes.md) |
 | Older code runs on a newer SQL schema | Cleared. A statement that no longer fits [fails](bugs/statement-that-no-longer-fits-deletes-every-row.md). Only the author knows whether an `UPDATE` fills in a column or changes its meaning, and `migrateBreaking` says so. Refusing every newer schema would make each rollback an outage |
 | Deleted SQL rows stay in the pages | Left, with an expected failure in `SqlFailuresTest`. No statement shows them. By reading, `secure_delete` would not do: a page is stored as a base and its changes, so the base keeps the text, and zeroing freed pages would make large deletions exceed a turn's limit |
-| TypeScript does not check stored values against their types | Left untried, with an expected failure in `objects.test.ts`. It needs the build to describe each field's type argument, and schemas for `Map`, `Set` and `Date` |
+| TypeScript does not check stored values against their types | [Fixed](bugs/typescript-computes-on-an-older-shape.md) |
 | TypeScript rounds long fractions, and sends `-0` as 0 | Cleared. JavaScript has no other type for a fraction, and `-0 === 0` |
 | A Java callee's `byte[]` and NaN arrive as strings | Cleared. A call by name has no declared type, and gets the JSON that any client gets |
-| A turn's end cancels packages' timers | Left as it is. One with `unref()` is kept, and any other would run inside another object's turn |
+| A turn's end cancels packages' timers | Left as it is, since that is what the manual promises. One with `unref()` is kept, and any other would run inside another object's turn |
 | A waiting TypeScript call may run early | Cleared. Nothing of such a run is saved or sent, `fetch` is refused in it, and any turn may run without being saved |
 | Some constants come back as copies | Left as it is. A record has `equals`, and a constant that holds a collection cannot be shared, since its copy's collections are mutable |
 | A class with Jackson's annotations may change between objects | Cleared. The annotations are the documented way to choose what is sent, so no rule says what should arrive |

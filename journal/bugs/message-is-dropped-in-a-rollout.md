@@ -12,12 +12,12 @@ No script's message was marked as fitting its sender's code.
 
 ## Fix
 
-The worker checks a message's or a call's arguments, and passes its verdict. The host checks those for Java types beside it. **Still open:** a message to a TypeScript type from Java or from another project. Only that type's worker can check it. Asking that would make each such turn wait for a further Node process, and going by the method's name would hold up a channel for a day behind wrong arguments. Neither was built.
+The worker checks a message's or a call's arguments, and passes its verdict. The host checks those for Java types beside it. A message to a TypeScript type from Java or from another project is checked by one of that type's workers. Going by the method's name would be cheaper, but would hold up a channel for a day behind wrong arguments.
 
 ## Cost
 
-A sender parses its arguments once more.
+A sender parses its arguments once more. A message from Java or another project to TypeScript takes a trip to a Node process. If none is free, the message counts as fitting, and so may wait.
 
 ## Tests
 
-`ScriptOutcomesTest`, which has an expected failure for what is open.
+`ScriptOutcomesTest`.

@@ -67,3 +67,6 @@ export class SqlError extends Error {
 export class Violation extends Error {
   override readonly name = "Violation";
 }
+
+/** Another version of the code has stored what this one cannot read. */
+export class OtherVersion extends Violation {}

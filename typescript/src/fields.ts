@@ -1,5 +1,7 @@
 import { fromStored } from "./values/decode.js";
 import { toStored } from "./values/encode.js";
+import type { FieldType } from "./values/field-type.js";
+import { types } from "./worker/registry.js";
 import { refusal } from "./worker/running.js";
 import { type Owner, turnOf } from "./worker/turn.js";
 
@@ -60,8 +62,9 @@ export interface DurableLog<E> {
 /** The host's maps and logs take no null. */
 const NULL_ENTRY = '{"$":"null"}';
 
-function entryText(value: unknown, what: string): string {
-  return value === null ? NULL_ENTRY : toStored(value, what);
+function entryText(type: FieldType, value: unknown, what: string): string {
+  const text = type.encode(value, what);
+  return value === null ? NULL_ENTRY : text;
 }
 
 /** Infinity stands for the largest number. */
@@ -91,19 +94,29 @@ export class StoredCell<T> implements Cell<T> {
   readonly #owner: Owner;
   readonly #field: string;
   readonly #initial: string;
+  readonly #type: FieldType;
 
   constructor(owner: Owner, name: string, initial: T) {
     this.#owner = owner;
     this.#field = `c${name}`;
+    this.#type = types.field(owner.type, this.#field);
     this.#initial = toStored(initial, "a cell's initial value");
   }
 
   get(): T {
-    return fromStored(turnOf(this.#owner).read(this.#field) || this.#initial) as T;
+    const turn = turnOf(this.#owner);
+    const text = turn.read(this.#field);
+    turn.checkedCells.add(this.#field);
+    return (text ? this.#type.decode(text) : fromStored(this.#initial)) as T;
   }
 
   set(value: T): void {
-    turnOf(this.#owner).writeCell(this.#field, toStored(value, "a cell's value"));
+    const turn = turnOf(this.#owner);
+    if (!turn.checkedCells.has(this.#field)) {
+      // What cannot be read cannot be replaced either.
+      this.get();
+    }
+    turn.writeCell(this.#field, this.#type.encode(value, "a cell's value"));
   }
 
   update(change: (value: T) => T): T {
@@ -115,6 +128,7 @@ export class StoredCell<T> implements Cell<T> {
 
 class StoredRange<V> implements Range<V> {
   readonly #bounds: readonly string[];
+  protected readonly type: FieldType;
 
   /** The bounds are pairs of a way to narrow the map and a key. */
   constructor(
@@ -123,6 +137,7 @@ class StoredRange<V> implements Range<V> {
     bounds: readonly string[],
   ) {
     this.#bounds = bounds;
+    this.type = types.field(owner.type, field);
   }
 
   from(bound: string): Range<V> {
@@ -157,7 +172,7 @@ class StoredRange<V> implements Range<V> {
     const answer = turnOf(this.owner).ask(request, this.field, keys, limit);
     const entries = new Map<string, V>();
     for (let i = 0; i < answer.length; i += 2) {
-      entries.set(answer[i]!, fromStored(answer[i + 1]!) as V);
+      entries.set(answer[i]!, this.type.decode(answer[i + 1]!) as V);
     }
     return entries;
   }
@@ -174,7 +189,7 @@ export class StoredMap<V> extends StoredRange<V> implements DurableMap<V> {
 
   get(wanted: string): V | undefined {
     const [text] = turnOf(this.owner).ask("map.get", this.field, key(wanted));
-    return text ? (fromStored(text) as V) : undefined;
+    return text ? (this.type.decode(text) as V) : undefined;
   }
 
   getAll(keys: Iterable<string>): Map<string, V> {
@@ -186,7 +201,8 @@ export class StoredMap<V> extends StoredRange<V> implements DurableMap<V> {
   }
 
   set(written: string, value: V): void {
-    turnOf(this.owner).tell("map.set", this.field, key(written), entryText(value, "a map's value"));
+    const text = entryText(this.type, value, "a map's value");
+    turnOf(this.owner).tell("map.set", this.field, key(written), text, this.type.fingerprint);
   }
 
   delete(unwanted: string): void {
@@ -198,7 +214,7 @@ export class StoredMap<V> extends StoredRange<V> implements DurableMap<V> {
   }
 
   clear(): void {
-    turnOf(this.owner).tell("map.clear", this.field);
+    turnOf(this.owner).tell("map.clear", this.field, this.type.fingerprint);
   }
 }
 
@@ -206,10 +222,12 @@ export class StoredLog<E> implements DurableLog<E> {
   readonly #owner: Owner;
   readonly #field: string;
   readonly #keep: number;
+  readonly #type: FieldType;
 
   constructor(owner: Owner, name: string, keep: number) {
     this.#owner = owner;
     this.#field = `l${name}`;
+    this.#type = types.field(owner.type, this.#field);
     this.#keep = whole(keep, "how many entries a log keeps");
   }
 
@@ -217,7 +235,7 @@ export class StoredLog<E> implements DurableLog<E> {
     return turnOf(this.#owner).appendToLog(
       this.#field,
       this.#keep,
-      entryText(entry, "a log's entry"),
+      entryText(this.#type, entry, "a log's entry"),
     );
   }
 
@@ -231,11 +249,13 @@ export class StoredLog<E> implements DurableLog<E> {
 
   range(from: number, to: number): E[] {
     const texts = this.#ask("log.range", whole(from, "an index"), whole(to, "an index"));
-    return texts.map(fromStored) as E[];
+    return texts.map((text) => this.#type.decode(text)) as E[];
   }
 
   last(most: number): E[] {
-    return this.#ask("log.last", count(most, "the count")).map(fromStored) as E[];
+    return this.#ask("log.last", count(most, "the count")).map((text) =>
+      this.#type.decode(text),
+    ) as E[];
   }
 
   #ask(request: string, ...fields: (string | number)[]): string[] {

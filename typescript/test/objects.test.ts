@@ -22,9 +22,10 @@ const tenure = setUpTenure({ folder: "test/zoo", config: { colour: "red" } });
 describe("state", () => {
   const shelf = tenure.object(Shelf, "one");
 
-  // See journal/admitted-values.md.
-  test("expected to fail: a stored value that does not fit its declared type is refused", async () => {
-    expect(await shelf.call("countFromText")).toBe("11");
+  test("a value that does not fit its declared type is not stored", async () => {
+    await expect(shelf.call("countFromText")).rejects.toThrow(
+      "not of its declared type: it is a string",
+    );
   });
 
   test.for([

@@ -1,5 +1,8 @@
 import { expect, test } from "vitest";
-import { fieldsOfResponse, requestIn } from "../dist/worker/web.js";
+import { adaptWebClassesOnFirstUse, fieldsOfResponse, requestIn } from "../dist/worker/web.js";
+
+adaptWebClassesOnFirstUse();
+class Page extends Response {}
 
 const asBytes = (text: string) => Buffer.from(text).toString("latin1");
 
@@ -39,6 +42,15 @@ test("json() keeps every digit of a whole number", async () => {
   expect(await posting(body, "utf8").json()).toEqual({
     id: 9007199254740993n,
     more: [9007199254740993n, 7, 0.5],
+  });
+});
+
+test("a copy of a request reads its body as strictly", async () => {
+  const copy = new Request("http://a", posting("9007199254740993", "utf8"));
+
+  expect(await copy.json()).toBe(9007199254740993n);
+  await expect(new Request(posting("Zoë", "latin1")).text()).rejects.toMatchObject({
+    code: "bad_body",
   });
 });
 
@@ -82,13 +94,13 @@ test("a header is text, however it is read or copied", () => {
 });
 
 test.for(["Zoë", "日本"])("a response's header %s is sent as UTF-8", async (text) => {
-  posting("", "utf8");
   const options = { status: 201, headers: { a: text } };
   const changed = new Response(null, { status: 201 });
   changed.headers.set("a", text);
 
   for (const response of [
     new Response("", options),
+    new Page("", options),
     Response.json(1, options),
     changed,
     new Response("", changed),

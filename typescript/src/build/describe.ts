@@ -2,6 +2,7 @@ import ts from "typescript";
 import type { Manifest, MethodDescription, TypeDescription } from "../manifest.js";
 import { type Schema, Schemas } from "../values/schema.js";
 import { pathToConfusedBytes } from "./ambiguity.js";
+import { fieldsOf } from "./field-types.js";
 import { BuildProblem } from "./problem.js";
 import { NotJson, TypeSchemas } from "./type-schemas.js";
 
@@ -132,6 +133,7 @@ export class Describer {
       exportedAs,
       className,
       hasPlainFields: false,
+      fields: fieldsOf(instance, this.#base, this.#checker),
       methods: {},
       hooks: {},
     };

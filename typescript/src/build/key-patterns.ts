@@ -14,11 +14,15 @@ export function keyPatternOf(key: ts.Type): string | undefined {
     return undefined;
   }
   const { texts, types } = key as ts.TemplateLiteralType;
-  const [start, ...following] = texts.map((text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&"));
+  const [start, ...following] = texts.map(literalPattern);
   const rest = following.map(
     (text, i) => gapPatternOf(types[i]!, text, i === types.length - 1) + text,
   );
   return `^${start}${rest.join("")}$`;
+}
+
+export function literalPattern(text: string): string {
+  return text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
 }
 
 /** As in TypeScript, a gap ends where the next text first occurs. So matching takes linear time. */

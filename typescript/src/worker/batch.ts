@@ -48,7 +48,7 @@ export function runBatch(request: string[], then: () => void): void {
 
 function runCall(index: number, call: string[], inputs: string[]): Turn {
   const [type = "", method = "", reading = "", json = "", name = ""] = call;
-  const turn = new Turn({ name }, inputs, quit, /* isInBatch= */ true);
+  const turn = new Turn({ type, name }, inputs, quit, /* isInBatch= */ true);
   const sizeBefore = toHost.size;
   try {
     toHost.add(["ran", index, inputs]);

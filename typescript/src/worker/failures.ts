@@ -1,5 +1,5 @@
 import { inspect } from "node:util";
-import { Rejected, Violation } from "../errors.js";
+import { OtherVersion, Rejected, Violation } from "../errors.js";
 import { toSent } from "../values/encode.js";
 import { Mismatch } from "./arguments.js";
 import type { Field } from "./frames.js";
@@ -35,7 +35,8 @@ function describe(error: unknown, hostErrors: readonly unknown[]): Field[] {
     const reason = error.message.slice(0, MOST_TRACE_CHARS).toWellFormed();
     return ["rejected", error.code ?? "", reason, toSent(error.data ?? null, "a rejection's data")];
   } else if (error instanceof Violation) {
-    return ["violation", error.message.toWellFormed(), traceOf(error), -1];
+    const ending = error instanceof OtherVersion ? "otherVersion" : "violation";
+    return [ending, error.message.toWellFormed(), traceOf(error), -1];
   }
   const className = error instanceof Error ? error.constructor.name : `a ${typeof error}`;
   return ["threw", className.toWellFormed(), traceOf(error), indexOfCause(error, hostErrors)];

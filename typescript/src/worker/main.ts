@@ -11,12 +11,14 @@ import { watchForMissingFiles } from "./missing-files.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
 import { forbidFetch, printInTurn, serveTurns } from "./turn-server.js";
+import { adaptWebClassesOnFirstUse } from "./web.js";
 
 const [role, hostPid] = process.argv.slice(-2);
 guardProcess(Number(hostPid), role === "turns" ? printInTurn : printInEffect);
 Error.stackTraceLimit = 30;
 if (role === "turns") {
   forbidFetch();
+  adaptWebClassesOnFirstUse();
 }
 process.on("uncaughtException", refuseBundle).on("unhandledRejection", refuseBundle);
 let isLoaded = false;

@@ -2,7 +2,13 @@
 
 import type { EffectContext } from "../effects.js";
 import { Violation } from "../errors.js";
-import type { Manifest, MethodDescription, TypeDescription } from "../manifest.js";
+import type {
+  FieldDescription,
+  Manifest,
+  MethodDescription,
+  TypeDescription,
+} from "../manifest.js";
+import { FieldType } from "../values/field-type.js";
 import { Schemas } from "../values/schema.js";
 import { refusal } from "./running.js";
 
@@ -13,6 +19,7 @@ export interface LoadedType {
   readonly description: TypeDescription;
   readonly objectClass: ObjectClass;
   readonly methods: ReadonlyMap<string, MethodDescription>;
+  readonly fields: ReadonlyMap<RegExp, FieldDescription>;
 }
 
 class Types {
@@ -26,7 +33,8 @@ class Types {
     for (const [name, description] of Object.entries(manifest.types)) {
       const objectClass = exported[description.exportedAs] as ObjectClass;
       const methods = new Map(Object.entries(description.methods));
-      this.#byName.set(name, { description, objectClass, methods });
+      const fields = new Map(description.fields.map((each) => [new RegExp(each.pattern), each]));
+      this.#byName.set(name, { description, objectClass, methods, fields });
       this.#names.set(objectClass, name);
     }
     this.isLoaded = true;
@@ -39,6 +47,10 @@ class Types {
 
   method(type: string, method: string): MethodDescription | undefined {
     return this.#byName.get(type)?.methods.get(method);
+  }
+
+  field(type: string, field: string): FieldType {
+    return new FieldType(field, this.#byName.get(type)!.fields);
   }
 
   nameOf(objectClass: ObjectClass): string {

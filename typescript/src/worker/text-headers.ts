@@ -4,8 +4,6 @@
 
 import { isUtf8 } from "node:buffer";
 
-let areChanged = false;
-
 /** A character for each byte of the text's UTF-8. */
 export function bytesOf(text: string): string {
   return Buffer.from(text).toString("latin1");
@@ -16,12 +14,7 @@ export function textOf(kept: string): string {
   return isUtf8(bytes) ? bytes.toString() : kept;
 }
 
-/** This makes Node load the web's classes, so it waits for the first request. */
 export function keepTextInHeaders(): void {
-  if (areChanged) {
-    return;
-  }
-  areChanged = true;
   const { append, entries, get, getSetCookie, set } = Headers.prototype;
   function* texts(this: Headers): Generator<[string, string]> {
     for (const [name, kept] of entries.call(this)) {

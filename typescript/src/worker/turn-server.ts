@@ -67,8 +67,8 @@ function startNext(): void {
   setInLeftover(false);
   let request = fromHost.receive();
   while (request[0] !== "turn" && request[0] !== "batch") {
-    if (request[0] === "check") {
-      toHost.add(check(request));
+    if (request[0] === "check" || request[0] === "checkStored") {
+      toHost.add(request[0] === "check" ? check(request) : checkStored(request));
       toHost.send();
     }
     request = fromHost.receive();
@@ -99,11 +99,23 @@ function check([, type, method, reading, json]: string[]): Field[] {
   }
 }
 
+/** Whether the code could have read the values that a turn has replaced unseen. */
+function checkStored([, type, ...fieldsAndTexts]: string[]): Field[] {
+  try {
+    for (let at = 0; at < fieldsAndTexts.length; at += 2) {
+      types.field(type!, fieldsAndTexts[at]!).decode(fieldsAndTexts[at + 1]!);
+    }
+    return ["fits"];
+  } catch (error) {
+    return endingFor(error);
+  }
+}
+
 function start(request: string[]): void {
   const [, type = "", method = "", reading = "", json = "", name = "", number = ""] = request;
   const inputs = request.slice(8);
   const kept = instances.find(type, name, number);
-  const turn = new Turn(kept?.owner ?? { name }, inputs, () => cutOff(run));
+  const turn = new Turn(kept?.owner ?? { type, name }, inputs, () => cutOff(run));
   const run: Run = { turn, type, method, hasKeptInstance: kept !== undefined, result: ["null"] };
   running = run;
   turn.onFailure = () => hurry(run);

@@ -6,6 +6,7 @@ import { turns } from "./running.js";
 
 /** Stands for one instance of a class. Its cells, maps and references work only in its turns. */
 export interface Owner {
+  readonly type: string;
   readonly name: string;
   /** Its code was refused outside its turns, so its plain fields may hold what was never saved. */
   isSpoiled?: boolean;
@@ -36,6 +37,9 @@ export class Turn {
 
   /** The errors that the host has sent, in its order. */
   readonly hostErrors: Error[] = [];
+
+  /** The cells whose values this run has checked against their types. */
+  readonly checkedCells = new Set<string>();
 
   /** The names of the fields so far, while the class is being constructed. */
   #declared: string[] | undefined;

@@ -22,6 +22,29 @@ interface SentRequest {
  */
 const CHANGED_BY_A_URL = /\/(\.|%2e){1,2}(\/|$)|[\\#\p{Cc} ]/iu;
 
+/**
+ * Has the web's classes changed as soon as any code names one, which makes Node load them. A module
+ * may extend one at its top level, so this cannot wait for the first request.
+ */
+export function adaptWebClassesOnFirstUse(): void {
+  const originals = ["Headers", "Request", "Response"].map(
+    (name) => [name, Object.getOwnPropertyDescriptor(globalThis, name)!] as const,
+  );
+  const adapted = () => {
+    Object.defineProperties(globalThis, Object.fromEntries(originals));
+    keepTextInHeaders();
+    Object.assign(Request.prototype, STRICT_READERS);
+    return globalThis;
+  };
+  for (const [name] of originals) {
+    Object.defineProperty(globalThis, name, {
+      configurable: true,
+      get: (): unknown => Reflect.get(adapted(), name),
+      set: (value) => void Reflect.set(adapted(), name, value),
+    });
+  }
+}
+
 export function requestIn(json: string): Request {
   const { method, path, query, headers, body } = JSON.parse(json) as SentRequest;
   if (CHANGED_BY_A_URL.test(path)) {
@@ -30,33 +53,32 @@ export function requestIn(json: string): Request {
     throw new Mismatch(`a handler in TypeScript cannot take a ${method}`);
   }
   const url = `http://object${path}${query && "?"}${query}`;
-  keepTextInHeaders();
   const request = new Request(url, {
     method,
     headers: headers.map(([name, bytes]) => [name, textOf(bytes)]),
     body: body === "" || method === "GET" ? null : Buffer.from(body, "base64"),
   });
   // A Request escapes some characters, which would break a signature over the query as it was sent.
-  return Object.defineProperty(withStrictText(request), "url", { value: url });
+  return Object.defineProperty(request, "url", { value: url });
 }
 
 /** A plain Request would put U+FFFD in place of the bytes that are not UTF-8, and round large integers. */
-function withStrictText(request: Request): Request {
-  const text = async () => utf8In(Buffer.from(await request.arrayBuffer()));
-  return Object.assign(request, {
-    text,
-    json: async (): Promise<unknown> => jsonIn(await text()),
-    clone: () => withStrictText(Request.prototype.clone.call(request)),
-    async formData() {
-      if (/^application\/x-www-form-urlencoded/i.test(request.headers.get("content-type") ?? "")) {
-        for (const [escapes] of (await request.clone().text()).matchAll(/(?:%[\da-f]{2})+/gi)) {
-          utf8In(Buffer.from(escapes.replaceAll("%", ""), "hex"));
-        }
+const STRICT_READERS: ThisType<Request> = {
+  async text() {
+    return utf8In(Buffer.from(await this.arrayBuffer()));
+  },
+  async json(): Promise<unknown> {
+    return jsonIn(await this.text());
+  },
+  async formData() {
+    if (/^application\/x-www-form-urlencoded/i.test(this.headers.get("content-type") ?? "")) {
+      for (const [escapes] of (await this.clone().text()).matchAll(/(?:%[\da-f]{2})+/gi)) {
+        utf8In(Buffer.from(escapes.replaceAll("%", ""), "hex"));
       }
-      return formIn(Buffer.from(await request.arrayBuffer()), request.headers);
-    },
-  });
-}
+    }
+    return formIn(Buffer.from(await this.arrayBuffer()), this.headers);
+  },
+};
 
 /** As an argument of type `Json` is read. */
 function jsonIn(text: string): unknown {

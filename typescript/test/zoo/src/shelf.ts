@@ -45,7 +45,6 @@ export class Shelf extends DurableObject {
     this.#journal.append(SAMPLES[kind]!());
   }
 
-  /** As code with another type for the cell would have stored it. */
   countFromText(): string {
     this.#count.set("1" as never);
     return String(this.#count.get() + 1);

@@ -80,7 +80,7 @@ public final class Application {
       }
     }
     scripts.forEach(script -> script.types().forEach(this::addScriptType));
-    scripts.forEach(script -> script.setSiblings(byName, scriptTypes.keySet()));
+    scripts.forEach(script -> script.setSiblings(byName, scriptTypes));
   }
 
   private void addScriptType(String name, ObjectType type) {
@@ -295,7 +295,7 @@ public final class Application {
       throw new ApplicationException(type.getName() + " does not extend DurableObject");
     }
     try {
-      return new UserType(name, type, environment, siblings);
+      return new UserType(name, type, environment, siblings, scriptTypes);
     } catch (LinkageError | TypeNotPresentException e) {
       throw new ApplicationException("cannot load " + type.getName() + ": " + e, e);
     }

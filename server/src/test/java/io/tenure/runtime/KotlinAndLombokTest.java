@@ -267,6 +267,15 @@ class KotlinAndLombokTest {
         codecOf("Rate").encode(classOf("ShopKt").getMethod("standardRate").invoke(null), 1);
 
     assertThat(codecOf("LaterRate").decode(stored)).extracting("points").isEqualTo(300);
+    assertThat(codecOf("MadeRate").decode(stored)).extracting("points").isEqualTo(300);
+  }
+
+  @Test
+  void classLikeAnEnumHasADefaultArgument_aChangedConstantIsFoundByItsName() throws Exception {
+    ByteString stored =
+        codecOf("Rate").encode(classOf("ShopKt").getMethod("standardRate").invoke(null), 1);
+
+    assertThat(codecOf("FixedRate").decode(stored)).extracting("points").isEqualTo(700);
   }
 
   @Test

@@ -56,7 +56,7 @@ data class House(val doors: List<Door>, val statuses: List<Status>)
 fun samples(): List<Any> = listOf(
     Task("water", true, null), Task("feed", false, "ann", "soon", 1, listOf("a")), Defaults(), Defaults(0),
     Line(Sku("a"), Cents(7), Cents(1), listOf(Sku("b")), 4u), Names(1, "u", true, true, "i", 2), Square(3), Id("x"),
-    Bill(listOf(Card("1"), Iban("1"), Later(5.seconds)), listOf(Card("2")), Card("3")),
+    Bill(listOf(Card("1"), Iban("1"), Later(5.seconds), Cash(null)), listOf(Card("2")), Card("3")),
     Secondary(1, 2), Overloaded(1, 5), Meter(4000000000u, 90.seconds, -1), Keyed(Key(1)),
     Collections(
         buildList { add(1) }, buildMap { put(Colour.RED, buildSet { add(2) }) }, Colour.entries, intArrayOf(1).asList(),
@@ -154,6 +154,7 @@ sealed interface Payment
 @JvmInline value class Card(val number: String) : Payment
 @JvmInline value class Iban(val number: String) : Payment
 @JvmInline value class Later(val delay: kotlin.time.Duration) : Payment
+@JvmInline value class Cash(val till: String?) : Payment
 data class Bill(val payments: List<Payment>, val cards: List<Card>, val card: Card)
 
 interface Noting<T> { fun note(on: T, text: String? = "none"): String? }
@@ -206,6 +207,8 @@ class LazyScaledPlot(val id: String = "", w: Int = 1) { val width = w + 1; val a
 
 class Rate private constructor(val points: Int) { companion object { val STANDARD = Rate(300); fun of(points: Int) = Rate(points) } }
 class LaterRate private constructor(val points: Int) { companion object { val STANDARD = LaterRate(700); fun of(points: Int) = LaterRate(points) } }
+class FixedRate private constructor(val points: Int, val step: Int = 1) { companion object { val STANDARD = FixedRate(700) } }
+class MadeRate private constructor(val points: Int = 1) { companion object { val STANDARD = MadeRate(700); val maker = object : Runnable { override fun run() { MadeRate() } } } }
 fun standardRate() = Rate.STANDARD
 
 class Lesson(val id: String) { @get:JvmName("getLength") val span get() = 4.seconds; @JvmName("getPause") fun rest() = 5.seconds }

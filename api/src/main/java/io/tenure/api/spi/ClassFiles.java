@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** Reads from class files what reflection does not show. It runs none of a class's code. */
@@ -100,6 +101,24 @@ public final class ClassFiles {
                     each ->
                         each instanceof NewObjectInstruction made
                             && made.className().asInternalName().equals(name)));
+  }
+
+  /** The classes within this one that its file names, anonymous and local ones too. */
+  static Stream<Class<?>> classesWithin(Class<?> type) {
+    return modelOf(type).flatMap(model -> model.findAttribute(Attributes.innerClasses())).stream()
+        .flatMap(inner -> inner.classes().stream())
+        .map(each -> each.innerClass().asInternalName().replace('/', '.'))
+        .filter(name -> name.startsWith(type.getName() + "$"))
+        .flatMap(name -> load(name, type.getClassLoader()).stream());
+  }
+
+  private static Optional<Class<?>> load(String name, ClassLoader loader) {
+    try {
+      return Optional.of(Class.forName(name, /* initialize= */ false, loader));
+    } catch (ClassNotFoundException | NoClassDefFoundError _) {
+      // It may extend a class of an optional library that the application lacks.
+      return Optional.empty();
+    }
   }
 
   /** As {@code Plan::new} does. */

@@ -88,6 +88,10 @@ public final class KotlinParameters {
     return !kotlinTypes.isEmpty() && kotlinTypes.get(index).refusesAnElementOf(argument);
   }
 
+  boolean hasDefaults() {
+    return withDefaults != null;
+  }
+
   public boolean hasDefault(int index) {
     return defaulted.get(index);
   }

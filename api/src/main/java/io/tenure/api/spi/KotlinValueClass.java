@@ -149,6 +149,12 @@ public final class KotlinValueClass {
     return LossGuard.userFields(type).getFirst().getName();
   }
 
+  /** The boxed instance that holds null. It is null itself unless the property is nullable. */
+  Object holdingNull() {
+    boolean isNullable = KotlinParameters.of(check).filter(it -> it.isNullable(0)).isPresent();
+    return isNullable ? call(box, null, call(check, null, (Object) null)) : null;
+  }
+
   /** For a variant of a sealed type, which needs a place for its name. */
   Converter<Object, Object> writingWithName(JavaType declared) {
     Converter<Object, Object> inside = writing(declared);

@@ -13,11 +13,13 @@ import tools.jackson.databind.util.Converter;
  * and its one property. Where the variant itself is declared, the value inside will do as well.
  */
 final class KotlinVariantReader extends ValueDeserializer<Object> {
+  private final KotlinValueClass valueClass;
   private final JavaType variant;
   private final String property;
   private final Converter<Object, Object> boxing;
 
   KotlinVariantReader(KotlinValueClass valueClass, JavaType variant) {
+    this.valueClass = valueClass;
     this.variant = variant;
     this.property = valueClass.property();
     this.boxing = valueClass.reading(variant);
@@ -38,8 +40,9 @@ final class KotlinVariantReader extends ValueDeserializer<Object> {
     }
     Object value = null;
     for (String name = object.nextName(); name != null; name = object.nextName()) {
-      if (object.nextToken() != JsonToken.VALUE_NULL && name.equals(property)) {
-        value = readInside(object, context);
+      boolean isNull = object.nextToken() == JsonToken.VALUE_NULL;
+      if (name.equals(property)) {
+        value = isNull ? valueClass.holdingNull() : readInside(object, context);
       }
     }
     if (value == null) {

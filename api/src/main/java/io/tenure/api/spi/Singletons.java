@@ -207,15 +207,10 @@ public final class Singletons {
         .noneMatch(each -> ClassFiles.makesInstancesLater(each, type));
   }
 
-  /** Kotlin names no nest, so a companion or a builder has to be found this way. */
+  /** Kotlin names no nest, so a companion, a builder or a lambda has to be found this way. */
   private static Stream<Class<?>> classesWithin(Class<?> type) {
-    try {
-      return Arrays.stream(type.getDeclaredClasses())
-          .flatMap(each -> Stream.concat(Stream.of(each), classesWithin(each)));
-    } catch (NoClassDefFoundError _) {
-      // One of them extends a class of an optional library that the application lacks.
-      return Stream.empty();
-    }
+    return ClassFiles.classesWithin(type)
+        .flatMap(each -> Stream.concat(Stream.of(each), classesWithin(each)));
   }
 
   /**
@@ -311,9 +306,21 @@ public final class Singletons {
         hasOnlyConstants
             && named.size() == 1
             && ClassFiles.isMadeInPlace(named.getFirst())
-            && Arrays.stream(type.getDeclaredConstructors()).noneMatch(Constructor::isSynthetic);
+            && !hasAccessorOfConstructor();
     return Optional.ofNullable(decides ? heldBy(named.getFirst()) : null)
         .filter(each -> type.isInstance(each) && canBeShared(each));
+  }
+
+  /** Kotlin also writes a synthetic constructor for each one with defaults, whoever calls that. */
+  private boolean hasAccessorOfConstructor() {
+    List<Constructor<?>> all = List.of(type.getDeclaredConstructors());
+    long withDefaults =
+        all.stream()
+            .filter(each -> !each.isSynthetic())
+            .flatMap(each -> KotlinParameters.of(each).stream())
+            .filter(KotlinParameters::hasDefaults)
+            .count();
+    return all.stream().filter(Constructor::isSynthetic).count() > withDefaults;
   }
 
   /** Tells the members of different classes apart. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
+import io.tenure.api.Json;
 import io.tenure.api.Versioned;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Limits;
@@ -17,6 +18,7 @@ import java.lang.reflect.Type;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Makes the fields of one type's objects, and lets them share codecs, keys and initial values. */
 public final class Fields {
@@ -64,6 +66,33 @@ public final class Fields {
         codec(name, type),
         share(FieldKeys.mapPrefix(name)),
         share(FieldKeys.mapFingerprint(name)));
+  }
+
+  /**
+   * A map of JSON that has a type which only its caller can check.
+   *
+   * @param onReplaced is given each value that is replaced, and that another type may have written
+   */
+  public DurableMap<Json> map(UserObject object, String name, long fingerprint, Consumer<ByteString> onReplaced) {
+    return new StoredMap<>(
+        object,
+        head(FieldKind.MAP, name),
+        codec(name, Json.class),
+        share(FieldKeys.mapPrefix(name)),
+        share(FieldKeys.mapFingerprint(name))) {
+      @Override
+      OptionalLong fingerprint() {
+        return OptionalLong.of(fingerprint);
+      }
+
+      @Override
+      void requireReplaceable(ByteString stored) {
+        super.requireReplaceable(stored);
+        if (stored != null) {
+          onReplaced.accept(stored);
+        }
+      }
+    };
   }
 
   public <E> DurableLog<E> log(UserObject object, String name, Type type, long keep) {

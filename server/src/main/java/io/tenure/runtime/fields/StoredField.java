@@ -78,7 +78,7 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
     }
   }
 
-  final OptionalLong fingerprint() {
+  OptionalLong fingerprint() {
     return codec.fingerprint();
   }
 
@@ -88,7 +88,7 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
   }
 
   /** Fails the turn unless this code can read all that is in a stored value, which may be null. */
-  final void requireReplaceable(ByteString stored) {
+  void requireReplaceable(ByteString stored) {
     if (stored != null) {
       decode(stored, this::refuseToErase);
     }

@@ -22,7 +22,7 @@ import java.util.SequencedMap;
  * which it does not know. To spare {@link #put} that read, a map keeps the fingerprint of its value
  * type for as long as no other type has written to it.
  */
-final class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V> {
+class StoredMap<V> extends StoredField<V, DurableMap<V>> implements DurableMap<V> {
   private static final ByteString UNCOUNTED = ByteString.copyFrom(new byte[1]);
 
   final ByteString prefix;

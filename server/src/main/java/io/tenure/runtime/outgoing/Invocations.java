@@ -13,8 +13,10 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.api.spi.MethodReferences;
 import io.tenure.api.spi.ObjectContext.Invocation;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.ArgumentCheck;
@@ -73,7 +75,11 @@ public final class Invocations {
 
   private final Map<String, Class<?>> classesByTypeName;
 
-  public Invocations(Map<String, Class<?>> classesByTypeName) {
+  private final Map<String, ObjectType> scripts;
+
+  /** {@code scripts} are the TypeScript types beside these classes. It is full before any turn. */
+  public Invocations(Map<String, Class<?>> classesByTypeName, Map<String, ObjectType> scripts) {
+    this.scripts = scripts;
     this.classesByTypeName = Map.copyOf(classesByTypeName);
   }
 
@@ -169,7 +175,8 @@ public final class Invocations {
           Limits.shorten(
               "'%s' would refuse this message: %s".formatted(method, refusal.get().getMessage())));
     }
-    return new Outgoing.Message(name, method, json, check.isPresent() && refusal.isEmpty());
+    boolean fits = check.isPresent() ? refusal.isEmpty() : fitsScript(receiver, method, json);
+ return new Outgoing.Message(name, method, json, fits);
   }
 
   private static boolean isByName(Invocation invocation) {
@@ -178,8 +185,16 @@ public final class Invocations {
 
   private boolean fitsOwnJar(ObjectRef<?> receiver, String method, ByteString json) {
     return checkFor(receiver, method)
-        .filter(check -> check.refusalOf(json, Reading.AS_WRITTEN).isEmpty())
-        .isPresent();
+        .map(check -> check.refusalOf(json, Reading.AS_WRITTEN).isEmpty())
+        .orElseGet(() -> fitsScript(receiver, method, json));
+  }
+
+  /** This takes a trip to one of the receiver's Node processes. */
+  private boolean fitsScript(ObjectRef<?> receiver, String method, ByteString json) {
+    ObjectType type = scripts.get(receiver.type());
+    return type != null
+        && type.methods().contains(method)
+        && type.check(method, new Arguments(json, /* fromQuery= */ false)).isEmpty();
   }
 
   /** Empty if this jar lacks the type or the method. */

@@ -90,8 +90,11 @@ public final class ScriptBundle {
   }
 
   /** Names all the types that are deployed with it. This comes before any turn. */
-  public void setSiblings(Map<String, Class<?>> javaTypes, Set<String> scriptTypes) {
-    types.values().forEach(type -> type.setSiblings(javaTypes, scriptTypes));
+  public void setSiblings(Map<String, Class<?>> javaTypes, Map<String, ObjectType> scriptTypes) {
+ // A worker checks what it sends to the types of its own bundle.
+ Map<String, ObjectType> others = new HashMap<>(scriptTypes);
+ others.keySet().removeAll(types.keySet());
+    types.values().forEach(type -> type.setSiblings(javaTypes, scriptTypes.keySet(), others));
   }
 
   /**

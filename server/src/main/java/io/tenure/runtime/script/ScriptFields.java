@@ -1,5 +1,6 @@
 package io.tenure.runtime.script;
 
+import com.google.protobuf.ByteString;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
@@ -23,6 +24,9 @@ final class ScriptFields {
   /** A script may name its fields anew whenever it is constructed. */
   private static final int MOST_KEPT = 1_024;
 
+  /** A map's value that a run has replaced, and that may not be of the map's declared type. */
+  record Replaced(String field, ByteString json) {}
+
   private final ScriptObject object;
   private final Fields maker;
 
@@ -31,6 +35,8 @@ final class ScriptFields {
 
   /** The fields among the {@link #inputs}, each followed by the text that it was last seen with. */
   private final List<String> inputFields = new ArrayList<>(0);
+
+  private List<Replaced> replaced = List.of();
 
   ScriptFields(ScriptObject object, Fields maker) {
     this.object = object;
@@ -41,6 +47,14 @@ final class ScriptFields {
   void forget() {
     known.clear();
     inputFields.clear();
+    replaced = List.of();
+  }
+
+  /** Returns those of the run that has just ended. */
+  List<Replaced> takeReplaced() {
+    List<Replaced> taken = replaced;
+    replaced = List.of();
+    return taken;
   }
 
   /**
@@ -84,10 +98,14 @@ final class ScriptFields {
       case "cell.set" -> write(field, in.json());
       case "map.get" -> answer.addNullable(map(field).get(in.text()));
       case "map.has" -> answer.add(map(field).containsKey(in.text()));
-      case "map.set" -> map(field).put(in.text(), in.json());
+      case "map.set" -> {
+ String key = in.text();
+ Json value = in.json();
+ typedMap(field, in).put(key, value);
+}
       case "map.delete" -> map(field).remove(in.text());
       case "map.size" -> answer.add(map(field).size());
-      case "map.clear" -> map(field).clear();
+      case "map.clear" -> typedMap(field, in).clear();
       case "map.getAll" -> addEntries(map(field).getAll(in.texts()), answer);
       case "map.first" -> addEntries(narrowed(map(field), in).first(in.count()), answer);
       case "map.last" -> addEntries(narrowed(map(field), in).last(in.count()), answer);
@@ -150,6 +168,24 @@ final class ScriptFields {
     Object map = known.get(field);
     return (DurableMap<Json>)
         (map != null ? map : keep(field, maker.map(object, field.substring(1), Json.class)));
+  }
+
+  /** The request ends with the fingerprint of the map's type, unless the bundle is of 0.3.0. */
+  @SuppressWarnings("unchecked")
+  private DurableMap<Json> typedMap(String field, Frame in) {
+    long fingerprint = in.hasMore() ? in.number() : 0;
+    if (fingerprint == 0) {
+      return map(field);
+    }
+    String key = fingerprint + field;
+    Object map = known.get(key);
+    return (DurableMap<Json>)
+        (map != null ? map : keep(key, maker.map(object, field.substring(1), fingerprint, json -> noteReplaced(field, json))));
+  }
+
+  private void noteReplaced(String field, ByteString json) {
+    replaced = replaced.isEmpty() ? new ArrayList<>() : replaced;
+    replaced.add(new Replaced(field, json));
   }
 
   @SuppressWarnings("unchecked")

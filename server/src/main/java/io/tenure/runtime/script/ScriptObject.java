@@ -2,6 +2,7 @@ package io.tenure.runtime.script;
 
 import io.tenure.api.Effect;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.UserObject;
@@ -9,6 +10,7 @@ import io.tenure.runtime.Violation;
 import io.tenure.runtime.fields.GuardedState;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -57,6 +59,9 @@ final class ScriptObject extends UserObject {
       }
       Outcome outcome =
           requests == null ? runOnWorker(run, method, arguments) : run.replay(requests);
+      if (outcome instanceof Outcome.Returned && guarded.fault() == null) {
+        outcome = checkReplaced(method).orElse(outcome);
+      }
       if (!(outcome instanceof Outcome.Returned)) {
         return outcome;
       } else if (guarded.fault() == null) {
@@ -82,7 +87,7 @@ final class ScriptObject extends UserObject {
     List<String> inputs = fields.inputs();
     Worker worker = type.workers.take(method.title(), type.mayHavePlainFields() ? keeper : null);
     if (worker == null) {
-      return Outcome.notRun(method.title() + " did not run: no Node process is free");
+      return withoutWorker(method);
     } else if (!worker.equals(keeper)) {
       instanceNumber = INSTANCE_NUMBERS.incrementAndGet();
       keeper = worker;
@@ -94,6 +99,55 @@ final class ScriptObject extends UserObject {
     } finally {
       type.workers.giveBack(method.title(), worker);
     }
+  }
+
+  /** Throws if the run has replaced a value that it could not have read. Empty if it has not. */
+  private Optional<Outcome> checkReplaced(ScriptType.Method method) {
+    List<ScriptFields.Replaced> replaced = fields.takeReplaced();
+    if (replaced.isEmpty()) {
+      return Optional.empty();
+    }
+    Worker worker = type.workers.take(method.title(), keeper);
+    if (worker == null) {
+      return Optional.of(withoutWorker(method));
+    }
+    try {
+      for (var rest = replaced.iterator(); rest.hasNext(); ) {
+        var question = new Frame.Builder("checkStored").add(type.name);
+        for (int bytes = 0; bytes < Limits.VALUE_BYTES && rest.hasNext(); ) {
+          ScriptFields.Replaced value = rest.next();
+          question.add(value.field()).add(value.json());
+          bytes += value.json().size();
+        }
+        requireFit(worker, question);
+      }
+      return Optional.empty();
+    } catch (IOException _) {
+      return Optional.of(outcomeOfDeath(worker, method));
+    } finally {
+      type.workers.giveBack(method.title(), worker);
+    }
+  }
+
+  private static void requireFit(Worker worker, Frame.Builder question) throws IOException {
+    Frame answer = null;
+    try {
+      worker.send(question);
+      answer = worker.receive().nested();
+    } finally {
+      if (answer == null) {
+        // Its answer would reach the next turn.
+        worker.markSpent();
+      }
+    }
+    String ending = answer.text();
+    if (!ending.equals("fits")) {
+      throw ScriptRun.failureIn(ending, answer, List.of());
+    }
+  }
+
+  private static Outcome withoutWorker(ScriptType.Method method) {
+    return Outcome.notRun(method.title() + " did not run: no Node process is free");
   }
 
   boolean isOf(ScriptType other) {

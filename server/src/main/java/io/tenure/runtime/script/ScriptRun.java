@@ -221,6 +221,9 @@ final class ScriptRun {
       case "violation" ->
           withoutTrace(
               new Violation(Limits.shorten(summary), new ForeignException("", trace, cause)));
+      case "otherVersion" ->
+          withoutTrace(
+              Violation.jarMismatch(Limits.shorten(summary), new ForeignException("", trace, null)));
       default -> new ForeignException(summary, trace, cause);
     };
   }

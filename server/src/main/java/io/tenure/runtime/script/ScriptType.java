@@ -6,6 +6,7 @@ import io.tenure.runtime.Environment;
 import io.tenure.runtime.Exposure;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.Forecast;
+import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.TypeServices;
@@ -62,7 +63,7 @@ final class ScriptType implements TypeServices {
   private final Exposure exposure;
   private final ScriptParameters parameters;
   private final boolean hasPlainFields;
-  private volatile Invocations invocations = new Invocations(Map.of());
+  private volatile Invocations invocations = new Invocations(Map.of(), Map.of());
   private volatile Set<String> scriptTypes = Set.of();
 
   ScriptType(
@@ -116,8 +117,8 @@ final class ScriptType implements TypeServices {
             method, title, isReadOnly, new Failures(title, System::nanoTime), new Batching()));
   }
 
-  void setSiblings(Map<String, Class<?>> javaTypes, Set<String> scriptTypes) {
-    this.invocations = new Invocations(javaTypes);
+  void setSiblings(Map<String, Class<?>> javaTypes, Set<String> scriptTypes, Map<String, ObjectType> ofOtherBundles) {
+    this.invocations = new Invocations(javaTypes, ofOtherBundles);
     this.scriptTypes = Set.copyOf(scriptTypes);
   }
 

@@ -50,19 +50,11 @@ class ScriptOutcomesTest {
   private final Path folder;
 
   ScriptOutcomesTest(@TempDir Path folder) throws IOException, InterruptedException {
-    boolean hasNpm = new ProcessBuilder("sh", "-c", "command -v npm").start().waitFor() == 0;
-    Assumptions.assumeTrue(hasNpm || "true".equals(System.getenv("CI")), "needs Node with npm");
-    Process build =
-        new ProcessBuilder("../typescript/build-project", PROJECT)
-            .redirectErrorStream(true)
-            .start();
-    String output = build.inputReader().readAllAsString();
-    assertThat(build.waitFor()).as(output).isZero();
     this.folder = folder;
     this.application =
         Application.load(
             List.of(
-                Path.of(PROJECT, "dist/objects.zip"),
+                Projects.build(PROJECT),
                 Jars.compile(folder, "Ward", VISITOR, "-parameters")));
     this.patient = application.type("patient").orElseThrow();
   }
@@ -144,8 +136,9 @@ class ScriptOutcomesTest {
   }
 
   @Test
-  void aMessageFromJavaFitsTheBundleBesideIt_itMayWait_expectedToFail() {
-    assertThat(messageOf("visitor", "{\"text\": \"a\"}").fitsOwnJar()).isFalse();
+  void aMessageFromJavaFitsTheBundleBesideIt_itMayWait() {
+    assertThat(messageOf("visitor", "{\"text\": \"a\"}").fitsOwnJar()).isTrue();
+    assertThat(messageOf("visitor", "{\"text\": null}").fitsOwnJar()).isFalse();
   }
 
   private Outgoing.Message messageOf(String type, String json) {

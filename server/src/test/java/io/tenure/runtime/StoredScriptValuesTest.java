@@ -1,0 +1,75 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.runtime.script.Projects;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What TypeScript does with values that it has stored under another declared type. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class StoredScriptValuesTest {
+  private final Application application;
+
+  StoredScriptValuesTest() throws IOException, InterruptedException {
+    application = Application.load(List.of(Projects.build("../typescript/test/wallets")));
+  }
+
+  @AfterAll
+  void endProcesses() {
+    application.retireScripts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Cell", "Map", "Log"})
+  void memberIsAdded_theValueIsRead_butNotIfOneIsRenamed(String field) {
+    TestObject first = withValueIn(field);
+
+    assertThat(as("grown", first).call("get" + field)).isEqualTo("{'euros':5}");
+    assertThat(as("renamed", first).run("get" + field))
+        .asString()
+        .contains("has 'euros' and lacks 'cents'", "Another jar may succeed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Cell", "Map"})
+  void valueCannotBeRead_itCannotBeReplaced(String field) {
+    TestObject first = withValueIn(field);
+
+    assertThat(as("renamed", first).run("set" + field)).asString().contains("lacks 'cents'");
+    TestObject grown = as("grown", first);
+    grown.call("set" + field);
+    assertThat(grown.call("get" + field)).isEqualTo("{'euros':6}");
+  }
+
+  @Test
+  void mapIsCleared_anotherTypeCanUseIt() {
+    TestObject first = withValueIn("Map");
+    TestObject renamed = as("renamed", first);
+
+    renamed.call("clearMap");
+    renamed.call("setMap");
+
+    assertThat(renamed.call("getMap")).isEqualTo("{'cents':700}");
+    assertThat(as("first", renamed).run("setMap")).asString().contains("lacks 'euros'");
+  }
+
+  private TestObject withValueIn(String field) {
+    var first = new TestObject(application.type("first").orElseThrow());
+    first.call("set" + field);
+    return first;
+  }
+
+  private TestObject as(String type, TestObject earlier) {
+    var later = new TestObject(application.type(type).orElseThrow());
+ later.state = earlier.state;
+ return later;
+  }
+}
