@@ -38,7 +38,12 @@ final class UserType implements TypeServices {
   private final Effects effects;
 
   /** {@code siblings} are all the classes that were loaded with it, by their type names. */
-  UserType(String name, Class<?> type, Environment environment, Map<String, Class<?>> siblings, Map<String, ObjectType> scripts) {
+  UserType(
+      String name,
+      Class<?> type,
+      Environment environment,
+      Map<String, Class<?>> siblings,
+      Map<String, ObjectType> scripts) {
     this.invocations = new Invocations(siblings, scripts);
     this.environment = environment;
     this.type = type;

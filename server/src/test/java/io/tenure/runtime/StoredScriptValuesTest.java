@@ -69,7 +69,7 @@ class StoredScriptValuesTest {
 
   private TestObject as(String type, TestObject earlier) {
     var later = new TestObject(application.type(type).orElseThrow());
- later.state = earlier.state;
- return later;
+    later.state = earlier.state;
+    return later;
   }
 }

@@ -16,6 +16,7 @@ import io.tenure.runtime.values.ValueCodec;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -73,7 +74,8 @@ public final class Fields {
    *
    * @param onReplaced is given each value that is replaced, and that another type may have written
    */
-  public DurableMap<Json> map(UserObject object, String name, long fingerprint, Consumer<ByteString> onReplaced) {
+  public DurableMap<Json> map(
+      UserObject object, String name, long fingerprint, Consumer<ByteString> onReplaced) {
     return new StoredMap<>(
         object,
         head(FieldKind.MAP, name),

@@ -176,7 +176,7 @@ public final class Invocations {
               "'%s' would refuse this message: %s".formatted(method, refusal.get().getMessage())));
     }
     boolean fits = check.isPresent() ? refusal.isEmpty() : fitsScript(receiver, method, json);
- return new Outgoing.Message(name, method, json, fits);
+    return new Outgoing.Message(name, method, json, fits);
   }
 
   private static boolean isByName(Invocation invocation) {

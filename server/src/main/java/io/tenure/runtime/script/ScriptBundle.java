@@ -9,9 +9,9 @@ import io.tenure.runtime.sql.TypeSql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -91,9 +91,9 @@ public final class ScriptBundle {
 
   /** Names all the types that are deployed with it. This comes before any turn. */
   public void setSiblings(Map<String, Class<?>> javaTypes, Map<String, ObjectType> scriptTypes) {
- // A worker checks what it sends to the types of its own bundle.
- Map<String, ObjectType> others = new HashMap<>(scriptTypes);
- others.keySet().removeAll(types.keySet());
+    // A worker checks what it sends to the types of its own bundle.
+    Map<String, ObjectType> others = new HashMap<>(scriptTypes);
+    others.keySet().removeAll(types.keySet());
     types.values().forEach(type -> type.setSiblings(javaTypes, scriptTypes.keySet(), others));
   }
 

@@ -99,10 +99,10 @@ final class ScriptFields {
       case "map.get" -> answer.addNullable(map(field).get(in.text()));
       case "map.has" -> answer.add(map(field).containsKey(in.text()));
       case "map.set" -> {
- String key = in.text();
- Json value = in.json();
- typedMap(field, in).put(key, value);
-}
+        String key = in.text();
+        Json value = in.json();
+        typedMap(field, in).put(key, value);
+      }
       case "map.delete" -> map(field).remove(in.text());
       case "map.size" -> answer.add(map(field).size());
       case "map.clear" -> typedMap(field, in).clear();
@@ -180,7 +180,12 @@ final class ScriptFields {
     String key = fingerprint + field;
     Object map = known.get(key);
     return (DurableMap<Json>)
-        (map != null ? map : keep(key, maker.map(object, field.substring(1), fingerprint, json -> noteReplaced(field, json))));
+        (map != null
+            ? map
+            : keep(
+                key,
+                maker.map(
+                    object, field.substring(1), fingerprint, json -> noteReplaced(field, json))));
   }
 
   private void noteReplaced(String field, ByteString json) {

@@ -223,7 +223,8 @@ final class ScriptRun {
               new Violation(Limits.shorten(summary), new ForeignException("", trace, cause)));
       case "otherVersion" ->
           withoutTrace(
-              Violation.jarMismatch(Limits.shorten(summary), new ForeignException("", trace, null)));
+              Violation.jarMismatch(
+                  Limits.shorten(summary), new ForeignException("", trace, null)));
       default -> new ForeignException(summary, trace, cause);
     };
   }

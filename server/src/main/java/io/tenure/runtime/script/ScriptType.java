@@ -117,7 +117,10 @@ final class ScriptType implements TypeServices {
             method, title, isReadOnly, new Failures(title, System::nanoTime), new Batching()));
   }
 
-  void setSiblings(Map<String, Class<?>> javaTypes, Set<String> scriptTypes, Map<String, ObjectType> ofOtherBundles) {
+  void setSiblings(
+      Map<String, Class<?>> javaTypes,
+      Set<String> scriptTypes,
+      Map<String, ObjectType> ofOtherBundles) {
     this.invocations = new Invocations(javaTypes, ofOtherBundles);
     this.scriptTypes = Set.copyOf(scriptTypes);
   }

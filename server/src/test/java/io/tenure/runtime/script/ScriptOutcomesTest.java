@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +37,7 @@ class ScriptOutcomesTest {
   private static final String VISITOR =
       """
       public static final class Visitor extends io.tenure.api.DurableObject {
-        public void sendNote(String text) {
+        public void sendNote(Object text) {
           object("patient", "other").send("note", java.util.Map.of("text", text));
         }
       }
@@ -53,9 +52,7 @@ class ScriptOutcomesTest {
     this.folder = folder;
     this.application =
         Application.load(
-            List.of(
-                Projects.build(PROJECT),
-                Jars.compile(folder, "Ward", VISITOR, "-parameters")));
+            List.of(Projects.build(PROJECT), Jars.compile(folder, "Ward", VISITOR, "-parameters")));
     this.patient = application.type("patient").orElseThrow();
   }
 
@@ -138,7 +135,7 @@ class ScriptOutcomesTest {
   @Test
   void aMessageFromJavaFitsTheBundleBesideIt_itMayWait() {
     assertThat(messageOf("visitor", "{\"text\": \"a\"}").fitsOwnJar()).isTrue();
-    assertThat(messageOf("visitor", "{\"text\": null}").fitsOwnJar()).isFalse();
+    assertThat(messageOf("visitor", "{\"text\": 5}").fitsOwnJar()).isFalse();
   }
 
   private Outgoing.Message messageOf(String type, String json) {
