@@ -19,7 +19,7 @@ class WorkersTest {
   private static final String PROGRAM =
       """
       #!/bin/sh
-      { mkdir "$0.1" || mkdir "$0.2"; } 2>/dev/null || exit
+      { rmdir "$0.1" || rmdir "$0.2"; } 2>/dev/null || exit
       printf '\\0\\0\\0\\15\\0\\0\\0\\11\\0\\0\\0\\5ready' >&4
       exec cat <&3 >/dev/null
       """;
@@ -47,6 +47,8 @@ class WorkersTest {
       boolean isBatch, @TempDir Path folder) throws IOException {
     Path program = Files.writeString(folder.resolve("node"), PROGRAM);
     assertThat(program.toFile().setExecutable(true)).isTrue();
+    Files.createDirectory(folder.resolve("node.1"));
+    Files.createDirectory(folder.resolve("node.2"));
     var workers = new Workers(new NodeProgram(program.toString(), ByteString.EMPTY));
     workers.startFirst();
     Worker slow = workers.take("report.render", null);
