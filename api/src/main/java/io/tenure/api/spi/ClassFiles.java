@@ -33,6 +33,12 @@ import java.util.stream.StreamSupport;
 public final class ClassFiles {
   private ClassFiles() {}
 
+  /** This goes by the loader, since a library's packages may be named like the JDK's. */
+  public static boolean isOfJdk(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
+  }
+
   /** The instructions of a method or a constructor. Empty if its class has no file. */
   public static List<Instruction> instructionsOf(Executable executable) {
     return modelOf(executable).map(ClassFiles::instructionsOf).orElse(List.of());

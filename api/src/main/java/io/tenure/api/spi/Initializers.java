@@ -72,6 +72,7 @@ public final class Initializers {
   private final List<Flow> parameters;
   private final Map<Field, Flow> fields = new HashMap<>();
   private final Map<Field, Flow> lastAssigned = new HashMap<>();
+  private final Map<Flow, Set<Flow>> knownOrigins = new HashMap<>();
   private final Set<Field> everRead = new HashSet<>();
   private final Set<Field> usedSinceDelegation = new HashSet<>();
   private final Map<Class<?>, List<MethodModel>> methods = new HashMap<>();
@@ -114,8 +115,8 @@ public final class Initializers {
 
   public Source sourceOf(Field field) {
     Flow flow = fields.get(field);
-    Set<Flow> origins = flow.origins().contains(self) ? contents.origins() : flow.origins();
-    int exposure = self.origins().size();
+    Set<Flow> origins = originsOf(originsOf(flow).contains(self) ? contents : flow);
+    int exposure = originsOf(self).size();
     return new Source(
         // Code that reads the field may change what it holds.
         flow.isMutable && everRead.contains(field) && lastAssigned.containsKey(field)
@@ -134,6 +135,11 @@ public final class Initializers {
         exposure > 1 && (flow.isMutable || !Modifier.isFinal(field.getModifiers())));
   }
 
+  /** Only for use once all code has been read. */
+  private Set<Flow> originsOf(Flow flow) {
+    return knownOrigins.computeIfAbsent(flow, Flow::origins);
+  }
+
   private Expression expressionOf(Flow value, Field field) {
     return ofTemplate.keySet().stream()
         .filter(it -> ofTemplate.get(it).equals(value) && !fields.containsKey(it))
@@ -145,7 +151,7 @@ public final class Initializers {
 
   private boolean isOnlyIn(Field field, Flow value) {
     return fields.keySet().stream()
-        .noneMatch(other -> !other.equals(field) && fields.get(other).origins().contains(value));
+        .noneMatch(other -> !other.equals(field) && originsOf(fields.get(other)).contains(value));
   }
 
   /** What a builder's field holds if the caller says nothing about it. Null if that is unknown. */
@@ -168,7 +174,7 @@ public final class Initializers {
   private boolean isCopyConstructor() {
     return parameters.size() == 1
         && fields.keySet().stream()
-            .allMatch(it -> isCopied(it) || !fields.get(it).origins().containsAll(parameters));
+            .allMatch(it -> isCopied(it) || !originsOf(fields.get(it)).containsAll(parameters));
   }
 
   /** A collection or an array may be copied in its turn. Anything else has to be unchanged. */
@@ -178,7 +184,7 @@ public final class Initializers {
     boolean hasElements =
         type.isArray() || Iterable.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
     return hasElements
-        ? fields.get(field).origins().contains(original)
+        ? originsOf(fields.get(field)).contains(original)
         : (original != null && original.equals(lastAssigned.get(field)));
   }
 
@@ -253,7 +259,7 @@ public final class Initializers {
 
   private static List<Class<?>> lineageOf(Class<?> type) {
     return Stream.<Class<?>>iterate(
-            type, each -> each != null && !ClassUtil.isJDKClass(each), Class::getSuperclass)
+            type, each -> each != null && !ClassFiles.isOfJdk(each), Class::getSuperclass)
         .toList();
   }
 

@@ -6,6 +6,7 @@ import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Range;
+import io.tenure.api.spi.ClassFiles;
 import io.tenure.api.spi.KotlinClasses;
 import java.io.Externalizable;
 import java.lang.reflect.Constructor;
@@ -65,8 +66,7 @@ sealed interface ClassLayout
   }
 
   static boolean isOfJdk(Class<?> type) {
-    ClassLoader loader = type.getClassLoader();
-    return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
+    return ClassFiles.isOfJdk(type);
   }
 
   /** The instance fields that the user's classes declare, those of superclasses first. */
