@@ -5,6 +5,7 @@ import io.tenure.host.turn.HostedObject;
 import io.tenure.host.turn.Turn;
 import io.tenure.wire.Call;
 import io.tenure.wire.MessageId;
+import java.util.function.Consumer;
 
 /** What a transaction needs of an object that takes part in it, as its root or as a callee. */
 public interface CallingObject extends HostedObject {
@@ -17,6 +18,11 @@ public interface CallingObject extends HostedObject {
 
   /** Sends the output once the claim and all commits so far are durable. */
   void onceDurable(OutputGate.Output output);
+
+  /**
+   * Commits these writes for the turn that is under way, with the record that its key is in use.
+   */
+  void saveUnfinished(Consumer<Turn> writes);
 
   long wallMillis();
 

@@ -16,8 +16,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * All of one object's alarms, kept under one key of its state. So they commit and roll back with a
@@ -40,6 +42,7 @@ public final class AlarmTable {
   private static final Instant LATEST = Instant.ofEpochMilli(Long.MAX_VALUE / 2);
   private static final Duration FIRST_BACKOFF = Duration.ofSeconds(1);
   private static final Duration LONGEST_BACKOFF = Duration.ofMinutes(10);
+  private static final Duration LONGEST_WAIT_FOR_CALLEE = Duration.ofSeconds(30);
 
   /**
    * One alarm. Times are in milliseconds since 1970.
@@ -69,6 +72,16 @@ public final class AlarmTable {
               (double) LONGEST_BACKOFF.toMillis());
       long waitMillis = (long) (backoffMillis * (1 + jitter / 4));
       return new Entry(nowMillis + waitMillis, setForMillis, failures + 1, name, callKey);
+    }
+
+    /**
+     * The same alarm after a call's timeout. Its callee may only be busy with many such alarms, and
+     * would stand idle while all of them waited for minutes.
+     */
+    public Entry retriedAfterTimeout(long nowMillis, double jitter) {
+      Entry retried = retried(nowMillis, jitter);
+      long mostMillis = (long) (LONGEST_WAIT_FOR_CALLEE.toMillis() * (1 + 2 * jitter) / 3);
+      return retried.dueAt(Math.min(retried.nextMillis, nowMillis + mostMillis));
     }
 
     /** The arguments of the object's hook. */
@@ -167,10 +180,27 @@ public final class AlarmTable {
     Instant bounded = time.isBefore(EARLIEST) ? EARLIEST : time.isAfter(LATEST) ? LATEST : time;
     // Rounded up, so that it never rings early.
     long millis = bounded.plusMillis(1).minusNanos(1).toEpochMilli();
-    // Its turn may be half done, and the next attempt must find the same independent calls.
-    String callKey =
-        find(name).filter(it -> it.setForMillis == millis).map(Entry::callKey).orElse("");
-    return with(new Entry(millis, millis, 0, name, callKey));
+    return with(new Entry(millis, millis, 0, name, ""));
+  }
+
+  /**
+   * Gives alarms the keys of those earlier ones that have the same name and time. Their turns may
+   * be half done, and a further attempt must find the same independent calls.
+   */
+  public AlarmTable withCallKeysOf(AlarmTable earlier) {
+    Map<String, Entry> keyed =
+        earlier.entries.stream()
+            .filter(it -> !it.callKey.isEmpty())
+            .collect(Collectors.toMap(Entry::name, it -> it, (first, _) -> first));
+    var changed = new ArrayList<>(entries);
+    changed.replaceAll(
+        entry -> {
+          Entry former = keyed.getOrDefault(entry.name, entry);
+          return former.setForMillis == entry.setForMillis
+              ? entry.withCallKey(former.callKey)
+              : entry;
+        });
+    return new AlarmTable(changed);
   }
 
   /** Replaces any alarm of the same name. Those set for the same time stay in the order set. */
