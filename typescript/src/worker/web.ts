@@ -40,7 +40,9 @@ export function adaptWebClassesOnFirstUse(): void {
     Object.defineProperty(globalThis, name, {
       configurable: true,
       get: (): unknown => Reflect.get(adapted(), name),
-      set: (value) => void Reflect.set(adapted(), name, value),
+      set: (value) => {
+        Reflect.set(adapted(), name, value);
+      },
     });
   }
 }

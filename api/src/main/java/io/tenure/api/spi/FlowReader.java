@@ -90,7 +90,9 @@ final class FlowReader {
     this.author = callee.author();
     this.code = method.elementList();
     this.arguments = arguments;
-    conditions.forEach(each -> branches.add(new Branch(0, code.size(), each)));
+    if (!conditions.isEmpty()) {
+      branches.add(new Branch(0, code.size(), scalarOf(conditions)));
+    }
     for (int at = 0; at < code.size(); at++) {
       switch (code.get(at)) {
         case LabelTarget target -> positions.put(target.label(), at);

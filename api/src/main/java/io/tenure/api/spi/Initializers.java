@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Tells where one constructor gets each field's first value from. It reads the constructor, and the
