@@ -26,11 +26,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** Reads from class files what reflection does not show. It runs none of a class's code. */
 public final class ClassFiles {
   private ClassFiles() {}
+
+  /** This goes by the loader, since a library's packages may be named like the JDK's. */
+  public static boolean isOfJdk(Class<?> type) {
+    ClassLoader loader = type.getClassLoader();
+    return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());
+  }
 
   /** The instructions of a method or a constructor. Empty if its class has no file. */
   public static List<Instruction> instructionsOf(Executable executable) {
@@ -100,6 +107,24 @@ public final class ClassFiles {
                     each ->
                         each instanceof NewObjectInstruction made
                             && made.className().asInternalName().equals(name)));
+  }
+
+  /** The classes within this one that its file names, anonymous and local ones too. */
+  static Stream<Class<?>> classesWithin(Class<?> type) {
+    return modelOf(type).flatMap(model -> model.findAttribute(Attributes.innerClasses())).stream()
+        .flatMap(inner -> inner.classes().stream())
+        .map(each -> each.innerClass().asInternalName().replace('/', '.'))
+        .filter(name -> name.startsWith(type.getName() + "$"))
+        .flatMap(name -> load(name, type.getClassLoader()).stream());
+  }
+
+  private static Optional<Class<?>> load(String name, ClassLoader loader) {
+    try {
+      return Optional.of(Class.forName(name, /* initialize= */ false, loader));
+    } catch (ClassNotFoundException | NoClassDefFoundError _) {
+      // It may extend a class of an optional library that the application lacks.
+      return Optional.empty();
+    }
   }
 
   /** As {@code Plan::new} does. */
