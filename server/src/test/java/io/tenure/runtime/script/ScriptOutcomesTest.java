@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
@@ -39,7 +38,7 @@ class ScriptOutcomesTest {
   private static final String VISITOR =
       """
       public static final class Visitor extends io.tenure.api.DurableObject {
-        public void sendNote(String text) {
+        public void sendNote(Object text) {
           object("patient", "other").send("note", java.util.Map.of("text", text));
         }
       }
@@ -51,20 +50,10 @@ class ScriptOutcomesTest {
   private final Path folder;
 
   ScriptOutcomesTest(@TempDir Path folder) throws IOException, InterruptedException {
-    boolean hasNpm = new ProcessBuilder("sh", "-c", "command -v npm").start().waitFor() == 0;
-    Assumptions.assumeTrue(hasNpm || "true".equals(System.getenv("CI")), "needs Node with npm");
-    Process build =
-        new ProcessBuilder("../typescript/build-project", PROJECT)
-            .redirectErrorStream(true)
-            .start();
-    String output = build.inputReader().readAllAsString();
-    assertThat(build.waitFor()).as(output).isZero();
     this.folder = folder;
     this.application =
         Application.load(
-            List.of(
-                Path.of(PROJECT, "dist/objects.zip"),
-                Jars.compile(folder, "Ward", VISITOR, "-parameters")));
+            List.of(Projects.build(PROJECT), Jars.compile(folder, "Ward", VISITOR, "-parameters")));
     this.patient = application.type("patient").orElseThrow();
   }
 
@@ -163,8 +152,9 @@ class ScriptOutcomesTest {
   }
 
   @Test
-  void aMessageFromJavaFitsTheBundleBesideIt_itMayWait_expectedToFail() {
-    assertThat(messageOf("visitor", "{\"text\": \"a\"}").fitsOwnJar()).isFalse();
+  void aMessageFromJavaFitsTheBundleBesideIt_itMayWait() {
+    assertThat(messageOf("visitor", "{\"text\": \"a\"}").fitsOwnJar()).isTrue();
+    assertThat(messageOf("visitor", "{\"text\": 5}").fitsOwnJar()).isFalse();
   }
 
   private Outgoing.Message messageOf(String type, String json) {
