@@ -1,7 +1,7 @@
 // Happens: a line of a sound PEM key begins with "//", as one base64 line in 4,096 does. It is dropped as a comment. After a rotation to that key every token gets 401, and a node that has it does not start.
 // Should: the key works (promises 71, 79, 100), as it does in ac941e04 (--old). (--control takes a key without such a line.)
 const fs = require('fs'), crypto = require('crypto');
-const { check, defect, control, say, sleep, tmp, request, Cluster, THREE_NODES } = require('../lib');
+const { check, defect, control, sleep, tmp, request, Cluster, THREE_NODES } = require('../lib');
 const base64 = value => Buffer.from(JSON.stringify(value)).toString('base64url');
 
 function signer(hasSlashes) {

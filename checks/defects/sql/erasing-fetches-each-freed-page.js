@@ -1,7 +1,7 @@
 // Happens: the store of an object's home is down, and the others are 80 ms away. A DELETE of every fifth of 6,000 rows then fetches each page that it frees, one by one, only to erase it. That takes 110 s.
 // Should: erasing "must not make a turn outlast its time" (PageRows). --old runs ac941e04. (--control deletes as many rows that lie side by side.)
 const path = require('path');
-const { check, defect, control, say, sleep, Cluster, jar, write, must, newKey } = require('../lib');
+const { check, defect, control, say, sleep, Cluster, jar, write, must } = require('../lib');
 
 check(async () => {
   const tree = process.argv.includes('--old') ? process.env.OLD_TREE ?? '../old' : '.', ALL = 'edge,host,store,coordinator', ROWS = 6000;
