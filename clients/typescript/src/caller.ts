@@ -6,6 +6,7 @@ import { OutcomeUnknownError, RefusedError, type Problem } from "./errors.js";
 import { demandWhole } from "./json.js";
 import { newKey, randomKey } from "./keys.js";
 import type { CallOptions, FetchOptions, ReadOptions, Settings } from "./options.js";
+import { headersInUtf8, textOf, withTextHeaders } from "./headers.js";
 import { headersGuarding } from "./paths.js";
 import { Reloads } from "./reloads.js";
 
@@ -76,24 +77,22 @@ export class Caller {
     // This turns any body into bytes, and finds its type, so that every attempt sends the same.
     const request = new Request(url, {
       method: options.method,
-      headers: options.headers,
+      headers: headersInUtf8(options.headers),
       body: options.body,
     });
     const { method } = request;
     const headers = { ...headersGuarding(url.pathname), ...quorumHeader(options) };
-    options = {
-      ...options,
-      key: options.key ?? request.headers.get("idempotency-key") ?? undefined,
-    };
+    const key = request.headers.get("idempotency-key");
+    options = { ...options, key: options.key ?? (key === null ? undefined : textOf(key)) };
     request.headers.delete("idempotency-key");
-    request.headers.forEach((value, name) => (headers[name] = inUtf8(value)));
+    request.headers.forEach((value, name) => (headers[name] = value));
     const path = url.pathname + url.search;
     const { response, body } = ["GET", "HEAD"].includes(method)
       ? answerIn(await this.#send(path, { method, headers }, options))
       : await this.#sendOnce(path, { method, headers, body: await request.arrayBuffer() }, options);
     return response.status === 0
       ? response
-      : new Response(body.byteLength > 0 ? body : null, response);
+      : withTextHeaders(new Response(body.byteLength > 0 ? body : null, response));
   }
 
   /** Sends a write under one key, so that it takes effect at most once. */
@@ -233,11 +232,6 @@ function inQuery(json: string): string {
 
 function isString(json: string): boolean {
   return json.startsWith('"');
-}
-
-/** `fetch` sends each character of a header as one byte, and an edge reads those as UTF-8. */
-function inUtf8(value: string): string {
-  return Array.from(new TextEncoder().encode(value), (byte) => String.fromCharCode(byte)).join("");
 }
 
 /** Without its quotes, a host could take such a string for another kind of value. */

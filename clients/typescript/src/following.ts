@@ -73,7 +73,7 @@ export function follow<State, Event>(
       isLoading = false;
       seq = undefined;
       change({ error });
-      if (!isOver && !(error instanceof RefusedError && !error.problem.retryable)) {
+      if (!isOver && mayPass(error)) {
         retry = setTimeout(load, RETRY_MS);
       }
     }
@@ -116,4 +116,15 @@ export function follow<State, Event>(
     stop();
   });
   return stop;
+}
+
+/** Whether a later load may succeed. A token gets renewed, and a quarantine ends. */
+function mayPass(error: unknown): boolean {
+  if (!(error instanceof RefusedError)) {
+    return true;
+  }
+  const { code, detail, retryable } = error.problem;
+  // Any other failure of the object's code is left alone, since repeating it could do harm.
+  const isQuarantine = code === "object_failed" && detail.includes("the object is quarantined");
+  return retryable || code === "unauthenticated" || isQuarantine;
 }

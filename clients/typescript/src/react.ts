@@ -1,7 +1,7 @@
 import { useEffect, useRef, useState } from "react";
 import type { ObjectRef } from "./client.js";
 import { follow, type Following, type View } from "./following.js";
-import type { SubscribeOptions } from "./subscription.js";
+import type { SubscribeOptions, Subscription } from "./subscription.js";
 
 export type { Following, View };
 
@@ -52,15 +52,27 @@ export function useEvents<Event>(
   const latest = useLatest({ ...options, onEvent });
   const parameters = JSON.stringify(options.parameters);
   const [error, setError] = useState<unknown>();
+  const last = useRef<{ of: object; parameters: string; subscription: Subscription }>(undefined);
   useEffect(() => {
     setError(undefined);
+    // New parameters take a new socket, which must also bring the events between the two.
+    const goesOn = last.current?.of === same && last.current.parameters !== parameters;
+    const former = goesOn ? last.current?.subscription : undefined;
     const subscription = same.subscribe({
+      after: former?.seq,
+      generation: former?.generation,
       parameters: latest.current.parameters,
       onEvent: (event, seq) => latest.current.onEvent(event, seq),
       onMessage: (data) => latest.current.onMessage?.(data),
       onReset: latest.current.onReset && ((seq) => latest.current.onReset?.(seq)),
     });
-    subscription.closed.catch(setError);
+    last.current = { of: same, parameters, subscription };
+    subscription.closed.catch((reason: unknown) => {
+      if (last.current?.subscription === subscription) {
+        last.current = undefined;
+        setError(reason);
+      }
+    });
     return () => subscription.close();
   }, [same, latest, parameters]);
   return error;

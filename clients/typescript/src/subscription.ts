@@ -61,6 +61,8 @@ export interface Subscription {
    * whatever a handler threw. Lost connections never end it.
    */
   readonly closed: Promise<void>;
+  /** The number after which the next event comes. Without `after`, it is known once connected. */
+  readonly seq: number | undefined;
   /** The history that the last event or reset is from. Keep it wherever you keep that number. */
   readonly generation: number | undefined;
   /** Shows the other viewers up to 1 KiB of JSON, such as a cursor. It outlasts reconnections. */
@@ -125,6 +127,10 @@ export class ResumingSubscription<Event> implements Subscription {
     const query = String(new URLSearchParams(options.parameters));
     this.#diagnosis = new Diagnosis(caller.settings, path, query, this.#stop.signal);
     this.closed = this.#run();
+  }
+
+  get seq(): number | undefined {
+    return this.#lastSeq;
   }
 
   get generation(): number | undefined {

@@ -262,3 +262,20 @@ test("a read leaves out what is null in JSON, and keeps the text null", async (t
 
   assert.equal(edge.requests[0].url.split("?")[1], "c=null&d=%5Bnull%5D");
 });
+
+for (const name of ["Zoë", "日本"]) {
+  test(`the header ${name} reaches a handler in UTF-8, and comes back as text`, async (t) => {
+    const bytes = Buffer.from(name).toString("latin1");
+    const edge = await scriptedEdge(t, (response) =>
+      response.writeHead(204, { "Tenure-Handled": "true", "X-Name": bytes }).end(),
+    );
+    const invoice = new Tenure({ edges: edge.url }).object("invoice", "a");
+
+    const response = await invoice.fetch("/", { headers: { "X-Name": name } });
+
+    assert.equal(edge.requests[0].headers["x-name"], bytes);
+    assert.equal(response.headers.get("x-name"), name);
+    assert.equal(response.clone().headers.get("x-name"), name);
+    assert.equal(new Response(null, response).headers.get("x-name"), bytes, "it can be passed on");
+  });
+}

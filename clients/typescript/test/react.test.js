@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseHTML } from "linkedom";
 import { createElement } from "react";
 import { createRoot } from "react-dom/client";
-import { Tenure } from "tenure-client";
+import { RefusedError, Tenure } from "tenure-client";
 import { useEvents, useObjectState } from "tenure-client/react";
 import { socketEdge } from "./scripted-edge.js";
 
@@ -20,11 +20,11 @@ async function until(condition) {
 /** Shows a component that calls `use` with a new reference to a chat in each render. */
 async function render(t, use) {
   const sockets = [];
-  const greet = (send, socket) => {
-    sockets.push({ send, socket, emit: (seq) => send({ t: "event", seq, data: seq }) });
+  const greet = (send, socket, { url }) => {
+    sockets.push({ send, socket, url, emit: (seq) => send({ t: "event", seq, data: seq }) });
     send({ t: "hello", seq: 4, id: "me" });
   };
-  const tenure = new Tenure({ edges: (await socketEdge(t, greet, greet)).url });
+  const tenure = new Tenure({ edges: (await socketEdge(t, greet, greet, greet)).url });
   const Chat = ({ name }) => `${name}: ${use(tenure.object("chat", name))}`;
   const page = document.createElement("div");
   const root = createRoot(page);
@@ -94,3 +94,52 @@ test("useEvents hears each event on one socket, and reports a gap", async (t) =>
 
   assert.deepEqual([heard, sockets.length], [[5, 6], 1]);
 });
+
+for (const events of [[], [5, 6]]) {
+  test(`useEvents keeps its place when its parameters change after ${events.length} events`, async (t) => {
+    let hasHeardAll = false;
+    let tab = "one";
+    const { sockets, show } = await render(t, (chat) =>
+      useEvents(chat, () => {}, { parameters: { tab }, onMessage: () => (hasHeardAll = true) }),
+    );
+    events.forEach(sockets[0].emit);
+    sockets[0].send({ t: "message", data: "that is all" });
+    await until(() => hasHeardAll);
+
+    tab = "two";
+    show("lobby");
+    await until(() => sockets.length === 2);
+    tab = "three";
+    show("attic");
+    await until(() => sockets.length === 3);
+
+    assert.deepEqual(
+      sockets.map(({ url }) => url.split("?")[1]),
+      ["tab=one", `tab=two&after=${4 + events.length}&generation=0`, "tab=three"],
+    );
+  });
+}
+
+for (const [code, detail, isRepeated] of [
+  ["unauthenticated", "the token has expired", true],
+  ["object_failed", "the object is quarantined", true],
+  ["object_failed", "the turn ran too long", false],
+]) {
+  test(`a load is ${isRepeated ? "" : "not "}repeated if ${detail}`, async (t) => {
+    let loads = 0;
+    async function load() {
+      if (++loads === 1) {
+        throw new RefusedError({ code, detail, retryable: false, applied: "no" });
+      }
+      return "loaded";
+    }
+    const { page } = await render(t, (chat) => {
+      const { state, error } = useObjectState(chat, { load });
+      return error?.code ?? state;
+    });
+    await until(() => loads > 0);
+    await sleep(1_500);
+
+    await until(() => page.textContent === `lobby: ${isRepeated ? "loaded" : code}`);
+  });
+}
