@@ -51,6 +51,11 @@ describe("state", () => {
     ["function", "its 'run' is a function"],
     ["symbol", "a symbol for a key"],
     ["ring", "contains itself"],
+    ["namedDate", "Date and has named members"],
+    ["namedSet", "Set and has named members"],
+    ["namedMap", "Map and has named members"],
+    ["namedBytes", "Uint8Array and has named members"],
+    ["namedBuffer", "Buffer and has named members"],
     ["match", "holes or named members"],
     ["holes", "holes or named members"],
   ] as const)("%s cannot be stored", async ([kind, why]) => {

@@ -1,6 +1,7 @@
 // JSON.stringify silently changes or drops whatever JSON lacks. These functions write a value so
 // that it comes back as it was, or else fail the turn and say which part is at fault.
 
+import { isDeepStrictEqual } from "node:util";
 import { failTurn, refusal } from "../worker/running.js";
 
 /** The host reads JSON of this depth. */
@@ -142,7 +143,17 @@ function adviceFor(value: unknown): string {
 
 function stored(value: unknown, depth: number): string {
   const [kind, content] = kindAndContentOf(value);
+  if (typeof value === "object" && !isPlainObject(value) && hasNamedMembers(value!)) {
+    throw new Unfit(`${describeValue(value)} and has named members; put both in a plain object`);
+  }
   return `{"$":"${kind}","v":${write(content, stored, depth)}}`;
+}
+
+function hasNamedMembers(value: object): boolean {
+  // Listing the keys of bytes would make a string of every index.
+  return value instanceof Uint8Array
+    ? !isDeepStrictEqual(value, value.subarray())
+    : Reflect.ownKeys({ ...value }).length > 0;
 }
 
 function kindAndContentOf(value: unknown): [string, unknown] {

@@ -28,6 +28,11 @@ const SAMPLES: Record<string, () => unknown> = {
   symbol: () => ({ [Symbol("key")]: 1 }),
   ring,
   match: () => /a/.exec("a"),
+  namedDate: () => Object.assign(new Date(0), { zone: "UTC" }),
+  namedSet: () => Object.assign(new Set([1]), { owner: "ann" }),
+  namedMap: () => Object.assign(new Map(), { [Symbol("key")]: 1 }),
+  namedBytes: () => Object.assign(new Uint8Array(2), { type: "image/png" }),
+  namedBuffer: () => Object.assign(Buffer.alloc(2), { type: "image/png" }),
   holes: () => Object.assign([], { 1: "second" }),
 };
 
