@@ -52,8 +52,7 @@ final class SecurityOptions {
   @Option(
       names = "--jwt-keys",
       paramLabel = "FILE|URL",
-      description =
-          "Edge: clients need a JWT signed by a key in this JWKS, or by this PEM public key.")
+      description = "Edge: clients need a JWT signed by a key in this JWKS or PEM file.")
   String jwtKeys;
 
   // Gains what --jwt-keys does, with no identity provider. Off because it needs a secret. Set it if

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Key;
 import java.text.ParseException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -40,7 +39,7 @@ public final class SigningKeys {
     this.keys = keys;
   }
 
-  /** The file holds a JSON Web Key Set, or one public key or certificate in PEM form. */
+  /** The file holds a JSON Web Key Set, or public keys and certificates in PEM form. */
   public static SigningKeys inKeyFile(Path file) throws IOException, GeneralSecurityException {
     // The parser of certificates would find one that is commented out.
     String text = TextFiles.read(file).replaceAll("(?m)^\\h*(#|//|;).*", "").strip();
@@ -51,13 +50,7 @@ public final class SigningKeys {
       return ofKeySet(text);
     }
     try {
-      JWK key =
-          text.contains("BEGIN CERTIFICATE")
-              ? JWK.parseFromPEMEncodedX509Cert(text)
-              : JWK.parseFromPEMEncodedObjects(text);
-      // A certificate's serial number would become the key's id, which no token would name.
-      var withoutId = key.toPublicJWK().getRequiredParams();
-      return new SigningKeys(List.of(JWK.parse(new HashMap<String, Object>(withoutId))));
+      return new SigningKeys(PemKeys.in(text));
     } catch (JOSEException | ParseException e) {
       throw new GeneralSecurityException(
           "it holds neither a JWKS nor a PEM key: " + e.getMessage(), e);

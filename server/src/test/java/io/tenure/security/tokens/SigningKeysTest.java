@@ -11,6 +11,7 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
@@ -18,6 +19,8 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.tenure.security.NoCredentialException;
 import io.tenure.security.certificates.CertificateAuthority;
+import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.wire.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -25,6 +28,8 @@ import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -88,6 +93,41 @@ class SigningKeysTest {
         .isNotNull();
     assertThatThrownBy(() -> SigningKeys.inKeyFile(file(withdrawn)))
         .isInstanceOf(NoCredentialException.class);
+  }
+
+  @Test
+  void aFileHasACertificateAndTwoKeys_eachKeyCounts() throws Exception {
+    var _ = CertificateAuthority.create(folder, Duration.ofDays(1));
+    String certificate = Files.readString(folder.resolve("ca.crt"));
+    KeyPair first = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+    KeyPair second = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+    String keys = pemOf(first.getPublic()) + "\n" + pemOf(second.getPublic());
+
+    for (String text : List.of(keys, certificate + keys)) {
+      TokenVerifier verifier = verifierOf(SigningKeys.inKeyFile(file(text)));
+      for (KeyPair pair : List.of(first, second)) {
+        assertThat(verifier.verify(token(JWSAlgorithm.RS256, new RSASSASigner(pair.getPrivate()))))
+            .isNotNull();
+      }
+    }
+    assertThatThrownBy(() -> SigningKeys.inKeyFile(file(keys.substring(0, keys.length() - 99))))
+        .hasMessageContaining("PEM");
+  }
+
+  @Test
+  void aFileHasACertificateAndItsIssuer_theIssuerSignsNoTokens() throws Exception {
+    Duration day = Duration.ofDays(1);
+    Path own = folder.resolve("own");
+    var leaf =
+        CertificateAuthority.create(folder, day)
+            .issue(new NodeIdentity("edge", "a", Set.of(Role.EDGE)), List.of(), day, own);
+    String chain =
+        Files.readString(own.resolve("tls.crt")) + Files.readString(folder.resolve("ca.crt"));
+
+    assertThat(PemKeys.in(chain))
+        .singleElement()
+        .extracting(JWK::getRequiredParams)
+        .isEqualTo(JWK.parse(leaf).getRequiredParams());
   }
 
   private Path file(String text) throws Exception {
