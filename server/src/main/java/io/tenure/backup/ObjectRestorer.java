@@ -44,7 +44,7 @@ record ObjectRestorer(
               + " up in a vouch, and a repeat of one would apply twice. Nothing was changed. Restore"
               + " the whole backup, or give --forget-keys if none of them can come again");
     }
-    RestoreRequest.Builder request = RestoreRequest.newBuilder();
+    RestoreRequest.Builder request = RestoreRequest.newBuilder().setFormat(Formats.NEWEST);
     var object = new BackedUpObject(backup, target.object());
     progress.accept("The backup is sound: " + backup.manifest.summary() + ".");
     try (var files = new PieceFiles()) {

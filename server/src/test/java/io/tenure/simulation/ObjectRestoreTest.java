@@ -14,6 +14,7 @@ import io.tenure.edge.Result;
 import io.tenure.group.Records;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Entry;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
 import io.tenure.wire.RestoreHead;
 import io.tenure.wire.RestorePiece;
@@ -64,6 +65,15 @@ class ObjectRestoreTest {
   private final Map<ByteString, Entry> stored = new HashMap<>();
 
   private Workbench bench;
+
+  @Test
+  void commandIsOlderThanTheCluster_itChangesNothing() {
+    for (RestoreRequest piece : backUpAndChange(1)) {
+      assertThat(send(piece.toBuilder().clearFormat().build()).code()).isEqualTo(Code.BAD_REQUEST);
+    }
+
+    assertThat(summary()).isEqualTo("40 of [2]");
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
@@ -238,7 +248,11 @@ class ObjectRestoreTest {
       bench.insist(OBJECT, "spoilIn", Map.of("seconds", seconds));
     }
     RestoreRequest.Builder request =
-        RestoreRequest.newBuilder().setNumber(1).setId(7).setPieces(stored.size());
+        RestoreRequest.newBuilder()
+            .setFormat(Formats.NEWEST)
+            .setNumber(1)
+            .setId(7)
+            .setPieces(stored.size());
     List<RestoreRequest> pieces = new ArrayList<>();
     for (Entry row : stored.values()) {
       pieces.add(

@@ -75,6 +75,11 @@ record RestoreRows(Turn turn) {
       return Replies.error(Status.BAD_REQUEST, "this is not a request of ./tenure restore");
     } else if (RestorePieces.needsFourthFormat(request) && !layout.hasFormat(Formats.FOURTH)) {
       return Replies.error(Status.BAD_REQUEST, RestorePieces.NEEDS_FOURTH_FORMAT);
+    } else if (request.getNumber() != 0
+        && layout.hasFormat(Formats.FOURTH)
+        && request.getFormat() < layout.map().getFormat()) {
+      return Replies.error(
+          Status.BAD_REQUEST, "this command is older than the cluster. Use the nodes' release");
     }
     if (request.getNumber() == head().getNumber() + 1) {
       discardUpload();
