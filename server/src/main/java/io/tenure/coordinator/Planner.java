@@ -28,6 +28,7 @@ import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
+import io.tenure.wire.Terms;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -137,7 +138,7 @@ public final class Planner {
     Map<Integer, Boolean> isAsMapped = new HashMap<>();
     Set<Integer> catchingUp = new HashSet<>();
     Set<Integer> shrunk = new HashSet<>();
-    Map<Integer, Long> roundedTerms = new HashMap<>();
+    Map<Integer, Long> vouchedTerms = new HashMap<>();
     for (Report report : census.reports()) {
       // The last word of a dead leader may be about voters that have since changed, and back again.
       if (!workforce.isAlive(report.getNode().getId())) {
@@ -158,13 +159,15 @@ public final class Planner {
         }
         // A leader that wakes from a pause may be out of date, but its successor contradicts it.
         isAsMapped.merge(led.getGroup(), agrees, Boolean::logicalAnd);
-        roundedTerms.merge(led.getGroup(), led.getRoundedTerm(), Math::max);
+        vouchedTerms.merge(led.getGroup(), led.getVouchedTerm(), Math::max);
       }
     }
     Set<Integer> sound = new HashSet<>();
     for (Group.Builder group : map.getGroupsBuilderList()) {
-      group.setRoundedTerm(
-          Math.max(group.getRoundedTerm(), roundedTerms.getOrDefault(group.getId(), 0L)));
+      long term = vouchedTerms.getOrDefault(group.getId(), 0L);
+      if (Terms.rounded(term) > group.getRoundedTerm()) {
+        group.setRoundedTerm(term);
+      }
       if (isAsMapped.getOrDefault(group.getId(), false)) {
         ReplicaNumbers.update(group.setFounded(true).clearLeaving().clearArriving());
         if (group.getMembersList().stream().allMatch(workforce::isAlive)) {

@@ -128,6 +128,7 @@ final class ReplicaRoles {
                 group.getLeaving(),
                 ReplicaNumbers.of(group),
                 group.getLastReplicaNumber(),
+                group.getRoundedTerm(),
                 timeouts);
         Machine.Factory machines =
             StampedMachine.around(
@@ -173,7 +174,7 @@ final class ReplicaRoles {
                     .setGroup(led.group())
                     .addAllVoters(led.voters())
                     .setRevision(led.revision())
-                    .setRoundedTerm(led.roundedTerm())
+                    .setVouchedTerm(led.roundedTerm() == 0 ? 0 : led.term())
                     .build())
         .map(shares::addTo)
         .toList();

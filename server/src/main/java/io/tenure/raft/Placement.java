@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param numbers by node, the number of its replica, which is part of its {@link ReplicaId}. A
  *     founder may be left out.
  * @param lastNumber the highest that any replica of the group has had
+ * @param roundedTerm a term that the group has reached, which shows its last vouch
  * @param timeouts a replica goes by those that it started with
  */
 public record Placement(
@@ -28,6 +29,7 @@ public record Placement(
     String leaving,
     Map<String, Integer> numbers,
     int lastNumber,
+    long roundedTerm,
     Timeouts timeouts) {
   public Placement {
     members = List.copyOf(members);
@@ -35,7 +37,7 @@ public record Placement(
     numbers = Map.copyOf(numbers);
   }
 
-  /** A group in which no learner is also on its way out as a member. */
+  /** A group that has had no vouch, and in which no learner is also on its way out as a member. */
   public Placement(
       int group,
       List<String> members,
@@ -45,7 +47,7 @@ public record Placement(
       Map<String, Integer> numbers,
       int lastNumber,
       Timeouts timeouts) {
-    this(group, members, founded, revision, learners, "", numbers, lastNumber, timeouts);
+    this(group, members, founded, revision, learners, "", numbers, lastNumber, 0, timeouts);
   }
 
   /** A group that still has its founders, and no learners. */
@@ -105,6 +107,7 @@ public record Placement(
         newer.leaving,
         newer.numbers,
         newer.lastNumber,
+        Math.max(roundedTerm, other.roundedTerm),
         other.timeouts);
   }
 }

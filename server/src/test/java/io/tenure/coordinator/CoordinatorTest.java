@@ -110,18 +110,20 @@ class CoordinatorTest {
   }
 
   @Test
-  void leaderOfAGroupHasSkippedTerms_theMapKeepsThat() {
+  void leaderOfAGroupHasSkippedTerms_theMapKeepsTheFirstTermAfterTheSkip() {
     lead(FIRST);
     run(1);
-    var led = Report.Led.newBuilder().setGroup(Layout.MAP_GROUP).setRoundedTerm(1_250_000);
-    var report = Report.newBuilder().setNode(info("a")).addLed(led.addVoters("a"));
 
-    coordinator.receive(Address.member("a"), Reports.newBuilder().addReports(report).build());
-    run(1);
+    for (long term : List.of(1_250_123L, 1_250_124L)) {
+      var led = Report.Led.newBuilder().setGroup(Layout.MAP_GROUP).setVouchedTerm(term);
+      var report = Report.newBuilder().setNode(info("a")).addLed(led.addVoters("a"));
+      coordinator.receive(Address.member("a"), Reports.newBuilder().addReports(report).build());
+      run(1);
+    }
     maps.put("a", version(1));
     run(2);
 
-    assertThat(published.getLast().getGroups(0).getRoundedTerm()).isEqualTo(1_250_000);
+    assertThat(published.getLast().getGroups(0).getRoundedTerm()).isEqualTo(1_250_123);
   }
 
   @Test

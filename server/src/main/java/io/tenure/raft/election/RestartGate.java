@@ -503,6 +503,8 @@ public final class RestartGate {
     }
     if (vouched && (!admitted || highest.isBelow(floor))) {
       wasOpenedByOperator |= !admitted;
+      // The map may know of an earlier vouch that this disk has missed.
+      highestTerm = Math.max(highestTerm, placement.roundedTerm());
       highestTerm += Terms.SKIPPED_BY_VOUCH + Math.floorMod(nonce, Terms.SKIPPED_BY_VOUCH);
     }
     // Entries that an operator has given up must not hold back the peers that restart later.

@@ -195,6 +195,28 @@ class RestartGateTest {
   }
 
   @Test
+  void operatorVouchesForADiskThatMissedAVouch_itSkipsFromTheTermInTheMap() {
+    var vouchedBefore =
+        new Placement(
+            1,
+            FOUNDED.members(),
+            true,
+            1,
+            List.of(),
+            "",
+            Map.of(),
+            0,
+            1_900_000,
+            FOUNDED.timeouts());
+    gate = start("b", vouchedBefore, standing(2, 2, 10, "abc", ""));
+
+    assertThat(vouch()).isTrue();
+    probeUntilOverdue();
+
+    assertThat(gate.fencedTerm()).isGreaterThanOrEqualTo(1_900_000 + Terms.SKIPPED_BY_VOUCH);
+  }
+
+  @Test
   void operatorVouchesWhileItIsMerelyCatchingUp_theFloorStays() {
     hear("a", standing(3, 3, 20, "abc", ""));
     hear("c", standing(2, 2, 10, "abc", ""));
@@ -729,6 +751,7 @@ class RestartGateTest {
         letters(learners).stream().map(ReplicaId::node).toList(),
         leaving,
         Map.of(leaving, 0),
+        0,
         0,
         FOUNDED.timeouts());
   }
