@@ -49,6 +49,8 @@ public final class ObjectLister {
   /** Bounds the memory that the answers on their way can take. */
   private static final int QUESTIONS_AT_ONCE = 32;
 
+  private static final int WAKING_TYPES_AT_ONCE = 1_000;
+
   /** This sorts just after the slash, so "type0" comes after all of a type's objects. */
   private static final String AFTER_ALL_NAMES = "0";
 
@@ -91,29 +93,33 @@ public final class ObjectLister {
   }
 
   /**
-   * Finds the types that have objects or dead letters, with one listing for each type. It waits for
-   * no verdict, since that may need a host which serves nothing until the deploy that asks this.
+   * Finds the types that have objects or dead letters, with one listing for each type, and those
+   * that have outboxes. It waits for no verdict, since that may need a host which serves nothing
+   * until the deploy that asks this.
    */
   public CompletableFuture<Set<String>> types() {
     var lister = new ObjectLister(context, groupClient, /* awaitsVerdicts= */ false);
     Set<String> types = new TreeSet<>();
     return CompletableFuture.allOf(
             lister.addTypes(ListNames.newBuilder(), types),
-            lister.addTypes(ListNames.newBuilder().setHasDeadLetters(true), types))
+            lister.addTypes(ListNames.newBuilder().setHasDeadLetters(true), types),
+            lister.addTypes(ListNames.newBuilder().setWakesSoon(true), types))
         .thenApply(_ -> types);
   }
 
   private CompletableFuture<Void> addTypes(ListNames.Builder wanted, Set<String> types) {
-    return list("", wanted, 1)
+    return list("", wanted, wanted.getWakesSoon() ? WAKING_TYPES_AT_ONCE : 1)
         .thenCompose(
             page -> {
-              if (page.names().isEmpty()) {
-                return CompletableFuture.completedFuture(null);
-              }
-              String type = page.names().getFirst().split("/", 2)[0];
-              types.add(type);
-              return addTypes(wanted.setAfter(type + AFTER_ALL_NAMES), types);
+              page.names().forEach(object -> types.add(typeOf(object)));
+              return page.next() == null
+                  ? CompletableFuture.completedFuture(null)
+                  : addTypes(wanted.setAfter(typeOf(page.next()) + AFTER_ALL_NAMES), types);
             });
+  }
+
+  private static String typeOf(String object) {
+    return object.split("/", 2)[0];
   }
 
   private CompletableFuture<Page> list(String typePrefix, ListNames.Builder wanted, int limit) {
@@ -134,8 +140,9 @@ public final class ObjectLister {
   }
 
   private void start(String typePrefix, ListNames request, CompletableFuture<Page> done) {
-    if (request.getHasDeadLetters() && !context.layout().hasFormat(Formats.SECOND)) {
-      // There are none yet, and an older shard would list all of its objects.
+    if ((request.getHasDeadLetters() && !context.layout().hasFormat(Formats.SECOND))
+        || (request.getWakesSoon() && !context.layout().hasFormat(Formats.FOURTH))) {
+      // An older shard would list all of its objects.
       done.complete(new Page(List.of(), null));
     } else {
       new Listing(typePrefix, request, done).proceed();
@@ -251,12 +258,17 @@ public final class ObjectLister {
               follow(object, lease.getMovedTo(), isAwaited);
             } else if (prepared != 0 && isAwaited.test(prepared)) {
               afterPause(() -> follow(object, shard, it -> it == prepared));
-            } else if (request.getHasDeadLetters()
-                ? lease.getDeadLetters() > 0
-                : lease.getIsListed()) {
+            } else if (isWanted(lease)) {
               add(ByteString.copyFromUtf8(object));
             }
           });
+    }
+
+    private boolean isWanted(Lease lease) {
+      if (request.getWakesSoon()) {
+        return lease.getOutboxMillis() != 0;
+      }
+      return request.getHasDeadLetters() ? lease.getDeadLetters() > 0 : lease.getIsListed();
     }
 
     private void add(ByteString object) {

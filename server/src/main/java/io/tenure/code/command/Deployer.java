@@ -215,7 +215,7 @@ public final class Deployer {
             .toList();
     if (!lacking.isEmpty()) {
       throw new CodeRefused(
-          "the code lacks the types %s, which have stored objects. If you renamed a class, give it @TypeName(\"%s\"). To leave those objects unreachable, give --without %s"
+          "the code lacks the types %s, which have stored objects, messages or effects. If you renamed a class, give it @TypeName(\"%s\"). To leave those objects unreachable, give --without %s"
               .formatted(lacking, lacking.getFirst(), String.join(",", lacking)));
     }
   }

@@ -38,6 +38,9 @@ final class AlarmIndex {
    */
   private long outboxBoundMillis = Long.MAX_VALUE - 1;
 
+  /** The latest that an outbox has been seen to be woken, unless a sweep has since ruled it out. */
+  private long latestSeenOutboxMillis;
+
   AlarmIndex(Table table) {
     this.table = table;
   }
@@ -55,7 +58,7 @@ final class AlarmIndex {
   /** To be called when some objects are no longer hidden. */
   void searchAfresh() {
     lowerBoundTo(BEFORE_ALL);
-    raiseOutboxBoundTo(Long.MAX_VALUE - 1);
+    outboxBoundMillis = Long.MAX_VALUE - 1;
   }
 
   /** Follows the writes of one commit, and notes on the lease where the object's row is. */
@@ -128,6 +131,16 @@ final class AlarmIndex {
 
   void raiseOutboxBoundTo(long millis) {
     outboxBoundMillis = Math.max(outboxBoundMillis, millis);
+    latestSeenOutboxMillis = Math.max(latestSeenOutboxMillis, millis);
+  }
+
+  /** A sweep has read all the rows that it owed. */
+  void sweepEnded() {
+    latestSeenOutboxMillis = Math.min(latestSeenOutboxMillis, outboxBoundMillis);
+  }
+
+  long latestSeenOutboxMillis() {
+    return latestSeenOutboxMillis;
   }
 
   /**

@@ -112,6 +112,9 @@ final class OutboxSweep {
       nextPageNanos = loop.nanoTime() + (next == null ? PAUSE_NANOS : 0);
       // A wake-up may be lost, so the next sweep looks again.
       index.raiseOutboxBoundTo(latestMillis);
+      if (next == null) {
+        index.sweepEnded();
+      }
       wake.accept(late);
     }
   }

@@ -140,7 +140,9 @@ record Queries(
     scans.readInSlices(
         asker,
         question,
-        ledger.names.list(request, ledger.transfers.hiddenFromScan()),
+        request.getWakesSoon()
+            ? new WakingTypes(ledger.alarms, request, loop.wallMillis())
+            : ledger.names.list(request, ledger.transfers.hiddenFromScan()),
         onLoop(page -> reply.accept(moves.departures.addTo(page, request))));
   }
 
