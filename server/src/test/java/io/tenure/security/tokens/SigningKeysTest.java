@@ -12,6 +12,7 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
@@ -19,6 +20,8 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.tenure.security.certificates.CertificateAuthority;
 import java.math.BigInteger;
+import io.tenure.security.certificates.NodeIdentity;
+import io.tenure.wire.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyFactory;
@@ -28,6 +31,8 @@ import java.security.PublicKey;
 import java.security.spec.RSAPublicKeySpec;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +111,41 @@ class SigningKeysTest {
         .isNotNull();
     assertThatThrownBy(() -> SigningKeys.inKeyFile(file(withdrawn)))
         .hasMessageContaining("neither a JWKS nor a PEM key");
+  }
+
+  @Test
+  void aFileHasACertificateAndTwoKeys_eachKeyCounts() throws Exception {
+    var _ = CertificateAuthority.create(folder, Duration.ofDays(1));
+    String certificate = Files.readString(folder.resolve("ca.crt"));
+    KeyPair first = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+    KeyPair second = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+    String keys = pemOf(first.getPublic()) + "\n" + pemOf(second.getPublic());
+
+    for (String text : List.of(keys, certificate + keys)) {
+      TokenVerifier verifier = verifierOf(SigningKeys.inKeyFile(file(text)));
+      for (KeyPair pair : List.of(first, second)) {
+        assertThat(verifier.verify(token(JWSAlgorithm.RS256, new RSASSASigner(pair.getPrivate()))))
+            .isNotNull();
+      }
+    }
+    assertThatThrownBy(() -> SigningKeys.inKeyFile(file(keys.substring(0, keys.length() - 99))))
+        .hasMessageContaining("PEM");
+  }
+
+  @Test
+  void aFileHasACertificateAndItsIssuer_theIssuerSignsNoTokens() throws Exception {
+    Duration day = Duration.ofDays(1);
+    Path own = folder.resolve("own");
+    var leaf =
+        CertificateAuthority.create(folder, day)
+            .issue(new NodeIdentity("edge", "a", Set.of(Role.EDGE)), List.of(), day, own);
+    String chain =
+        Files.readString(own.resolve("tls.crt")) + Files.readString(folder.resolve("ca.crt"));
+
+    assertThat(PemKeys.in(chain))
+        .singleElement()
+        .extracting(JWK::getRequiredParams)
+        .isEqualTo(JWK.parse(leaf).getRequiredParams());
   }
 
   private Path file(String text) throws Exception {
