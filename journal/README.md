@@ -84,6 +84,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Many machines](many-machines.md)
 - [Measuring](measuring.md)
 - [Memory and quarantine](memory-and-quarantine.md)
+- [Holding back what has ended a host](holding-back.md)
 - [Moving objects between shards](moving-objects.md)
 - [Moving shares between shards](moving-shares.md)
 - [The first write to a new name](new-names.md)

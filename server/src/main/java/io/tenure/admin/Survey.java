@@ -5,14 +5,18 @@ import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
+import io.tenure.wire.Hold;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Overview.Sighting;
 import io.tenure.wire.ReplicaTrouble;
 import io.tenure.wire.Role;
+import io.tenure.wire.Suspects;
 import io.tenure.wire.Vitals;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -79,6 +83,7 @@ final class Survey {
           .map(Survey::describeSecondCopy)
           .forEach(problems::addWarning);
     }
+    holds().forEach(hold -> problems.addWarning("The %s.".formatted(Suspects.explain(hold))));
     return new Status(
         map.getVersion(),
         isLive,
@@ -89,6 +94,15 @@ final class Survey {
         groups,
         Traffic.of(sightings.values().stream().map(it -> it.getVitals().getTraffic()).toList()),
         deadLetters);
+  }
+
+  /** Each is named once, though every host reports it. */
+  private Collection<Hold> holds() {
+    Map<Long, Hold> holds = new LinkedHashMap<>();
+    for (NodeInfo node : map.getNodesList()) {
+      vitalsOf(node.getId()).getHoldsList().forEach(it -> holds.putIfAbsent(it.getSuspect(), it));
+    }
+    return holds.values();
   }
 
   /** A client chose the name, so it must not be able to start a line. */

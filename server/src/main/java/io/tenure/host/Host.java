@@ -29,6 +29,7 @@ import io.tenure.host.usage.HotObjects;
 import io.tenure.host.usage.Invitations;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.payload.WebCalls;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Turns;
 import io.tenure.runtime.outgoing.EffectThreads;
@@ -173,6 +174,11 @@ public final class Host implements Receiver {
     for (int share = 0; share < Shares.COUNT; share++) {
       shared.loopShares().set(share, Shares.loopOf(share, loops) == number);
     }
+  }
+
+  /** All object code then runs through this gate. Call it before the host takes calls. */
+  public void runCodeThrough(CodeGate gate) {
+    shared.messaging().gate = gate;
   }
 
   /** Lets the host see how many messages wait for its loop. Call it on that loop. */

@@ -14,6 +14,7 @@ import io.netty.util.AttributeKey;
 import io.tenure.flow.Limiter;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
+import io.tenure.wire.Deaths;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;
@@ -96,6 +97,7 @@ public final class Transport {
   private String lastStranger = "";
   private Set<String> warm = Set.of();
   private long nearestNanos;
+  private volatile boolean isSilent;
 
   /** The delays make regions on one machine seem far apart; in production they are zero. */
   public Transport(NodeInfo self, EventLoop loop, ToLongFunction<String> delayNanosByRegion) {
@@ -137,6 +139,11 @@ public final class Transport {
     Sockets.limitPackets(listener);
   }
 
+  /** For a node that is about to halt. It hears nothing more, and sends only {@link Deaths}. */
+  public void fallSilent() {
+    isSilent = true;
+  }
+
   public void register(Address address, Receiver receiver) {
     receivers.put(address.mailbox(), receiver);
   }
@@ -150,6 +157,9 @@ public final class Transport {
     return new Outbox() {
       @Override
       public void send(Address to, Message message) {
+        if (isSilent && !(message instanceof Deaths)) {
+          return;
+        }
         if (!to.node().equals(self.getId())) {
           linkTo(to.node(), TrafficClass.of(message))
               .send(new Frame(to.mailbox(), from.mailbox(), message));
@@ -377,7 +387,7 @@ public final class Transport {
 
   void deliver(Address from, Frame frame) {
     Receiver receiver = receivers.get(frame.to());
-    if (receiver != null) {
+    if (receiver != null && !isSilent) {
       receiver.receive(from, frame.message());
     }
   }
@@ -429,6 +439,9 @@ public final class Transport {
       @Override
       protected void initChannel(Channel channel) {
         handshakes.install(channel, met);
+        if (met == null) {
+          channel.pipeline().addLast(new WitnessIntake(Transport.this));
+        }
         channel
             .pipeline()
             .addLast(new Connection(Transport.this, met == null ? null : met::complete));

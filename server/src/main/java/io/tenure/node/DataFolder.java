@@ -132,6 +132,10 @@ final class DataFolder {
     return path.resolve("deployment");
   }
 
+  Path deaths() {
+    return path.resolve("deaths");
+  }
+
   Path stallLog() {
     return path.resolve("stalls.log");
   }

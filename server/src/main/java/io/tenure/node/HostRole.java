@@ -19,6 +19,7 @@ import io.tenure.host.state.MemoryBudget;
 import io.tenure.loop.Loop;
 import io.tenure.net.Mailbox;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.scheduling.EffectCarriers;
 import io.tenure.runtime.scheduling.HostLoop;
@@ -64,6 +65,7 @@ final class HostRole {
       LoadedCode code,
       DeployTrust trust,
       HeapMonitor heap,
+      CodeGate gate,
       BooleanSupplier isCatchingUp) {
     this.code = code;
     HostOptions own = options.host;
@@ -113,6 +115,7 @@ final class HostRole {
                       lane,
                       EffectCarriers.OF_THIS_PROCESS));
       Mailbox mailbox = wiring.newMailbox(loop, host);
+      loop.execute(() -> host.runCodeThrough(gate));
       loop.execute(() -> host.serveLoop(number, threads));
       loop.execute(() -> host.watchMailbox(mailbox::length));
       if (options.has(Role.STORE)) {

@@ -44,9 +44,22 @@ import picocli.CommandLine.Command;
       TokenCommand.class
     })
 public final class Main {
-  private Main() {}
+  final boolean ownsProcess;
+
+  private Main(boolean ownsProcess) {
+    this.ownsProcess = ownsProcess;
+  }
 
   public static void main(String[] args) {
+    new Main(/* ownsProcess= */ true).runAndExit(args);
+  }
+
+  /** For a simulation that runs many nodes in one JVM. No host watches that process for its end. */
+  public static void runInSharedProcess(String[] args) {
+    new Main(/* ownsProcess= */ false).runAndExit(args);
+  }
+
+  private void runAndExit(String[] args) {
     // Reading the flags takes several times as long as the JVM's own start.
     if (args.length > 0 && args[0].equals("node")) {
       HangUp.ignore();
@@ -61,7 +74,7 @@ public final class Main {
     System.exit(exitCode);
   }
 
-  private static int run(String[] args) {
+  private int run(String[] args) {
     // The JVM has put U+FFFD for bytes that it could not decode, so two names could have become
     // one.
     if (String.join("", args).contains("\ufffd")) {
@@ -70,7 +83,7 @@ public final class Main {
       return CommandLine.ExitCode.USAGE;
     }
     var commands =
-        new CommandLine(new Main())
+        new CommandLine(this)
             .registerConverter(Duration.class, Durations::parse)
             .registerConverter(IdleRelease.class, Durations::parseIdleRelease)
             .setCaseInsensitiveEnumValuesAllowed(true)

@@ -24,6 +24,7 @@ import io.tenure.net.NettyLoop;
 import io.tenure.net.Sockets;
 import io.tenure.net.Transport;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.stalls.StallRecorder;
 import io.tenure.telemetry.JsonLogs;
@@ -54,6 +55,9 @@ final class Node implements NodeControls {
   private static final Duration WARMING_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(250);
 
+  /** Only a host that has its process to itself has any. */
+  final Optional<LastWords> lastWords;
+
   private final NodeOptions options;
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -77,7 +81,7 @@ final class Node implements NodeControls {
   private volatile Optional<FoundingControls> founding = Optional.empty();
   private volatile boolean isStopping;
 
-  Node(NodeOptions options) {
+  Node(NodeOptions options, boolean ownsProcess) {
     this.options = options;
     if (options.id == null) {
       options.id = DataFolder.idIn(options.data).orElseGet(() -> NodeIds.madeUp(options));
@@ -110,6 +114,10 @@ final class Node implements NodeControls {
             .map(export -> export.tracing(telemetry.traceRatio, telemetry.tracesPerSecond))
             .orElse(Tracing.OFF);
     wiring = new Wiring(self, transport, meters, tracing, stalls);
+    lastWords =
+        application
+            .filter(_ -> ownsProcess)
+            .map(_ -> new LastWords(wiring, folder, options.security.tlsFolder));
     var registry = new Registry(security.deployTrust, () -> wiring.layout().map().getCluster());
     var yjs = new YjsType(() -> wiring.layout().hasFormat(Formats.THIRD));
     code = application.map(own -> new LoadedCode(own, folder.code(), reloader, registry, yjs));
@@ -129,7 +137,8 @@ final class Node implements NodeControls {
                     () -> host.stream().flatMap(HostRole::costliestObjects),
                     () -> replicas.stream().flatMap(roles -> roles.shares.largestObjects())),
                 () -> Stream.concat(troubles().stream(), impairment().stream()).toList(),
-                () -> code.map(LoadedCode::description).orElse("")));
+                () -> code.map(LoadedCode::description).orElse(""),
+                () -> lastWords.map(LastWords::holds).orElse(List.of())));
   }
 
   /** The result comes only if the cluster refuses this node, and is the reason. */
@@ -146,7 +155,9 @@ final class Node implements NodeControls {
             security.deployTrust,
             folder.acceptedDeployment(),
             task -> Thread.ofPlatform().name("deployment-note").start(task));
-    host = code.map(it -> new HostRole(options, wiring, it, trust, heap, catchUp::isCatchingUp));
+    CodeGate gate = lastWords.<CodeGate>map(it -> it.running).orElse(CodeGate.OPEN);
+    host =
+        code.map(it -> new HostRole(options, wiring, it, trust, heap, gate, catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
       replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
@@ -171,6 +182,10 @@ final class Node implements NodeControls {
     return refusal
         .whenCompleteAsync((_, _) -> handOver())
         .applyToEither(wiring.transport.dismissal(), why -> why);
+  }
+
+  boolean isOnThreadOfLinks() {
+    return sockets.links.inEventLoop();
   }
 
   /** Returns once the process may end. */

@@ -4,6 +4,7 @@ import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.ObjectLog;
+import io.tenure.wire.Death;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -11,12 +12,14 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
 
 @Command(
     name = "node",
     sortOptions = false,
     description = "Runs one node. Flags can also come from a file, as in: tenure node @node.conf")
 final class NodeCommand implements Callable<Integer> {
+  @ParentCommand private Main program;
   @Mixin private NodeOptions options;
 
   @Option(
@@ -25,6 +28,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "Shows this help.")
   boolean help;
 
+  /** Null until it has been made. */
+  private volatile Node node;
+
   @Override
   public Integer call() {
     if (options.telemetry.logFormat == TelemetryOptions.LogFormat.JSON) {
@@ -32,7 +38,7 @@ final class NodeCommand implements Callable<Integer> {
     } else {
       ObjectLog.install();
     }
-    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::uncaught);
+    Thread.setDefaultUncaughtExceptionHandler(this::uncaught);
     try {
       return fail(start().join());
     } catch (IllegalArgumentException | UncheckedIOException | ApplicationException e) {
@@ -44,7 +50,7 @@ final class NodeCommand implements Callable<Integer> {
   private CompletableFuture<String> start() {
     try {
       options.check();
-      Node node = new Node(options);
+      node = new Node(options, program.ownsProcess);
       CompletableFuture<String> refusal = node.start();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
       return refusal;
@@ -54,8 +60,14 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private static void stop(Node node, CompletableFuture<String> refusal) {
-    if (!refusal.isDone()) {
+    if (refusal.isDone()) {
+      node.lastWords.ifPresent(LastWords::noteOrderlyStop);
+    } else if (node.lastWords.filter(it -> it.running.isExitCalled()).isPresent()) {
+      node.lastWords.get().begin(Death.Cause.EXIT);
+      LastWords.awaitEnd();
+    } else {
       node.handOver();
+      node.lastWords.ifPresent(LastWords::noteOrderlyStop);
       // A signal is how a node is meant to end, so it is no failure.
       Runtime.getRuntime().halt(0);
     }
@@ -66,7 +78,7 @@ final class NodeCommand implements Callable<Integer> {
     return 1;
   }
 
-  private static void uncaught(Thread thread, Throwable bug) {
+  private void uncaught(Thread thread, Throwable bug) {
     boolean isHarmless = false;
     try {
       isHarmless = OwnThreads.areToBlame(thread, bug);
@@ -80,11 +92,24 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** The cluster is built to survive a node that stops, and not one that is confused. */
-  private static void halt(Thread thread, Throwable bug) {
+  private void halt(Thread thread, Throwable bug) {
+    boolean hasLastWords = false;
     try {
+      if ((bug instanceof OutOfMemoryError || bug.getCause() instanceof OutOfMemoryError)
+          && node != null
+          && node.lastWords.isPresent()) {
+        node.lastWords.get().begin(Death.Cause.OUT_OF_MEMORY);
+        hasLastWords = true;
+      }
       LoggerFactory.getLogger(Node.class).error("Halting after a bug on {}", thread.getName(), bug);
     } finally {
-      Runtime.getRuntime().halt(70);
+      if (!hasLastWords) {
+        Runtime.getRuntime().halt(LastWords.FAILURE_STATUS);
+      } else if (!node.isOnThreadOfLinks()) {
+        // Only the thread that has to send those words goes on.
+        LastWords.awaitEnd();
+        Runtime.getRuntime().halt(LastWords.FAILURE_STATUS);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tenure.wire.Hold;
 import io.tenure.wire.Vitals;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ final class VitalsMeter {
   private final Supplier<List<String>> obstacles;
   private final Supplier<List<String>> unusableFiles;
   private final Supplier<String> application;
+  private final Supplier<List<Hold>> holds;
   private Vitals latest = Vitals.newBuilder().setObstacle("it is starting").build();
   private long sampledNanos = System.nanoTime();
   private long cpuNanos = system.getProcessCpuTime();
@@ -43,7 +45,9 @@ final class VitalsMeter {
       Supplier<List<String>> unusableFiles,
       TrafficMeter traffic,
       Supplier<List<String>> obstacles,
-      Supplier<String> application) {
+      Supplier<String> application,
+      Supplier<List<Hold>> holds) {
+    this.holds = holds;
     this.application = application;
     this.cores = cores;
     this.unusableFiles = unusableFiles;
@@ -94,6 +98,7 @@ final class VitalsMeter {
         .setObjects((int) objects)
         .setDetours(lastingDetours())
         .setObstacle(shortened(obstacle))
+        .addAllHolds(holds.get())
         .addAllUnusableFiles(unusableFiles.get().stream().map(VitalsMeter::shortened).toList())
         .build();
   }

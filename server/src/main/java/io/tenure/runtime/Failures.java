@@ -28,6 +28,7 @@ public final class Failures {
   private static final long LOG_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int MAX_TRACE_LINES = 60;
   private static final int MAX_UNWRAPS = 8;
+  private static final String OUT_OF_MEMORY = " ran out of memory";
   private static final Outcome NOT_LOADED = new Outcome.Failed("state is not in memory yet");
 
   private final String method;
@@ -58,10 +59,17 @@ public final class Failures {
       case SqlException sql ->
           fail(" failed: " + Limits.shorten(sql.getMessage()), thrown, objectName);
       case OutOfMemoryError _ when HeapMonitor.hasRoomAgain() ->
-          new Outcome.Harmed(fail(" ran out of memory", thrown, objectName).detail(), false);
+          new Outcome.Harmed(fail(OUT_OF_MEMORY, thrown, objectName).detail(), false);
       case ForeignException foreign -> fail(" threw " + foreign.className(), thrown, objectName);
       default -> fail(" threw " + shortName(cause.getClass()), thrown, objectName);
     };
+  }
+
+  /** Whether the code threw an OutOfMemoryError, by its own fault or not. */
+  public static boolean isLackOfMemory(Outcome outcome) {
+    return (outcome instanceof Outcome.Harmed harm && harm.detail().endsWith(OUT_OF_MEMORY))
+        || (outcome instanceof Outcome.Failed failure
+            && failure.detail().endsWith(" threw OutOfMemoryError"));
   }
 
   /** Whether this, or one of its causes, says that a turn needs another jar. */

@@ -10,6 +10,7 @@ public record Address(String node, int mailbox) {
   private static final int CODE = 10;
   private static final int DEPLOY_RELAY = 11;
   private static final int BACKUP_RELAY = 12;
+  private static final int DEATH_NEWS = 14;
   private static final int FIRST_EDGE_LANE = 16;
   private static final int FIRST_HOST_LANE = 512;
   private static final int FIRST_GROUP = 1024;
@@ -51,6 +52,11 @@ public record Address(String node, int mailbox) {
   /** The part of an edge that takes the deploy command's requests to hosts and shards. */
   public static Address deployRelay(String node) {
     return new Address(node, DEPLOY_RELAY);
+  }
+
+  /** The part of a host that hears of other hosts' deaths. */
+  public static Address deathNews(String node) {
+    return new Address(node, DEATH_NEWS);
   }
 
   public static Address edgeLane(String node, int lane) {

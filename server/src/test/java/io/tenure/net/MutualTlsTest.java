@@ -14,10 +14,13 @@ import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
+import io.tenure.wire.Death;
+import io.tenure.wire.Deaths;
 import io.tenure.wire.Echo;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.RaftMessage;
 import io.tenure.wire.Role;
+import io.tenure.wire.WitnessOrders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -252,6 +255,31 @@ class MutualTlsTest {
 
     assertThatThrownBy(() -> NodeCredentials.in(own, edge.toBuilder().addRoles(Role.STORE).build()))
         .hasMessageContaining("is for edge (region a; edge), but this node is");
+  }
+
+  @Test
+  void aWitnessReportsADeath_isHeardOnlyWithAHostsCertificateAndOfThisCluster() throws Exception {
+    target.register(Address.deathNews("store"), (_, message) -> received.add(message));
+    NodeInfo host = node("host", Role.HOST);
+    String hosts = issue(authority, host, DAY).toString();
+    String edges = issue(authority, edge, DAY).toString();
+
+    report(1, host, "", /* tlsFolder= */ "");
+    report(2, edge, "", edges);
+    report(3, host, "", edges);
+    report(4, host, "another cluster", hosts);
+    report(5, host, "", hosts);
+
+    assertThat(((Deaths) received.take()).getDeaths(0).getProcess()).isEqualTo(5);
+  }
+
+  private void report(long process, NodeInfo dead, String cluster, String tlsFolder)
+      throws InterruptedException {
+    var orders = WitnessOrders.newBuilder().setTlsFolder(tlsFolder);
+    new WitnessLink(tlsFolder)
+        .tell(
+            WitnessLink.address(orders, dead, cluster, List.of(store.getAddress())).build(),
+            Death.newBuilder().setProcess(process).build());
   }
 
   private void assertRefused(RawPeer peer, NodeInfo claimed) throws IOException {

@@ -11,6 +11,7 @@ import io.tenure.host.usage.CallTrace;
 import io.tenure.host.usage.MethodMeters;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Arguments;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
@@ -27,6 +28,7 @@ import io.tenure.wire.TurnKeys;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * A call that the host has taken on, and owes exactly one reply. Its {@link Work} says what it is
@@ -328,5 +330,10 @@ public final class Request extends CallingRequest {
 
   public void reply(Status status) {
     reply(Reply.newBuilder().setStatus(status));
+  }
+
+  /** Runs code for this call on this thread, unless the object's turns are held back. */
+  public Outcome runThrough(CodeGate gate, Supplier<Outcome> code) {
+    return gate.run(CodeGate.Kind.TURN, call.getObject(), call.getMethod(), code);
   }
 }

@@ -16,6 +16,7 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.StagedWrites;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.Upkeep;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
@@ -387,7 +388,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
               || !room.tryToRaiseTo(expectedBytes)) {
             return turn.callOff();
           }
-          Outcome outcome = turn.runWithin(room, code);
+          Outcome outcome =
+              turn.runWithin(room, () -> request.runThrough(tenancy.shared.messaging().gate, code));
           codeNanos = tenancy.nanoTime() - nowNanos;
           return outcome;
         };
@@ -445,7 +447,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     turns.run(
         "the migration of a " + request.typeName,
         due.ticket(),
-        () -> tenancy.mayStart(0) ? due.run(turn, tenancy::nanoTime) : turn.callOff(),
+        () -> tenancy.mayStart(0) ? runUnlessHeld(due, turn) : turn.callOff(),
         outcome -> {
           stopWaiting();
           if (!activation.isClosed()) {
@@ -453,6 +455,18 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
           }
         },
         this::abandoned);
+  }
+
+  /** A hold is no failure of the upkeep. The call's next run meets that hold itself. */
+  private Outcome runUnlessHeld(Upkeep due, Turn turn) {
+    CodeGate gate = tenancy.shared.messaging().gate;
+    Outcome outcome =
+        gate.run(
+            CodeGate.Kind.TURN,
+            activation.object,
+            "upkeep()",
+            () -> due.run(turn, tenancy::nanoTime));
+    return outcome.isAttempt() ? outcome : turn.callOff();
   }
 
   /** Upkeep that was cut short is demanded again by the call's next run. */

@@ -3,6 +3,7 @@ package io.tenure.host.outbox;
 import com.google.protobuf.ByteString;
 import io.tenure.host.turn.Cancellations;
 import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -283,7 +284,14 @@ final class EffectRunner {
                 // The process may have been frozen since the check on the loop.
                 Outcome outcome;
                 try (var _ = ObjectLog.enter(run.object(), run.effect().className())) {
-                  outcome = mayStart() ? type.runEffect(run) : null;
+                  outcome =
+                      mayStart()
+                          ? outbox.messaging.gate.run(
+                              CodeGate.Kind.EFFECT,
+                              run.object(),
+                              effect.className(),
+                              () -> type.runEffect(run))
+                          : null;
                 }
                 int bytes = EffectResults.bytesOf(outcome);
                 if (results.tryReserve(bytes)) {

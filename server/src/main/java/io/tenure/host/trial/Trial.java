@@ -140,7 +140,9 @@ final class Trial {
         new Ticket(Habits.UNKNOWN, trials.context.nanoTime(), 1, /* mayBeRefused= */ true),
         () ->
             lease.isValid()
-                ? instance.run(request.call.getMethod(), request.arguments(), turn)
+                ? request.runThrough(
+                    trials.messaging.gate,
+                    () -> instance.run(request.call.getMethod(), request.arguments(), turn))
                 : turn.callOff(),
         outcome -> ran(request, outcome, turn.wasCalledOff(), turn.wantedCall() != null),
         () -> ran(request, Quarantine.UNSTOPPABLE, false, false));

@@ -8,6 +8,8 @@ import io.tenure.host.object.Quarantine;
 import io.tenure.host.object.Request;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.shard.ShardClient;
+import io.tenure.host.turn.Messaging;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Turns;
@@ -39,6 +41,7 @@ public final class Trials {
   final Context context;
   final Homes homes;
   final Turns turns;
+  final Messaging messaging;
   final Function<String, ObjectType> types;
   final ObjIntConsumer<Request> found;
 
@@ -60,6 +63,7 @@ public final class Trials {
     this.context = shared.context();
     this.homes = homes;
     this.turns = shared.turns();
+    this.messaging = shared.messaging();
     this.types = shared.messaging()::typeOf;
     this.namesOnTrial = shared.namesOnTrial();
     this.shards = shards;
@@ -120,11 +124,16 @@ public final class Trials {
     turns.run(
         request.kind(),
         () ->
-            request
-                .type()
-                .check(request.call.getMethod(), request.arguments())
-                .map(Outcome.class::cast)
-                .orElse(NOTHING),
+            messaging.gate.run(
+                CodeGate.Kind.TURN,
+                request.call.getObject(),
+                "check()",
+                () ->
+                    request
+                        .type()
+                        .check(request.call.getMethod(), request.arguments())
+                        .map(Outcome.class::cast)
+                        .orElse(NOTHING)),
         outcome -> {
           if (outcome instanceof Outcome.BadArguments) {
             request.reply(Replies.of(outcome));

@@ -7,6 +7,7 @@ import io.tenure.cluster.Context;
 import io.tenure.flow.Limiter;
 import io.tenure.host.code.CodeSource;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;
@@ -44,6 +45,9 @@ public final class Messaging {
   public final Counter inquiries;
   public final Counter lockTimeouts;
   public final Counter effectRuns;
+
+  /** It is set before the host takes calls. */
+  public CodeGate gate = CodeGate.OPEN;
 
   /** The effects whose threads have not ended. */
   public int runningEffects;

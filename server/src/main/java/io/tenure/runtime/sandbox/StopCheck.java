@@ -15,6 +15,11 @@ public final class StopCheck {
 
   private static final int ARRAY_HEADER_BYTES = 16;
 
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It is thrown in a full heap.
+  private static final Error HOST_IS_ENDING = new Error("the host is ending");
+
+  private static volatile boolean isAllStopped;
+
   private StopCheck() {}
 
   public static void check() {
@@ -30,7 +35,9 @@ public final class StopCheck {
   }
 
   private static void throwIfToldToStop(Thread current, boolean isAtLoop) {
-    if (current instanceof TurnThread thread) {
+    if (isAllStopped) {
+      throw HOST_IS_ENDING;
+    } else if (current instanceof TurnThread thread) {
       thread.throwIfToldToStop(isAtLoop);
     } else if (OwnThreads.mustStop(current)) {
       throw new Violation("the code that started this thread has been reloaded");
@@ -114,6 +121,12 @@ public final class StopCheck {
 
   public static void load(Runtime runtime, String library) {
     load(library);
+  }
+
+  /** All object code in this process fails at its next check. There is no way back. */
+  public static void stopAllCode() {
+    isAllStopped = true;
+    addStopping(1);
   }
 
   public static synchronized void addStopping(int threads) {

@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  * lives as long as its owner, and what it uses counts against the owner's turn.
  */
 public final class DeepThread extends Thread {
+  /** The system's number for the owner follows, so that the report of a crash leads to the turn. */
+  public static final String NAME_PREFIX = "deep-stack-";
+
   /** This is address space. Only the part that is used takes memory. */
   private static final long STACK_BYTES = 512L << 20;
 
@@ -37,7 +40,12 @@ public final class DeepThread extends Thread {
   private volatile int systemId;
 
   private DeepThread() {
-    super(null, null, "deep-stack", STACK_BYTES, /* inheritInheritableThreadLocals= */ false);
+    super(
+        null,
+        null,
+        NAME_PREFIX + (currentThread() instanceof TurnThread turn ? turn.systemId() : ""),
+        STACK_BYTES,
+        /* inheritInheritableThreadLocals= */ false);
     setDaemon(true);
     setContextClassLoader(DeepThread.class.getClassLoader());
   }

@@ -97,6 +97,11 @@ public final class TurnThread extends Thread {
     taken.run();
   }
 
+  /** The operating system's number for this thread, or 0 if that is not known. */
+  public int systemId() {
+    return systemId;
+  }
+
   /** From now on the turn's limits apply to this process too. Null ends that. */
   public void setDeputy(Deputy process) {
     deputy = process;

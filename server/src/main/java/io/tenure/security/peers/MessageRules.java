@@ -10,6 +10,7 @@ import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.CodeReply;
 import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Contested;
+import io.tenure.wire.Deaths;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Events;
@@ -116,6 +117,9 @@ public final class MessageRules {
     allow(ClaimAhead.class, EDGE.or(HOST).or(REPLICA));
     allow(Unsubscribe.class, EDGE.or(HOST));
     allow(Ping.class, EDGE.or(HOST));
+
+    // Between hosts.
+    allow(Deaths.class, HOST);
 
     // Questions to the coordinator. Every node passes on an operator's.
     allow(Question.KindCase.REPORTS, COORDINATOR);

@@ -144,7 +144,7 @@ public final class Node {
     pauses = 0;
     becomeSteady();
     process = new SimulatedProcess(id(), onExit);
-    process.start("main", () -> Main.main(arguments.toArray(String[]::new)));
+    process.start("main", () -> Main.runInSharedProcess(arguments.toArray(String[]::new)));
   }
 
   void kill() {

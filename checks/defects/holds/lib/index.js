@@ -1,0 +1,1 @@
+module.exports = { ...require('../../lib'), ...require('../../operator/lib') };

@@ -1,0 +1,3 @@
+// Happens: an effect fills its host's heap, and each failover starts it on the next host.
+// Should: one host ends at most, the code is held back with retryable errors, and status names it. (With --control the code only sleeps.)
+require('./lib').check(() => require('./lib/hazards').isHeldBack('effect', 'memory'));

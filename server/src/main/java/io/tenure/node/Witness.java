@@ -1,0 +1,99 @@
+package io.tenure.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tenure.net.WitnessLink;
+import io.tenure.wire.Death;
+import io.tenure.wire.WitnessOrders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+
+/**
+ * A small process beside a host, which tells the other hosts what its {@link Will} says when it
+ * crashes or vanishes. Such a host can say nothing itself. Orders come on the standard input, which
+ * the kernel closes when the host ends.
+ */
+public final class Witness {
+  /** A JVM that has crashed may take long to end, so its report is looked for this often. */
+  private static final long LOOK_MILLIS = 100;
+
+  private static final long GRACE_MILLIS = 4000;
+
+  private final Will will;
+  private final WitnessLink link;
+  private final CountDownLatch hostsEnd = new CountDownLatch(1);
+  private volatile WitnessOrders orders;
+
+  private Witness(WitnessOrders first) throws IOException {
+    orders = first;
+    will = WillFiles.map(Path.of(first.getWillFile()));
+    link = new WitnessLink(first.getTlsFolder());
+  }
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    var done = new CompletableFuture<Void>();
+    // A supervisor such as systemd signals this process just as the host has ended.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> done.completeOnTimeout(null, GRACE_MILLIS, MILLISECONDS).join()));
+    try {
+      WitnessOrders first = nextOrders();
+      if (first != null) {
+        new Witness(first).watch();
+      }
+    } catch (NoSuchFileException _) {
+      // The host has already stopped in order, and removed its will.
+    } finally {
+      done.complete(null);
+    }
+  }
+
+  /** Null once the host has ended. */
+  private static WitnessOrders nextOrders() {
+    try {
+      return WitnessOrders.parseDelimitedFrom(System.in);
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private void followOrders() {
+    for (WitnessOrders next = nextOrders(); next != null; next = nextOrders()) {
+      orders = next;
+    }
+    hostsEnd.countDown();
+  }
+
+  private void watch() throws IOException, InterruptedException {
+    Thread.ofPlatform().daemon().start(this::followOrders);
+    // The news races the failover, so its classes are loaded now.
+    var _ = death().toByteArray();
+    Optional<CrashReport> crash = Optional.empty();
+    for (boolean hasEnded = false; !hasEnded && crash.isEmpty(); crash = crashReport()) {
+      hasEnded = hostsEnd.await(LOOK_MILLIS, MILLISECONDS);
+    }
+    crash.ifPresent(will::noteCrash);
+    Death death = death();
+    if (death.getSuspectsCount() > 0) {
+      // The will stays for the host's next process, since no other host may be there to hear.
+      link.tell(orders, death);
+    } else {
+      Files.deleteIfExists(Path.of(orders.getWillFile()));
+    }
+  }
+
+  private Optional<CrashReport> crashReport() {
+    return orders.getCrashReportsList().stream()
+        .flatMap(place -> CrashReport.in(Path.of(place), orders.getStartedMillis()).stream())
+        .findFirst();
+  }
+
+  private Death death() {
+    return will.death().setProcess(orders.getProcess()).setNode(orders.getNode()).build();
+  }
+}
