@@ -2,6 +2,9 @@
 
 | Item | Outcome |
 |---|---|
+| Object code ends one host after another | [Fixed](holding-back.md) for lack of heap, crashes and `exit`. A host that vanishes, as by `halt`, takes a second with it. One that is slow to vanish [is left](holding-back.md#what-is-open), with an expected failure in `RunningCodeTest` |
+| An effect's memory is not watched | It now costs one host for each hold. The JVM does not count what a virtual thread allocates, so the effect cannot be stopped sooner |
+| Code uses up the threads | If the node halts for that, code that has just run out of threads is held. Only `RunningCodeTest` shows it, since a real run would starve a shared machine |
 | A leak in small steps that outlives its classes | Left. No run is to blame at the end, and the next host starts with a free heap. `QuarantineTest.leakOutlivesTheReload_theNodeHaltsAndItsOtherObjectsAreNotBlamed` demands today's outcome |
 | Code uses up the descriptors | A passing lack is fixed for [classes](bugs/effect-breaks-its-class-for-good.md) and [HTTPS](bugs/moment-without-descriptors-breaks-https-for-good.md). A lasting leak is left, and `hosts/leaked-descriptors-are-never-freed` is expected to fail. A reload whenever descriptors are scarce was considered and not built: clients' connections could then cause reloads, which abort effects |
 | 256 stuck turns shut a method until a restart | [Fixed](bugs/stuck-turns-shut-a-method-until-a-restart.md) |
