@@ -53,6 +53,13 @@ public interface TurnState {
   /** Deletes the keys of [from, to), without reading them. */
   void clear(ByteString from, ByteString to);
 
+  /**
+   * Takes room for bytes that the turn keeps aside, and will write at its end.
+   *
+   * @throws NotLoaded if there is none, and the turn has to run again later
+   */
+  default void expectWrite(int bytes) {}
+
   /** How many bytes the turn may still write. See {@link Limits#WRITE_OVERHEAD_BYTES}. */
   default long roomToWrite() {
     return Long.MAX_VALUE;

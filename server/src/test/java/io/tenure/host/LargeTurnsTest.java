@@ -12,12 +12,14 @@ import io.tenure.wire.Call;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A host shares a heap of 256 MiB with other roles, whose buffers the test fills. */
 class LargeTurnsTest {
   private static final int FULL_BYTES = 64 << 20;
+  private static final AtomicInteger INSERTED_MEGABYTES = new AtomicInteger();
 
   private final ManualLoop loop = new ManualLoop();
   private final List<String> answers = new ArrayList<>();
@@ -41,6 +43,19 @@ class LargeTurnsTest {
       }
       return turnsOfThisInstance;
     }
+
+    public long insert(int megabytes) {
+      sql().execute("CREATE TABLE IF NOT EXISTS parts (content)");
+      for (int i = 0; i < megabytes; i++) {
+        try {
+          sql().execute("INSERT INTO parts VALUES (?)", "x".repeat(1_000_000));
+          INSERTED_MEGABYTES.incrementAndGet();
+        } catch (RuntimeException | Error _) {
+          return -1;
+        }
+      }
+      return sql().query(Long.class, "SELECT count(*) FROM parts").getFirst();
+    }
   }
 
   @BeforeEach
@@ -62,6 +77,19 @@ class LargeTurnsTest {
     assertThat(answers).containsExactly("1", "1");
     assertThat(host.meters.counter("tenure.host.commits").count()).isEqualTo(2);
     assertThat(host.node.isHalfFullWith(10 << 20)).isFalse();
+  }
+
+  @Test
+  void theNodesBuffersAreFull_aLargeSqlTurnWaitsBeforeItsPagesFillTheHeap() {
+    bufferedBytes = FULL_BYTES;
+    call("large", "insert", 13);
+    assertThat(answers).isEmpty();
+    assertThat(INSERTED_MEGABYTES).hasValueBetween(1, 4);
+
+    bufferedBytes = 0;
+    loop.runFor(3000);
+
+    assertThat(answers).containsExactly("13");
   }
 
   @Test
@@ -92,10 +120,14 @@ class LargeTurnsTest {
   }
 
   private void store(String name, int megabytes) {
+    call(name, "store", megabytes);
+  }
+
+  private void call(String name, String method, int megabytes) {
     host.take(
         Call.newBuilder()
             .setObject("archive/" + name)
-            .setMethod("store")
+            .setMethod(method)
             .setShard(StubbedHost.SHARD)
             .setArguments(ByteString.copyFromUtf8("{\"megabytes\":" + megabytes + "}"))
             .build());

@@ -7,6 +7,7 @@ import io.tenure.flow.NodeBudget;
 import io.tenure.host.state.CachedRange;
 import io.tenure.host.state.RowCount;
 import io.tenure.host.state.StateCache;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
@@ -134,6 +135,7 @@ public final class Turn implements TurnState {
 
   /** Those of the writes, events and posted items. */
   private long outputBytes;
+  private long expectedBytes;
 
   private boolean lackedRoom;
   private Load missing;
@@ -488,7 +490,17 @@ public final class Turn implements TurnState {
 
   private void grow(int bytes) {
     outputBytes += bytes;
-    if (room != null && !room.tryToRaiseTo(outputBytes)) {
+    takeRoomFor(outputBytes);
+  }
+
+  @Override
+  public void expectWrite(int bytes) {
+    expectedBytes += bytes;
+    takeRoomFor(Math.min(outputBytes + expectedBytes, Limits.WRITTEN_BYTES));
+  }
+
+  private void takeRoomFor(long bytes) {
+    if (room != null && !room.tryToRaiseTo(bytes)) {
       lackedRoom = true;
       throw new NotLoaded();
     }

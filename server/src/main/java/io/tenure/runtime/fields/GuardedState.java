@@ -325,6 +325,16 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
+  public void expectWrite(int bytes) {
+    TurnThread.noteOutput(bytes);
+    try {
+      state.expectWrite(bytes);
+    } catch (Error e) {
+      throw remember(e);
+    }
+  }
+
+  @Override
   public long roomToWrite() {
     return Limits.WRITTEN_BYTES - writtenBytes;
   }

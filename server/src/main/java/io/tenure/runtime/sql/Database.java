@@ -92,7 +92,9 @@ final class Database {
   }
 
   void write(int page, byte[] content) {
-    unsaved.put(page, content);
+    if (unsaved.put(page, content) == null && attempt == null) {
+      state.expectWrite(PAGE_BYTES);
+    }
     pages = Math.max(pages, page);
     if (attempt != null && unsaved.size() >= PAGES_PER_STAGE) {
       stage();
