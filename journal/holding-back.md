@@ -14,19 +14,19 @@ A hold needs evidence that the code was running as its host died. That evidence 
 | Blame whatever lived on the dead host, or was resent | That is no evidence. Every kill would hold back the busy objects |
 | Save a mark in the shard before each run | It adds a commit to every call, and reads of unwritten names have no shard. If only runs after a takeover are marked, the hold comes after the quorum is gone |
 | Leave a note for the restarted process | A restart takes over 5 s, by when all three nodes are dead. It is kept only as a fallback |
-| Have the dying process tell the others | It works when the node ends itself. It was chosen for lack of memory and for `exit` |
+| Have the dying process tell the others | It was built for lack of memory and for `exit`, and mostly worked. In a full heap, though, a link can close just as it is needed |
 | The same after a crash, by a signal from `-XX:OnError` | It was built, and failed in three runs of three: the second host died. The crashed thread was inside the JVM, and probably kept the others at a safepoint |
 | After a failover, announce each first run to a peer | Not built. It learns nothing from the first death, so it either costs three hosts or holds back objects on the evidence of one kill. It would also slow every failover |
 | A sleeping shell that sends a table from shared memory | It was built in `21e4e8eb`, and taken out again. A shell cannot speak TLS, so whoever could alter the traffic could have an object held |
-| A second JVM that watches the first | It was chosen for crashes, and for hosts that vanish. It starts with its host, since it would otherwise race the failover |
+| A second JVM that watches the first | It was chosen for every kind of end. It starts with its host, since it would otherwise race the failover |
 
 ## The design
 
 All object code passes one `CodeGate`: turns of every kind, reads of unwritten names, checks of arguments, migrations and effects, in Java or TypeScript.
 Held code gets `Outcome.notRun`, which already means a retryable error, no attempt, and no new key.
 
-- **`LastWords`.** A host that is out of memory, or is told to exit, cuts itself off from the cluster, stops all object code, sends its suspects over its links, and halts within 3 s.
-- **`Will` and `Witness`.** Each run takes a slot in a mapped file. The witness waits for its standard input to close, or for the JVM's report of a crash, which names the thread. It then dials the other hosts with its host's certificate, and passes the same checks as any peer.
+- **`LastWords`.** A host that is out of memory, or is told to exit, cuts itself off from the cluster, stops all object code, and marks its suspects in the will, without allocating. It halts once its witness has reported, or after 2 s.
+- **`Will` and `Witness`.** Each run takes a slot in a mapped file. The witness waits for its standard input to close, for last words, or for the JVM's report of a crash, which names the thread. It then dials the other hosts with its host's certificate, and passes the same checks as any peer.
 - **`Holds` and `DeathNews`.** Hosts pass deaths on to each other and save them in their folders. Each works out the same holds. No quorum is needed, since that may be what is missing.
 
 Only a node that has its process to itself has any of this. The schedules start theirs by `Main.runInSharedProcess`.
@@ -39,11 +39,12 @@ A host that vanishes looks just like one that was killed. So that counts only ag
 - Two deaths within 20 minutes were first enough. The control held back three innocent effects after five kills: a long effect never finishes, and it starts again whenever its object moves.
   Now a run that finishes, or lasts for 0.5 s, acquits its method of all earlier vanishings.
 - The first version kept 32 suspects and 64 slots for effects. The tester of holds ran a hundred harmless effects, and 32 of those were held in place of the guilty one. Now no list is cut short, a new run always gets a slot, and the crashed stack narrows the effects down to one class.
+- A lack of memory was first recognised only in an error or its direct cause. In `HoldTest` it came wrapped in a `BootstrapMethodError`, the host halted without a word, and a second died. Now any cause counts, and so does any failure in a nearly full heap.
 - The first version also held the JDK's lock for halts, through `Unsafe`, so that a `halt` by reflection only blocked. That and the shell broke the schedules. A halt now counts as a vanishing.
 
 ## Cost
 
-Each run has three hashes, two clock readings and about ten writes to memory more. That was not measured. Each host has five more threads, 6 MiB of reserve, and 256 KiB in `/dev/shm`. Its witness takes 33 MiB of memory of its own, and 0.4 s of CPU to start, without TLS.
+Each run has three hashes, two clock readings and about ten writes to memory more. That was not measured. Each host has three more threads, and 256 KiB in `/dev/shm`. Its witness takes 33 MiB of memory of its own, and 0.4 s of CPU to start, without TLS.
 A node that runs out of memory or crashes lingers for a second. The messages wait for format 4.
 
 ## What is open

@@ -139,7 +139,7 @@ public final class Transport {
     Sockets.limitPackets(listener);
   }
 
-  /** For a node that is about to halt. It hears nothing more, and sends only {@link Deaths}. */
+  /** For a node that is about to halt. It hears and sends nothing more. */
   public void fallSilent() {
     isSilent = true;
   }
@@ -157,7 +157,7 @@ public final class Transport {
     return new Outbox() {
       @Override
       public void send(Address to, Message message) {
-        if (isSilent && !(message instanceof Deaths)) {
+        if (isSilent) {
           return;
         }
         if (!to.node().equals(self.getId())) {

@@ -36,7 +36,7 @@ final class DeathRecords {
   private final NodeInfo self;
   private final Path file;
 
-  /** Both are null on a machine without shared memory. */
+  /** Both are null if no file could be made for the will. */
   private WillFiles wills;
 
   private WitnessKeeper witness;
@@ -68,7 +68,7 @@ final class DeathRecords {
 
   private Will drawUpWill(Path tlsFolder) {
     try {
-      var files = new WillFiles(WillFiles.SHARED_MEMORY, process);
+      var files = new WillFiles(process);
       Will shared = WillFiles.map(files.own);
       wills = files;
       witness =
@@ -83,7 +83,7 @@ final class DeathRecords {
                   .build());
       return shared;
     } catch (IOException e) {
-      log.info("If this JVM crashes, nobody will learn which code it ran: {}", e.toString());
+      log.info("If this host fails, nobody will learn which code it ran: {}", e.toString());
       return new Will(ByteBuffer.allocateDirect(Will.BYTES));
     }
   }
@@ -98,10 +98,6 @@ final class DeathRecords {
               .toList();
       witness.amend(it -> WitnessLink.address(it, self, layout.map().getCluster(), hosts));
     }
-  }
-
-  void noteOwnDeath(Death.Cause cause, List<Long> suspects) {
-    learn(Death.newBuilder().setCause(cause).addAllSuspects(suspects), process);
   }
 
   private void learn(Death.Builder death, long deadProcess) {

@@ -184,10 +184,6 @@ final class Node implements NodeControls {
         .applyToEither(wiring.transport.dismissal(), why -> why);
   }
 
-  boolean isOnThreadOfLinks() {
-    return sockets.links.inEventLoop();
-  }
-
   /** Returns once the process may end. */
   void handOver() {
     isStopping = true;

@@ -19,6 +19,8 @@ import picocli.CommandLine.ParentCommand;
     sortOptions = false,
     description = "Runs one node. Flags can also come from a file, as in: tenure node @node.conf")
 final class NodeCommand implements Callable<Integer> {
+  private static final int FAILURE_STATUS = 70;
+
   @ParentCommand private Main program;
   @Mixin private NodeOptions options;
 
@@ -63,8 +65,8 @@ final class NodeCommand implements Callable<Integer> {
     if (refusal.isDone()) {
       node.lastWords.ifPresent(LastWords::noteOrderlyStop);
     } else if (node.lastWords.filter(it -> it.running.isExitCalled()).isPresent()) {
-      node.lastWords.get().begin(Death.Cause.EXIT);
-      LastWords.awaitEnd();
+      node.lastWords.get().sayAfterExit();
+      Runtime.getRuntime().halt(FAILURE_STATUS);
     } else {
       node.handOver();
       node.lastWords.ifPresent(LastWords::noteOrderlyStop);
@@ -93,23 +95,16 @@ final class NodeCommand implements Callable<Integer> {
 
   /** The cluster is built to survive a node that stops, and not one that is confused. */
   private void halt(Thread thread, Throwable bug) {
-    boolean hasLastWords = false;
     try {
-      if ((bug instanceof OutOfMemoryError || bug.getCause() instanceof OutOfMemoryError)
-          && node != null
-          && node.lastWords.isPresent()) {
-        node.lastWords.get().begin(Death.Cause.OUT_OF_MEMORY);
-        hasLastWords = true;
+      try {
+        LoggerFactory.getLogger(Node.class).error("Halting after a bug on {}", thread.getName(), bug);
+      } finally {
+        if (node != null && node.lastWords.isPresent()) {
+          node.lastWords.get().sayAfter(bug);
+        }
       }
-      LoggerFactory.getLogger(Node.class).error("Halting after a bug on {}", thread.getName(), bug);
     } finally {
-      if (!hasLastWords) {
-        Runtime.getRuntime().halt(LastWords.FAILURE_STATUS);
-      } else if (!node.isOnThreadOfLinks()) {
-        // Only the thread that has to send those words goes on.
-        LastWords.awaitEnd();
-        Runtime.getRuntime().halt(LastWords.FAILURE_STATUS);
-      }
+      Runtime.getRuntime().halt(FAILURE_STATUS);
     }
   }
 }

@@ -15,46 +15,36 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Keeps held code from running, and knows whose code is to blame if this process has to end. */
 final class RunningCode implements CodeGate {
   private static final Outcome ENDING = Outcome.notRun("its host is ending");
-  private static final long HARMLESS_AFTER_NANOS =
-      Duration.ofMillis(Will.JUST_BEGUN_MILLIS).toNanos();
-  private static final long RECENT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int MOST_CAUSES = 16;
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
   /** The JVM counts nothing for a virtual thread, so an effect seems to allocate nothing. */
-  private record Run(
-      Kind kind,
-      long suspect,
-      long narrowed,
-      Thread thread,
-      long beganNanos,
-      long allocatedBeforeBytes) {
+  private record Run(Kind kind, int slot, long narrowed, Thread thread, long beganMillis, long allocatedBeforeBytes) {
     long allocatedBytes() {
       return THREADS.getThreadAllocatedBytes(thread.threadId()) - allocatedBeforeBytes;
     }
 
-    boolean waits() {
-      Thread.State state = thread.getState();
-      return state != Thread.State.RUNNABLE && state != Thread.State.TERMINATED;
+    long ageMillis() {
+      return System.currentTimeMillis() - beganMillis;
     }
   }
 
   private final Holds holds;
   private final Will will;
   private final long greedyBytes;
-  private final Map<Thread, Run> running = new ConcurrentHashMap<>();
 
-  /**
-   * When each suspect's latest greedy run ended. What a run has taken may be missed only after its
-   * end, and by another thread.
-   */
-  private final Map<Long, Long> greedy = new ConcurrentHashMap<>();
+  /** By their slots in the will. */
+  private final AtomicReferenceArray<Run> running = new AtomicReferenceArray<>(Will.SLOTS);
 
   /** Hashes of the objects and methods that have lately got to their end. */
   private final int[] finished = new int[1 << 16];
@@ -76,49 +66,51 @@ final class RunningCode implements CodeGate {
         holds.on(suspect, object, nowNanos).or(() -> holds.on(narrowed, object, nowNanos));
     if (hold.isPresent()) {
       return Outcome.notRun("the " + Suspects.explain(hold.get()));
+    } else if (isClosed) {
+      return ENDING;
     }
     Thread thread = Thread.currentThread();
-    var run =
-        new Run(
-            kind, suspect, narrowed, thread, nowNanos, THREADS.getCurrentThreadAllocatedBytes());
     int hash = Long.hashCode(narrowed);
     int index = hash & (finished.length - 1);
     long beganMillis = System.currentTimeMillis();
     int systemId = thread instanceof TurnThread turn ? turn.systemId() : 0;
     int slot = will.begin(suspect, method, systemId, finished[index] != hash, beganMillis);
-    try {
-      Outcome outcome = watch(run, code);
-      // Any other run may have stopped early, for want of its state or of another's answer.
-      if (outcome instanceof Outcome.Returned || outcome instanceof Outcome.Rejected) {
-        finished[index] = hash;
-        holds.acquit(narrowed, nowNanos);
-      }
-      return outcome;
-    } finally {
-      will.end(slot, beganMillis);
+    long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+    Outcome outcome = watch(new Run(kind, slot, narrowed, thread, beganMillis, allocatedBytes), code);
+    // Any other run may have stopped early, for want of its state or of another's answer.
+    if (outcome instanceof Outcome.Returned || outcome instanceof Outcome.Rejected) {
+      finished[index] = hash;
+      holds.acquit(narrowed, nowNanos);
     }
+    return outcome;
   }
 
   private Outcome watch(Run run, Supplier<Outcome> code) {
-    if (isClosed) {
-      return ENDING;
-    }
-    running.put(run.thread, run);
+    running.lazySet(run.slot, run);
     boolean wasGreedy = false;
     try {
       Outcome outcome = code.get();
       wasGreedy = wasGreedy(run, outcome);
       return isClosed ? ENDING : outcome;
-    } catch (OutOfMemoryError e) {
-      wasGreedy = true;
+    } catch (Error e) {
+      wasGreedy = isForLackOfMemory(e);
       throw e;
     } finally {
-      // In a full heap this may throw. The run then stays where it is, and is found there.
-      if (wasGreedy) {
-        greedy.put(run.suspect, System.nanoTime());
-      }
-      running.remove(run.thread);
+      will.end(run.slot, run.beganMillis, wasGreedy);
+      running.compareAndSet(run.slot, run, null);
     }
+  }
+
+  /** The JDK wraps such an error, even twice, if it strikes as a class or a lambda is linked. */
+  static boolean isForLackOfMemory(Throwable thrown) {
+    Throwable cause = thrown;
+    for (int depth = 0; depth < MOST_CAUSES && cause != null; depth++) {
+      if (cause instanceof OutOfMemoryError) {
+        return true;
+      }
+      cause = cause.getCause();
+    }
+    return false;
   }
 
   /** In a full heap any turn can run out of memory, so that alone says nothing about a turn. */
@@ -130,17 +122,16 @@ final class RunningCode implements CodeGate {
         || (outcome instanceof Outcome.Harmed && Failures.isLackOfMemory(outcome));
   }
 
-  /** Call it a few times a second. */
-  void review() {
-    long nowNanos = System.nanoTime();
-    if (!isClosed) {
-      greedy.values().removeIf(endedNanos -> nowNanos - endedNanos >= RECENT_NANOS);
-    }
-    // A long effect shows that it is harmless well before its end.
+  private Stream<Run> runs() {
+    return IntStream.range(0, Will.SLOTS).mapToObj(running::get).filter(Objects::nonNull);
+  }
+
+  /** A long effect shows that it is harmless well before its end. */
+  void acquitLongRuns() {
     if (holds.hasDoubts()) {
-      running.values().stream()
-          .filter(run -> nowNanos - run.beganNanos > HARMLESS_AFTER_NANOS)
-          .forEach(run -> holds.acquit(run.narrowed, nowNanos));
+      runs()
+          .filter(run -> run.ageMillis() > Will.JUST_BEGUN_MILLIS)
+          .forEach(run -> holds.acquit(run.narrowed, System.nanoTime()));
     }
   }
 
@@ -149,9 +140,22 @@ final class RunningCode implements CodeGate {
     isClosed = true;
   }
 
+  /** Marks the runs that may be filling the heap. It allocates nothing. */
+  void blameTakersOfMemory() {
+    for (int slot = 0; slot < Will.SLOTS; slot++) {
+      Run run = running.get(slot);
+      if (run != null
+          && (run.kind == Kind.TURN
+              ? run.allocatedBytes() >= greedyBytes
+              : run.thread.getState() == Thread.State.RUNNABLE)) {
+        will.blame(slot);
+      }
+    }
+  }
+
   /** Whether any thread is in {@code System.exit}. A signal ends the JVM by another way. */
   boolean isExitCalled() {
-    return Stream.concat(running.keySet().stream(), Thread.getAllStackTraces().keySet().stream())
+    return Stream.concat(runs().map(Run::thread), Thread.getAllStackTraces().keySet().stream())
         .anyMatch(RunningCode::callsExit);
   }
 
@@ -163,32 +167,11 @@ final class RunningCode implements CodeGate {
                     && frame.getMethodName().equals("exit"));
   }
 
-  /** All the code that may have ended this process in that way. */
-  List<Long> suspectsOf(Death.Cause cause) {
-    Stream<Long> suspects =
-        cause == Death.Cause.OUT_OF_MEMORY
-            ? takersOfMemory()
-            : callersOfExit(System.nanoTime()).map(Run::suspect);
-    return suspects.distinct().toList();
-  }
-
-  /**
-   * A run that ends moves from the first of these to the second, so they are read in this order.
-   */
-  private Stream<Long> takersOfMemory() {
-    List<Long> unfinished =
-        running.values().stream()
-            .filter(it -> it.kind == Kind.TURN ? it.allocatedBytes() >= greedyBytes : !it.waits())
-            .map(Run::suspect)
-            .toList();
-    return Stream.concat(unfinished.stream(), greedy.keySet().stream());
-  }
-
   /** If a thread of the code's own has called it, all that is known is what has just begun. */
-  private Stream<Run> callersOfExit(long nowNanos) {
-    List<Run> callers = running.values().stream().filter(run -> callsExit(run.thread)).toList();
-    return callers.isEmpty()
-        ? running.values().stream().filter(run -> nowNanos - run.beganNanos < RECENT_NANOS)
-        : callers.stream();
+  void blameCallersOfExit() {
+    List<Run> callers = runs().filter(run -> callsExit(run.thread)).toList();
+    Stream<Run> blamed =
+        callers.isEmpty() ? runs().filter(run -> run.ageMillis() < Will.RECENT_MILLIS) : callers.stream();
+    blamed.forEach(run -> will.blame(run.slot));
   }
 }

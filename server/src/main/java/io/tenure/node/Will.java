@@ -18,19 +18,25 @@ final class Will {
   /** What ends a process without a word mostly does so at once. An operator is slower. */
   static final long JUST_BEGUN_MILLIS = 500;
 
-  // The header has the time at which the host was last known to live, and whether it has stopped.
+  /** What a run has taken may be missed only after its end, and by another thread. */
+  static final long RECENT_MILLIS = 5000;
+
+  // The header says when the host was last known to live, and how it has ended.
   private static final int ALIVE_AT = 0;
   private static final int IS_REVOKED_AT = 8;
+  private static final int CAUSE_AT = 9;
+  private static final int IS_TOLD_AT = 10;
   private static final int HEADER_BYTES = 64;
 
-  // A slot starts with the time at which its run began, or with one of these two.
+  // A slot starts with the time at which its run began, the negated time at which a greedy run
+  // ended, or one of these two.
   private static final long FREE = 0;
   private static final long BEING_FILLED = Long.MAX_VALUE;
   private static final int SUSPECT_AT = 8;
   private static final int METHOD_AT = 16;
   private static final int THREAD_AT = 20;
   private static final int IS_UNTRIED_AT = 24;
-  private static final int HAS_CRASHED_AT = 25;
+  private static final int IS_BLAMED_AT = 25;
   private static final int SLOT_BYTES = 32;
 
   static final int SLOTS = 8192;
@@ -44,7 +50,7 @@ final class Will {
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private record Run(int slot, long suspect, int method, int thread, long ageMillis) {}
+  private record Run(int slot, long suspect, int method, int thread, boolean hasEnded, long ageMillis) {}
 
   private final ByteBuffer memory;
 
@@ -73,47 +79,77 @@ final class Will {
    * @param isUntried whether this method of this object has yet to get to its end in this process
    */
   int begin(long suspect, String method, int thread, boolean isUntried, long wallMillis) {
-    int slot = takeSlot();
-    memory.putLong(slot + SUSPECT_AT, suspect);
-    memory.putInt(slot + METHOD_AT, method.hashCode());
-    memory.putInt(slot + THREAD_AT, thread);
-    memory.put(slot + IS_UNTRIED_AT, (byte) (isUntried ? 1 : 0));
-    LONGS.setRelease(memory, slot, wallMillis);
+    int slot = takeSlot(wallMillis);
+    memory.putLong(startOf(slot) + SUSPECT_AT, suspect);
+    memory.putInt(startOf(slot) + METHOD_AT, method.hashCode());
+    memory.putInt(startOf(slot) + THREAD_AT, thread);
+    memory.put(startOf(slot) + IS_UNTRIED_AT, (byte) (isUntried ? 1 : 0));
+    LONGS.setRelease(memory, startOf(slot), wallMillis);
     return slot;
   }
 
   /** If it finds none free, it takes that of the run which has been harmless for longest. */
-  private int takeSlot() {
-    long first = Thread.currentThread().threadId() * SLOTS_BETWEEN_THREADS;
-    int oldest = slotAt(first);
+  private int takeSlot(long wallMillis) {
+    int first = (int) (Thread.currentThread().threadId() * SLOTS_BETWEEN_THREADS % SLOTS);
+    int oldest = first;
     for (int probe = 0; probe < MOST_PROBES; probe++) {
-      int slot = slotAt(first + probe);
-      long beganMillis = (long) LONGS.getOpaque(memory, slot);
-      if (beganMillis == FREE && LONGS.compareAndSet(memory, slot, FREE, BEING_FILLED)) {
+      int slot = (first + probe) % SLOTS;
+      long stamp = (long) LONGS.getOpaque(memory, startOf(slot));
+      boolean isFree = stamp == FREE || (stamp < 0 && wallMillis + stamp > RECENT_MILLIS);
+      if (isFree && LONGS.compareAndSet(memory, startOf(slot), stamp, BEING_FILLED)) {
         return slot;
       }
-      oldest = beganMillis != FREE && beganMillis < memory.getLong(oldest) ? slot : oldest;
+      oldest = Math.abs(stamp) < Math.abs(memory.getLong(startOf(oldest))) ? slot : oldest;
     }
-    LONGS.setVolatile(memory, oldest, BEING_FILLED);
+    LONGS.setVolatile(memory, startOf(oldest), BEING_FILLED);
     return oldest;
   }
 
-  private static int slotAt(long index) {
-    return HEADER_BYTES + (int) (index % SLOTS) * SLOT_BYTES;
+  private static int startOf(int slot) {
+    return HEADER_BYTES + slot * SLOT_BYTES;
   }
 
-  void end(int slot, long beganMillis) {
-    LONGS.compareAndSet(memory, slot, beganMillis, FREE);
+  /** A greedy run is blamed if the host soon runs out of memory. */
+  void end(int slot, long beganMillis, boolean wasGreedy) {
+    LONGS.compareAndSet(memory, startOf(slot), beganMillis, wasGreedy ? -System.currentTimeMillis() : FREE);
+  }
+
+  void blame(int slot) {
+    memory.put(startOf(slot) + IS_BLAMED_AT, (byte) 1);
+  }
+
+  /** This closes the will, so it follows all blame. */
+  void noteCause(Death.Cause cause) {
+    VarHandle.fullFence();
+    memory.put(CAUSE_AT, (byte) cause.getNumber());
+  }
+
+  boolean hasCause() {
+    boolean hasCause = memory.get(CAUSE_AT) != Death.Cause.UNKNOWN_VALUE;
+    VarHandle.fullFence();
+    return hasCause;
+  }
+
+  /** The witness has done what it could, so the host need wait no longer. */
+  void noteTold() {
+    memory.put(IS_TOLD_AT, (byte) 1);
+  }
+
+  boolean isTold() {
+    return memory.get(IS_TOLD_AT) == 1;
   }
 
   /** Marks the code that the crashed thread may have been running. */
   void noteCrash(CrashReport crash) {
-    List<Run> runs = runs();
+    List<Run> runs = runs().stream().filter(run -> !run.hasEnded).toList();
     List<Run> blamed =
         crash.isOnCarrier()
             ? effectsIn(crash, runs)
             : runs.stream().filter(run -> run.thread == crash.thread()).toList();
-    blamed.forEach(run -> memory.put(run.slot + HAS_CRASHED_AT, (byte) 1));
+    if (!blamed.isEmpty()) {
+      blamed.forEach(run -> blame(run.slot));
+      noteCause(Death.Cause.CRASH);
+    }
   }
 
   /** A report does not say which effect a carrier was running, but mostly shows its class. */
@@ -126,35 +162,37 @@ final class Will {
 
   /** The cause and the suspects, for a host that has ended. */
   Death.Builder death() {
-    List<Long> crashed = runsThat(HAS_CRASHED_AT).map(Run::suspect).distinct().toList();
-    if (!crashed.isEmpty()) {
-      return Death.newBuilder().setCause(Death.Cause.CRASH).addAllSuspects(crashed);
-    }
-    List<Long> untried =
-        runsThat(IS_UNTRIED_AT)
-            .filter(run -> run.ageMillis <= JUST_BEGUN_MILLIS && memory.get(IS_REVOKED_AT) == 0)
-            .map(run -> Suspects.narrowed(run.suspect, run.method))
-            .distinct()
-            .toList();
-    return Death.newBuilder().setCause(Death.Cause.UNKNOWN).addAllSuspects(untried);
+    Stream<Long> suspects =
+        hasCause()
+            ? runs().stream().filter(this::isToBlame).map(Run::suspect)
+            : runs().stream().filter(this::mayHaveMadeItVanish).map(run -> Suspects.narrowed(run.suspect, run.method));
+    return Death.newBuilder().setCauseValue(memory.get(CAUSE_AT)).addAllSuspects(suspects.distinct().toList());
   }
 
-  private Stream<Run> runsThat(int flagAt) {
-    return runs().stream().filter(run -> memory.get(run.slot + flagAt) == 1);
+  private boolean isToBlame(Run run) {
+    return memory.get(startOf(run.slot) + IS_BLAMED_AT) == 1
+        || (memory.get(CAUSE_AT) == Death.Cause.OUT_OF_MEMORY_VALUE && run.hasEnded && run.ageMillis <= RECENT_MILLIS);
+  }
+
+  private boolean mayHaveMadeItVanish(Run run) {
+    return memory.get(IS_REVOKED_AT) == 0
+        && memory.get(startOf(run.slot) + IS_UNTRIED_AT) == 1
+        && !run.hasEnded
+        && run.ageMillis <= JUST_BEGUN_MILLIS;
   }
 
   private List<Run> runs() {
     List<Run> runs = new ArrayList<>();
-    for (int slot = HEADER_BYTES; slot < BYTES; slot += SLOT_BYTES) {
-      long beganMillis = memory.getLong(slot);
-      if (beganMillis != FREE && beganMillis != BEING_FILLED) {
+    for (int slot = 0; slot < SLOTS; slot++) {
+      long stamp = memory.getLong(startOf(slot));
+      if (stamp != FREE && stamp != BEING_FILLED) {
         runs.add(
             new Run(
                 slot,
-                memory.getLong(slot + SUSPECT_AT),
-                memory.getInt(slot + METHOD_AT),
-                memory.getInt(slot + THREAD_AT),
-                aliveMillis() - beganMillis));
+                memory.getLong(startOf(slot) + SUSPECT_AT),
+                memory.getInt(startOf(slot) + METHOD_AT),
+                memory.getInt(startOf(slot) + THREAD_AT),
+                /* hasEnded= */ stamp < 0, aliveMillis() - Math.abs(stamp)));
       }
     }
     return runs;

@@ -15,11 +15,11 @@ import java.util.concurrent.CountDownLatch;
 
 /**
  * A small process beside a host, which tells the other hosts what its {@link Will} says when it
- * crashes or vanishes. Such a host can say nothing itself. Orders come on the standard input, which
+ * ends. A host that has crashed or has no memory left can say nothing itself. Orders come on the standard input, which
  * the kernel closes when the host ends.
  */
 public final class Witness {
-  /** A JVM that has crashed may take long to end, so its report is looked for this often. */
+  /** A host that has failed waits for this process, which looks for that so often. */
   private static final long LOOK_MILLIS = 100;
 
   private static final long GRACE_MILLIS = 4000;
@@ -75,7 +75,7 @@ public final class Witness {
     var _ = death().toByteArray();
     Optional<CrashReport> crash = Optional.empty();
     for (boolean hasEnded = false; !hasEnded && crash.isEmpty(); crash = crashReport()) {
-      hasEnded = hostsEnd.await(LOOK_MILLIS, MILLISECONDS);
+      hasEnded = hostsEnd.await(LOOK_MILLIS, MILLISECONDS) || will.hasCause();
     }
     crash.ifPresent(will::noteCrash);
     Death death = death();
@@ -85,6 +85,7 @@ public final class Witness {
     } else {
       Files.deleteIfExists(Path.of(orders.getWillFile()));
     }
+    will.noteTold();
   }
 
   private Optional<CrashReport> crashReport() {

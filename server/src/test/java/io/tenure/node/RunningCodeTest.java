@@ -110,14 +110,14 @@ class RunningCodeTest {
     for (int i = 0; i < 100; i++) {
       running.run(EFFECT, "job/" + i, "Stream", () -> failed);
     }
-    assertThat(running.suspectsOf(OUT_OF_MEMORY)).contains(EFFECTS);
+    assertThat(runOutOfMemory()).contains(EFFECTS);
   }
 
   @Test
   void memoryRunsOut_onlyCodeThatHasLatelyTakenMuchIsBlamed() {
-    assertThat(during(TURN, () -> running.suspectsOf(OUT_OF_MEMORY))).isEmpty();
+    assertThat(during(TURN, this::runOutOfMemory)).isEmpty();
     running.run(TURN, "job/a", "work", () -> new Outcome.Failed("x".repeat(9 << 20)));
-    assertThat(running.suspectsOf(OUT_OF_MEMORY)).containsExactly(TURNS);
+    assertThat(runOutOfMemory()).containsExactly(TURNS);
   }
 
   @Test
@@ -125,7 +125,21 @@ class RunningCodeTest {
     var error = new OutOfMemoryError("unable to create native thread");
     var failures = new Failures("an effect of job", System::nanoTime);
     running.run(EFFECT, "job/a", "Work", () -> failures.outcomeOf(error, "job/a"));
-    assertThat(running.suspectsOf(OUT_OF_MEMORY)).containsExactly(EFFECTS);
+    assertThat(runOutOfMemory()).containsExactly(EFFECTS);
+  }
+
+  @Test
+  void aGreedyRunEndedLongAgo_itIsNotBlamed() {
+    running.run(TURN, "job/a", "work", () -> new Outcome.Failed("x".repeat(9 << 20)));
+    will.noteAlive(System.currentTimeMillis() + 6000);
+    assertThat(runOutOfMemory()).isEmpty();
+  }
+
+  @Test
+  void theJdkHasWrappedALackOfMemoryTwice_itStillCounts() {
+    var wrapped = new BootstrapMethodError(new InternalError(new OutOfMemoryError()));
+    assertThat(RunningCode.isForLackOfMemory(wrapped)).isTrue();
+    assertThat(RunningCode.isForLackOfMemory(new BootstrapMethodError())).isFalse();
   }
 
   @Test
@@ -154,6 +168,12 @@ class RunningCodeTest {
           return DONE;
         });
     return seen.get();
+  }
+
+  private List<Long> runOutOfMemory() {
+    running.blameTakersOfMemory();
+    will.noteCause(OUT_OF_MEMORY);
+    return will.death().getSuspectsList();
   }
 
   private void beginOthers(int count, String effect) throws InterruptedException {

@@ -41,7 +41,7 @@ public final class DeathNews implements Receiver {
     context.loop().every(INTERVAL, this::passOn);
   }
 
-  /** Whom a dying host tells. Those that may take over its objects come first. */
+  /** Whom a dying host's witness tells. Those that may take over its objects come first. */
   public static List<Address> firstToHear(Layout layout, String dying) {
     Set<String> heirs =
         layout.groups(Group.Kind.SHARD).stream()
@@ -67,14 +67,9 @@ public final class DeathNews implements Receiver {
   @Override
   public void receive(Address from, Message message) {
     if (message instanceof Deaths deaths && holds.learn(deaths, context.nanoTime())) {
-      heardNews();
+      passOn();
+      afterNews.run();
     }
-  }
-
-  /** For news that has reached the holds by another way, too. */
-  public void heardNews() {
-    passOn();
-    afterNews.run();
   }
 
   private void passOn() {

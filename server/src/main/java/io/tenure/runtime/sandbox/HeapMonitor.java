@@ -78,7 +78,7 @@ public final class HeapMonitor {
   /** Whether the heap is nearly full, and something can still be done. Any thread may ask. */
   public boolean turnsMustWait() {
     // Asking the JVM takes a lock, which a host with plenty of room is spared.
-    return isHalfFull && !hasLastResortFailed && usedBytes() > NEARLY_FULL_BYTES;
+    return isHalfFull && !hasLastResortFailed && isNearlyFull();
   }
 
   /** What the last collection of the whole heap left. Any thread may ask. */
@@ -102,6 +102,10 @@ public final class HeapMonitor {
     return usedBytes() <= CROWDED_BYTES;
   }
 
+  public static boolean isNearlyFull() {
+    return usedBytes() > NEARLY_FULL_BYTES;
+  }
+
   public static long usedBytes() {
     return RUNTIME.totalMemory() - RUNTIME.freeMemory();
   }
@@ -110,7 +114,7 @@ public final class HeapMonitor {
     while (true) {
       LockSupport.parkNanos(PAUSE_NANOS);
       isHalfFull = usedBytes() > RUNTIME.maxMemory() / 2;
-      if (usedBytes() > NEARLY_FULL_BYTES) {
+      if (isNearlyFull()) {
         probe();
       }
       if (turnsMustWait()) {
