@@ -14,7 +14,6 @@ import io.netty.util.AttributeKey;
 import io.tenure.flow.Limiter;
 import io.tenure.loop.Loop;
 import io.tenure.wire.Address;
-import io.tenure.wire.Deaths;
 import io.tenure.wire.Dismissal;
 import io.tenure.wire.Hello;
 import io.tenure.wire.NodeInfo;

@@ -2,19 +2,17 @@ package io.tenure.node;
 
 import io.tenure.cluster.Layout;
 import io.tenure.host.hold.DeathNews;
+import io.tenure.host.hold.Holds;
 import io.tenure.loop.ThreadLoop;
+import io.tenure.runtime.CodeGate;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.sandbox.StopCheck;
 import io.tenure.wire.Address;
 import io.tenure.wire.Death;
-import io.tenure.wire.Deaths;
 import io.tenure.wire.Hold;
-import io.tenure.wire.Outbox;
-import java.nio.file.Path;
 import java.nio.ByteBuffer;
-import io.tenure.runtime.CodeGate;
-import io.tenure.runtime.Outcome;
-import io.tenure.host.hold.Holds;
-import io.tenure.runtime.sandbox.HeapMonitor;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -61,10 +59,14 @@ final class LastWords {
     var will = new Will(ByteBuffer.allocateDirect(Will.BYTES));
     var code = new RunningCode(new Holds(), will, /* heapBytes= */ 0);
     for (CodeGate.Kind kind : CodeGate.Kind.values()) {
-      code.run(kind, "", "", () -> {
-        code.blameTakersOfMemory();
-        return Outcome.notRun("it is a rehearsal");
-      });
+      code.run(
+          kind,
+          "",
+          "",
+          () -> {
+            code.blameTakersOfMemory();
+            return Outcome.notRun("it is a rehearsal");
+          });
     }
     will.noteCause(Death.Cause.OUT_OF_MEMORY);
     var _ = RunningCode.isForLackOfMemory(new Error());
@@ -91,7 +93,8 @@ final class LastWords {
   /** For a node that is about to halt because of this. It allocates nothing. */
   synchronized void sayAfter(Throwable bug) {
     // A library may have swallowed the error itself, and left only its consequences.
-    if (!records.will.hasCause() && (RunningCode.isForLackOfMemory(bug) || HeapMonitor.isNearlyFull())) {
+    if (!records.will.hasCause()
+        && (RunningCode.isForLackOfMemory(bug) || HeapMonitor.isNearlyFull())) {
       withdraw();
       running.blameTakersOfMemory();
       StopCheck.stopAllCode();

@@ -4,7 +4,6 @@ import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.ObjectLog;
-import io.tenure.wire.Death;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -96,13 +95,10 @@ final class NodeCommand implements Callable<Integer> {
   /** The cluster is built to survive a node that stops, and not one that is confused. */
   private void halt(Thread thread, Throwable bug) {
     try {
-      try {
-        LoggerFactory.getLogger(Node.class).error("Halting after a bug on {}", thread.getName(), bug);
-      } finally {
-        if (node != null && node.lastWords.isPresent()) {
-          node.lastWords.get().sayAfter(bug);
-        }
+      if (node != null && node.lastWords.isPresent()) {
+        node.lastWords.get().sayAfter(bug);
       }
+      LoggerFactory.getLogger(Node.class).error("Halting after a bug on {}", thread.getName(), bug);
     } finally {
       Runtime.getRuntime().halt(FAILURE_STATUS);
     }

@@ -6,19 +6,15 @@ import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Failures;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.scheduling.TurnThread;
-import io.tenure.wire.Death;
 import io.tenure.wire.Hold;
 import io.tenure.wire.Suspects;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Keeps held code from running, and knows whose code is to blame if this process has to end. */
@@ -29,7 +25,13 @@ final class RunningCode implements CodeGate {
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
   /** The JVM counts nothing for a virtual thread, so an effect seems to allocate nothing. */
-  private record Run(Kind kind, int slot, long narrowed, Thread thread, long beganMillis, long allocatedBeforeBytes) {
+  private record Run(
+      Kind kind,
+      int slot,
+      long narrowed,
+      Thread thread,
+      long beganMillis,
+      long allocatedBeforeBytes) {
     long allocatedBytes() {
       return THREADS.getThreadAllocatedBytes(thread.threadId()) - allocatedBeforeBytes;
     }
@@ -76,7 +78,8 @@ final class RunningCode implements CodeGate {
     int systemId = thread instanceof TurnThread turn ? turn.systemId() : 0;
     int slot = will.begin(suspect, method, systemId, finished[index] != hash, beganMillis);
     long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
-    Outcome outcome = watch(new Run(kind, slot, narrowed, thread, beganMillis, allocatedBytes), code);
+    Outcome outcome =
+        watch(new Run(kind, slot, narrowed, thread, beganMillis, allocatedBytes), code);
     // Any other run may have stopped early, for want of its state or of another's answer.
     if (outcome instanceof Outcome.Returned || outcome instanceof Outcome.Rejected) {
       finished[index] = hash;
@@ -171,7 +174,9 @@ final class RunningCode implements CodeGate {
   void blameCallersOfExit() {
     List<Run> callers = runs().filter(run -> callsExit(run.thread)).toList();
     Stream<Run> blamed =
-        callers.isEmpty() ? runs().filter(run -> run.ageMillis() < Will.RECENT_MILLIS) : callers.stream();
+        callers.isEmpty()
+            ? runs().filter(run -> run.ageMillis() < Will.RECENT_MILLIS)
+            : callers.stream();
     blamed.forEach(run -> will.blame(run.slot));
   }
 }

@@ -42,15 +42,14 @@ final class Will {
   static final int SLOTS = 8192;
   static final int BYTES = HEADER_BYTES + SLOTS * SLOT_BYTES;
 
-  private static final int MOST_PROBES = 64;
-
   /** Threads that were made one after another then write to different lines of the cache. */
   private static final int SLOTS_BETWEEN_THREADS = 5;
 
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private record Run(int slot, long suspect, int method, int thread, boolean hasEnded, long ageMillis) {}
+  private record Run(
+      int slot, long suspect, int method, int thread, boolean hasEnded, long ageMillis) {}
 
   private final ByteBuffer memory;
 
@@ -92,7 +91,7 @@ final class Will {
   private int takeSlot(long wallMillis) {
     int first = (int) (Thread.currentThread().threadId() * SLOTS_BETWEEN_THREADS % SLOTS);
     int oldest = first;
-    for (int probe = 0; probe < MOST_PROBES; probe++) {
+    for (int probe = 0; probe < SLOTS; probe++) {
       int slot = (first + probe) % SLOTS;
       long stamp = (long) LONGS.getOpaque(memory, startOf(slot));
       boolean isFree = stamp == FREE || (stamp < 0 && wallMillis + stamp > RECENT_MILLIS);
@@ -111,7 +110,8 @@ final class Will {
 
   /** A greedy run is blamed if the host soon runs out of memory. */
   void end(int slot, long beganMillis, boolean wasGreedy) {
-    LONGS.compareAndSet(memory, startOf(slot), beganMillis, wasGreedy ? -System.currentTimeMillis() : FREE);
+    LONGS.compareAndSet(
+        memory, startOf(slot), beganMillis, wasGreedy ? -System.currentTimeMillis() : FREE);
   }
 
   void blame(int slot) {
@@ -165,13 +165,19 @@ final class Will {
     Stream<Long> suspects =
         hasCause()
             ? runs().stream().filter(this::isToBlame).map(Run::suspect)
-            : runs().stream().filter(this::mayHaveMadeItVanish).map(run -> Suspects.narrowed(run.suspect, run.method));
-    return Death.newBuilder().setCauseValue(memory.get(CAUSE_AT)).addAllSuspects(suspects.distinct().toList());
+            : runs().stream()
+                .filter(this::mayHaveMadeItVanish)
+                .map(run -> Suspects.narrowed(run.suspect, run.method));
+    return Death.newBuilder()
+        .setCauseValue(memory.get(CAUSE_AT))
+        .addAllSuspects(suspects.distinct().toList());
   }
 
   private boolean isToBlame(Run run) {
     return memory.get(startOf(run.slot) + IS_BLAMED_AT) == 1
-        || (memory.get(CAUSE_AT) == Death.Cause.OUT_OF_MEMORY_VALUE && run.hasEnded && run.ageMillis <= RECENT_MILLIS);
+        || (memory.get(CAUSE_AT) == Death.Cause.OUT_OF_MEMORY_VALUE
+            && run.hasEnded
+            && run.ageMillis <= RECENT_MILLIS);
   }
 
   private boolean mayHaveMadeItVanish(Run run) {
@@ -192,7 +198,8 @@ final class Will {
                 memory.getLong(startOf(slot) + SUSPECT_AT),
                 memory.getInt(startOf(slot) + METHOD_AT),
                 memory.getInt(startOf(slot) + THREAD_AT),
-                /* hasEnded= */ stamp < 0, aliveMillis() - Math.abs(stamp)));
+                /* hasEnded= */ stamp < 0,
+                aliveMillis() - Math.abs(stamp)));
       }
     }
     return runs;

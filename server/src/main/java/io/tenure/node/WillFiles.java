@@ -16,8 +16,8 @@ import java.nio.file.attribute.UserPrincipal;
 import java.util.Optional;
 
 /**
- * Keeps each {@link Will} in shared memory, if there is any. A write to a mapped file on a disk can wait for that
- * disk, and would stop the whole JVM at its next safepoint.
+ * Keeps each {@link Will} in shared memory, if there is any. A write to a mapped file on a disk can
+ * wait for that disk, and would stop the whole JVM at its next safepoint.
  */
 final class WillFiles {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
@@ -30,7 +30,10 @@ final class WillFiles {
   private final UserPrincipal user;
 
   WillFiles(long process) throws IOException {
-    Path folder = Files.isWritable(SHARED_MEMORY) ? SHARED_MEMORY : Path.of(System.getProperty("java.io.tmpdir"));
+    Path folder =
+        Files.isWritable(SHARED_MEMORY)
+            ? SHARED_MEMORY
+            : Path.of(System.getProperty("java.io.tmpdir"));
     own = folder.resolve(nameOf(process));
     Files.createFile(
         own, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));

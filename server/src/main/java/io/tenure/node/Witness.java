@@ -15,8 +15,8 @@ import java.util.concurrent.CountDownLatch;
 
 /**
  * A small process beside a host, which tells the other hosts what its {@link Will} says when it
- * ends. A host that has crashed or has no memory left can say nothing itself. Orders come on the standard input, which
- * the kernel closes when the host ends.
+ * ends. A host that has crashed or has no memory left can say nothing itself. Orders come on the
+ * standard input, which the kernel closes when the host ends.
  */
 public final class Witness {
   /** A host that has failed waits for this process, which looks for that so often. */

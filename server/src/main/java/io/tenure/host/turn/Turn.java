@@ -135,6 +135,7 @@ public final class Turn implements TurnState {
 
   /** Those of the writes, events and posted items. */
   private long outputBytes;
+
   private long expectedBytes;
 
   private boolean lackedRoom;
