@@ -281,6 +281,11 @@ public final class Activation extends Resident
         || (turn != null && turn.confirm(check));
   }
 
+  @Override
+  public void saveUnfinished(Consumer<Turn> writes) {
+    runner.saveUnfinished(writes);
+  }
+
   boolean isLocked() {
     return attached.participant != null && attached.participant.isLocked();
   }
@@ -458,7 +463,9 @@ public final class Activation extends Resident
 
   @Override
   public void enqueueHook(Call call, Consumer<Reply.Builder> then) {
-    enqueue(Request.ofHost(call, new Work.TellPresence(presenceHook()), then));
+    Request request = Request.ofHost(call, new Work.TellPresence(presenceHook()), then);
+    presenceHook().history().ifPresent(request::follow);
+    enqueue(request);
   }
 
   /** Null unless the type has that hook, and the object has been called. */
