@@ -44,6 +44,14 @@ export class Patient extends DurableObject {
     this.object("patient", "other").send("note", { text });
   }
 
+  lengthOfNotes() {
+    return this.#notes.last(100).join("").length;
+  }
+
+  longText() {
+    return "x".repeat(3_000_000);
+  }
+
   sendToPaused(): void {
     this.object(Patient, "paused").send("pauseAndNote");
   }

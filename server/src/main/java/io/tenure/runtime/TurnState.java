@@ -54,11 +54,12 @@ public interface TurnState {
   void clear(ByteString from, ByteString to);
 
   /**
-   * Takes room for bytes that the turn keeps aside, and will write at its end.
+   * Takes room in the node's budget for so many bytes, which the host keeps beside the turn's
+   * output.
    *
    * @throws NotLoaded if there is none, and the turn has to run again later
    */
-  default void expectWrite(int bytes) {}
+  default void takeRoomAside(long bytes) {}
 
   /** How many bytes the turn may still write. See {@link Limits#WRITE_OVERHEAD_BYTES}. */
   default long roomToWrite() {

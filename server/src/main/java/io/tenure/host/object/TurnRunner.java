@@ -18,7 +18,6 @@ import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.Upkeep;
 import io.tenure.runtime.CodeGate;
 import io.tenure.runtime.Forecast;
-import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.TurnState;
@@ -516,8 +515,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     if (turn.lackedRoom() && !(outcome instanceof Outcome.Harmed)) {
       live.discardInstance();
-      // Its size is unknown, so the next run starts only with room for the most that it may write.
-      tenancy.shared.outputSizes().record(waiting.first(), Limits.WRITTEN_BYTES);
+      tenancy.shared.outputSizes().record(waiting.first(), turn.roomForNextRun());
     } else if (turn.failure() != null) {
       end(
           waiting.first().calls(),

@@ -136,7 +136,7 @@ public final class Turn implements TurnState {
   /** Those of the writes, events and posted items. */
   private long outputBytes;
 
-  private long expectedBytes;
+  private long wantedRoomBytes;
 
   private boolean lackedRoom;
   private Load missing;
@@ -495,14 +495,14 @@ public final class Turn implements TurnState {
   }
 
   @Override
-  public void expectWrite(int bytes) {
-    expectedBytes += bytes;
-    takeRoomFor(Math.min(outputBytes + expectedBytes, Limits.WRITTEN_BYTES));
+  public void takeRoomAside(long bytes) {
+    takeRoomFor(outputBytes + bytes);
   }
 
   private void takeRoomFor(long bytes) {
     if (room != null && !room.tryToRaiseTo(bytes)) {
       lackedRoom = true;
+      wantedRoomBytes = bytes;
       throw new NotLoaded();
     }
   }
@@ -520,6 +520,11 @@ public final class Turn implements TurnState {
   /** If so, the outcome means nothing, and the call is to run again once the node has room. */
   public boolean lackedRoom() {
     return lackedRoom;
+  }
+
+  /** Its size is unknown, so that is at least the most that a turn may write. */
+  public int roomForNextRun() {
+    return Math.clamp(wantedRoomBytes, Limits.WRITTEN_BYTES, Integer.MAX_VALUE);
   }
 
   /** Begins to apply the turn to a copy of its object's cache, for the commit with this number. */

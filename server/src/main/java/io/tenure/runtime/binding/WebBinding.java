@@ -9,6 +9,7 @@ import io.tenure.payload.WebCall;
 import io.tenure.payload.WebCalls;
 import io.tenure.payload.WebHeader;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.scheduling.TurnThread;
 import java.util.Optional;
 
 /** Translates between what an HTTP handler takes and returns, and what travels between nodes. */
@@ -32,6 +33,7 @@ final class WebBinding {
         WebAnswer.newBuilder()
             .setStatus(response.status())
             .setBody(UnsafeByteOperations.unsafeWrap(response.body()));
+    TurnThread.noteOutput(answer.getBody().size());
     response
         .headers()
         .forEach(it -> answer.addHeadersBuilder().setName(it.getKey()).setValue(it.getValue()));

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -54,8 +55,16 @@ public final class GuardedState implements TurnState {
   /** Null until the object's code changes an alarm. */
   private AlarmTable alarmsAtStart;
 
+  /** Mostly null. */
+  private LongConsumer beforeDecoding;
+
   public GuardedState(TurnState state) {
     this.state = state;
+  }
+
+  /** The listener hears how many bytes each read of several values has found. */
+  public void listenToReads(LongConsumer listener) {
+    beforeDecoding = listener;
   }
 
   public void setArguments(Arguments arguments) {
@@ -133,7 +142,12 @@ public final class GuardedState implements TurnState {
   public List<Map.Entry<ByteString, ByteString>> range(
       ByteString from, ByteString to, int limit, boolean downwards) {
     try {
-      return state.range(from, to, limit, downwards);
+      List<Map.Entry<ByteString, ByteString>> rows = state.range(from, to, limit, downwards);
+      if (beforeDecoding != null) {
+        beforeDecoding.accept(
+            rows.stream().mapToLong(row -> row.getKey().size() + row.getValue().size()).sum());
+      }
+      return rows;
     } catch (Error e) {
       throw remember(e);
     }
@@ -142,7 +156,11 @@ public final class GuardedState implements TurnState {
   @Override
   public List<ByteString> getAll(List<ByteString> keys) {
     try {
-      return state.getAll(keys);
+      List<ByteString> values = state.getAll(keys);
+      if (beforeDecoding != null) {
+        beforeDecoding.accept(values.stream().mapToLong(it -> it == null ? 0 : it.size()).sum());
+      }
+      return values;
     } catch (Error e) {
       throw remember(e);
     }
@@ -335,10 +353,9 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
-  public void expectWrite(int bytes) {
-    TurnThread.noteOutput(bytes);
+  public void takeRoomAside(long bytes) {
     try {
-      state.expectWrite(bytes);
+      state.takeRoomAside(bytes);
     } catch (Error e) {
       throw remember(e);
     }

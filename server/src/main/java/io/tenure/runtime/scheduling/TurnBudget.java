@@ -67,7 +67,7 @@ final class TurnBudget {
     this.turn = turn;
     this.limit = turn.isBrief() ? BRIEF_UPKEEP_LIMIT : turn.isUpkeep() ? UPKEEP_LIMIT : limit;
     this.watched = watched;
-    this.allocatedBeforeBytes = turn.thread().allocatedBytes();
+    this.allocatedBeforeBytes = turn.thread().chargedBytes();
     this.outputBeforeBytes = turn.thread().outputBytes.get();
     this.cpuBeforeNanos = turn.thread().cpuNanos();
   }
@@ -95,7 +95,7 @@ final class TurnBudget {
     if (!turn.isUpkeep()) {
       appetite.noteOutput(turn.thread().outputBytes.get() - outputBeforeBytes);
       appetite.observe(
-          turn.thread().allocatedBytes() - allocatedBeforeBytes, HeapMonitor.usedBytes());
+          turn.thread().chargedBytes() - allocatedBeforeBytes, HeapMonitor.usedBytes());
     }
     yieldToOthers(kindCpuNanos);
     if (stopReason == null) {

@@ -30,7 +30,11 @@ public final class TurnThread extends Thread {
    */
   private Runnable work;
 
+  private static final long NO_EXCUSE = Long.MIN_VALUE;
+
   private volatile int systemId;
+  private volatile long excusedBytes;
+  private volatile long chargedBeforeExcuseBytes = NO_EXCUSE;
 
   /** Null until it is told to stop. */
   private volatile Unwinding unwinding;
@@ -77,6 +81,31 @@ public final class TurnThread extends Thread {
     if (Thread.currentThread() instanceof TurnThread thread) {
       thread.outputBytes.setOpaque(thread.outputBytes.getPlain() + bytes);
     }
+  }
+
+  /**
+   * Until {@link #endExcuse}, this thread allocates only copies for which the host has taken room.
+   * They are not held against the running turn.
+   */
+  public static void beginExcuse() {
+    if (Thread.currentThread() instanceof TurnThread thread) {
+      thread.chargedBeforeExcuseBytes = thread.chargedBytes();
+    }
+  }
+
+  /** Does nothing unless one has begun. */
+  public static void endExcuse() {
+    if (Thread.currentThread() instanceof TurnThread thread
+        && thread.chargedBeforeExcuseBytes != NO_EXCUSE) {
+      thread.excusedBytes = thread.allocatedBytes() - thread.chargedBeforeExcuseBytes;
+      thread.chargedBeforeExcuseBytes = NO_EXCUSE;
+    }
+  }
+
+  /** What it has allocated without an excuse. Any thread may ask. */
+  long chargedBytes() {
+    long beforeExcuseBytes = chargedBeforeExcuseBytes;
+    return beforeExcuseBytes != NO_EXCUSE ? beforeExcuseBytes : allocatedBytes() - excusedBytes;
   }
 
   TurnThread(String name, Runnable work) {

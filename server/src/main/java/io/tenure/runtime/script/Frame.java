@@ -3,6 +3,7 @@ package io.tenure.runtime.script;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.Json;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * One message between a host and a worker: its length, and then fields of UTF-8, each after its own
@@ -31,11 +33,12 @@ final class Frame {
     this.bytes = bytes;
   }
 
-  static Frame readFrom(DataInputStream in) throws IOException {
+  static Frame readFrom(DataInputStream in, LongConsumer sizeListener) throws IOException {
     int length = in.readInt();
     if (length < 0 || length > MOST_BYTES_READ) {
       throw new Violation("a value is larger than " + (Limits.RESULT_BYTES >> 20) + " MiB");
     }
+    sizeListener.accept(length);
     return readFrom(in, length);
   }
 
@@ -98,6 +101,13 @@ final class Frame {
     return Base64.getDecoder().decode(text().substring(1));
   }
 
+  /** A field that is all base64. */
+  ByteString decoded() {
+    int length = bytes.getInt();
+    ByteBuffer encoded = ByteBuffer.wrap(bytes.array(), skip(length), length);
+    return UnsafeByteOperations.unsafeWrap(Base64.getDecoder().decode(encoded));
+  }
+
   Object jsonOrBytes() {
     return hasBytes() ? bytes() : json();
   }
@@ -119,6 +129,11 @@ final class Frame {
 
   /** A frame that is being written. */
   static final class Builder {
+    /** A large frame is kept in pieces, because growing one array would need thrice its size. */
+    private static final int PIECE_BYTES = 128 << 10;
+
+    private final List<ByteBuffer> earlierPieces = new ArrayList<>(0);
+    private int earlierBytes;
     private ByteBuffer bytes = ByteBuffer.allocate(160).position(Integer.BYTES);
 
     Builder(String first) {
@@ -156,14 +171,22 @@ final class Frame {
     }
 
     void writeTo(OutputStream out) throws IOException {
-      bytes.putInt(0, bytes.position() - Integer.BYTES);
+      ByteBuffer first = earlierPieces.isEmpty() ? bytes : earlierPieces.getFirst();
+      first.putInt(0, earlierBytes + bytes.position() - Integer.BYTES);
+      for (ByteBuffer piece : earlierPieces) {
+        out.write(piece.array(), 0, piece.position());
+      }
       out.write(bytes.array(), 0, bytes.position());
       out.flush();
     }
 
     private ByteBuffer beginField(int length) {
       int needed = bytes.position() + Integer.BYTES + length;
-      if (needed > bytes.capacity()) {
+      if (needed > bytes.capacity() && needed > PIECE_BYTES) {
+        earlierPieces.add(bytes);
+        earlierBytes += bytes.position();
+        bytes = ByteBuffer.allocate(Math.max(Integer.BYTES + length, PIECE_BYTES));
+      } else if (needed > bytes.capacity()) {
         bytes = ByteBuffer.allocate(Math.max(needed, 2 * bytes.capacity())).put(bytes.flip());
       }
       return bytes.putInt(length);

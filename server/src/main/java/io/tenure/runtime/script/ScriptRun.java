@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.CallFailed;
 import io.tenure.api.Rejected;
 import io.tenure.api.SqlException;
+import io.tenure.flow.NodeBudget;
 import io.tenure.payload.BytesJson;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ForeignException;
@@ -12,6 +13,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.fields.GuardedState;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.scheduling.TurnThread;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,8 +47,26 @@ final class ScriptRun {
     this.state = object.state();
   }
 
+  /** The host copies what passes to or from a script several times, and that is not its fault. */
+  private void prepareToCopy(long bytes) {
+    if (bytes > NodeBudget.UNCOUNTED_BYTES) {
+      state.takeRoomAside(bytes);
+      TurnThread.beginExcuse();
+    }
+  }
+
   /** Returns the result, or throws what stands for the script's failure. */
   Outcome runOn(Worker worker, Frame.Builder start) throws IOException {
+    state.listenToReads(this::prepareToCopy);
+    try {
+      return runToItsEnd(worker, start);
+    } finally {
+      state.listenToReads(null);
+      TurnThread.endExcuse();
+    }
+  }
+
+  private Outcome runToItsEnd(Worker worker, Frame.Builder start) throws IOException {
     Frame last = null;
     try {
       last = exchange(worker, start);
@@ -94,10 +114,11 @@ final class ScriptRun {
   private Frame exchange(Worker worker, Frame.Builder start) throws IOException {
     worker.send(start);
     while (true) {
-      Frame end = serveAll(worker.receive());
+      Frame end = serveAll(worker.receive(this::prepareToCopy));
       if (end != null) {
         return end;
       }
+      TurnThread.endExcuse();
       worker.send(state.fault() == null ? nextAnswer : new Frame.Builder("over"));
     }
   }

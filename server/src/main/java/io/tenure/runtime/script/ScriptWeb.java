@@ -3,7 +3,6 @@ package io.tenure.runtime.script;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCall;
@@ -43,7 +42,7 @@ final class ScriptWeb {
       String value = bytes.isValidUtf8() ? bytes.toStringUtf8() : headers.get(i + 1);
       answer.addHeadersBuilder().setName(headers.get(i)).setValue(value);
     }
-    answer.setBody(UnsafeByteOperations.unsafeWrap(Base64.getDecoder().decode(response.text())));
+    answer.setBody(response.decoded());
     Optional<String> mistake = WebCalls.mistakeIn(answer.build());
     if (mistake.isPresent()) {
       throw ScriptRun.withoutTrace(new Violation(mistake.get()));

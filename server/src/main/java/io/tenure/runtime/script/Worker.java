@@ -12,6 +12,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /** One Node process, and the pipes to it. */
 final class Worker implements TurnThread.Deputy {
@@ -69,7 +70,12 @@ final class Worker implements TurnThread.Deputy {
 
   /** Waits for the next frame. Only the end of the process interrupts that. */
   Frame receive() throws IOException {
-    return Frame.readFrom(in);
+    return receive(_ -> {});
+  }
+
+  /** The listener hears the frame's size in bytes before any of it is read. */
+  Frame receive(LongConsumer listener) throws IOException {
+    return Frame.readFrom(in, listener);
   }
 
   /** For a reader that has to know a frame's length before it takes the frame. */

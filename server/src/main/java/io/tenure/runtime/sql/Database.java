@@ -5,6 +5,7 @@ import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.scheduling.TurnThread;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.BitSet;
@@ -96,7 +97,8 @@ final class Database {
 
   void write(int page, byte[] content) {
     if (unsaved.put(page, content) == null && attempt == null) {
-      state.expectWrite(PAGE_BYTES);
+      TurnThread.noteOutput(PAGE_BYTES);
+      state.takeRoomAside((long) unsaved.size() * PAGE_BYTES);
     }
     pages = Math.max(pages, page);
     if (attempt != null && unsaved.size() >= PAGES_PER_STAGE) {

@@ -3,6 +3,7 @@ package io.tenure.runtime.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.flow.NodeBudget;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Arguments;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a bundle's effects and turns give their host, which this test stands in for. */
 @Timeout(300)
@@ -88,6 +91,32 @@ class ScriptOutcomesTest {
         };
 
     assertThat(run("text", "1", stopped).isAttempt()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, lengthOfNotes, 3000000", "0, longText, xxx"})
+  void aTurnReadsOrReturnsMegabytes_itNeedsRoomInTheNodesBudget(
+      int notes, String method, String answer) {
+    assertThat(runWithBuffered(0, notes, method)).contains(answer);
+    assertThat(runWithBuffered(64 << 20, notes, method)).isEqualTo("no room");
+  }
+
+  private String runWithBuffered(long bytes, int notes, String method) {
+    Turn turn = Turn.onEmptyState();
+    var note =
+        new Arguments(
+            ByteString.copyFromUtf8("{\"text\":\"" + "x".repeat(100_000) + "\"}"),
+            /* fromQuery= */ false);
+    for (int i = 0; i < notes; i++) {
+      var _ = patient.newInstance("patient/x").run("note", note, turn);
+    }
+    var node = new NodeBudget(256 << 20);
+    node.count(() -> bytes);
+    var none = new Arguments(ByteString.copyFromUtf8("{}"), /* fromQuery= */ false);
+    Outcome outcome =
+        turn.runWithin(
+            node.new Claim(), () -> patient.newInstance("patient/x").run(method, none, turn));
+    return turn.lackedRoom() ? "no room" : ((Outcome.Returned) outcome).json().toStringUtf8();
   }
 
   @Test
