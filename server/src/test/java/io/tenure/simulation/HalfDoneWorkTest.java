@@ -114,12 +114,14 @@ class HalfDoneWorkTest {
       Result retry = bench.await("chooser/payer", "bill", Map.of(), "key");
       assertThat(retry.mayHaveApplied()).isTrue();
       if (NEED_A_NEW_CALL.contains(way)) {
-        assertThat(retry.code().isRetryable()).isTrue();
+        // An edge that has sent the call twice cannot speak for the first copy.
+        assertThat(retry.code()).isIn(Code.OVERLOADED, Code.TIMEOUT);
         assertThat(retry.explanation().detail()).isEqualTo(FirstFormat.REFUSAL);
       }
     }
     mendTheMailerAndWait();
     assertThat(count("payer", "finished")).isEqualTo(NEED_A_NEW_CALL.contains(way) ? 0 : finished);
+    assertThat(charges()).as("nobody is charged twice").matches("[01] [01]");
     if (NEED_A_NEW_CALL.contains(way)) {
       assertThat(charges()).isEqualTo(chargedByOldHosts);
     }
