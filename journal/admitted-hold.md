@@ -11,3 +11,6 @@
 | 1,024 computing effects keep others from starting | Left, with `AllCarriersTakenTest`. [Two earlier attempts](bugs/busy-effects-stop-all-others.md) failed, and no third was built. Platform threads for the rest would only replace this bound by the machine's, at which the node halts |
 | One TypeScript effect aborts all others | [It happens only once](bugs/one-typescript-effect-keeps-aborting-the-others.md) for each name |
 | Hosts may not start on macOS | [Fixed](bugs/hosts-link-functions-of-linux-everywhere.md), but not tried on a Mac |
+| Large SQL turns are quarantined on a small heap | [Fixed](bugs/large-sql-turns-are-quarantined.md) |
+| TypeScript and Yjs turns take no room in the node's budget | Their writes always did, since all pass through `Turn`. A script's large reads and results [now do](bugs/hosts-copies-quarantine-an-object.md) |
+| Values of just over 1 MiB run a node of 256 MiB out of memory | [Left](bugs/large-turns-end-a-small-node.md#what-is-open). To count each such value as the 2 MiB that it takes is untried |

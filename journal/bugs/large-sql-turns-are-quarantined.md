@@ -23,7 +23,15 @@ We did not let such turns run on instead, since eight of them would take 224 of 
 
 It was taken out again. No object was quarantined, but the turns still failed, and it added an exception to the rule of blame that nobody had tried to break.
 
-## What is open
+## Fix
 
-All of it. The stop checks alone should turn an immediate quarantine into one strike, but they were not measured alone.
-Letting the turns wait for memory would need a budget that is taken before a turn's size is known.
+[The node's budget](large-turns-end-a-small-node.md) came later, but it saw a turn's pages only when they became rows, at the turn's end.
+Now each page takes room as SQLite writes it, and counts as output for the watchdog. A turn that finds no room is thrown away, and its call waits.
+
+## Cost
+
+Such a turn runs twice.
+
+## Tests
+
+`LargeTurnsTest`, and `checks/defects/storage/large-turns-end-a-small-node.js --sql`.
