@@ -267,6 +267,15 @@ class KotlinAndLombokTest {
         codecOf("Rate").encode(classOf("ShopKt").getMethod("standardRate").invoke(null), 1);
 
     assertThat(codecOf("LaterRate").decode(stored)).extracting("points").isEqualTo(300);
+    assertThat(codecOf("MadeRate").decode(stored)).extracting("points").isEqualTo(300);
+  }
+
+  @Test
+  void classLikeAnEnumHasADefaultArgument_aChangedConstantIsFoundByItsName() throws Exception {
+    ByteString stored =
+        codecOf("Rate").encode(classOf("ShopKt").getMethod("standardRate").invoke(null), 1);
+
+    assertThat(codecOf("FixedRate").decode(stored)).extracting("points").isEqualTo(700);
   }
 
   @Test
@@ -328,7 +337,15 @@ class KotlinAndLombokTest {
   void addedPropertyRestsOnArgumentsThatAreStored_itIsWorkedOutFromThem() throws Exception {
     ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
 
-    for (String name : List.of("Plot", "OptionalPlot", "GivenPlot", "EmptyPlot", "MeasuredPlot")) {
+    for (String name :
+        List.of(
+            "Plot",
+            "OptionalPlot",
+            "GivenPlot",
+            "EmptyPlot",
+            "MeasuredPlot",
+            "SquarePlot",
+            "TrimmedPlot")) {
       assertThat(codecOf(name).decode(stored)).as(name).extracting("area").isEqualTo(12);
     }
     assertThat(codecOf("GrownPlot").decode(stored)).extracting("area").isEqualTo(List.of(12));
@@ -347,7 +364,10 @@ class KotlinAndLombokTest {
             "HelpedPlot",
             "AppliedPlot",
             "ResizedPlot",
-            "CappedPlot")) {
+            "CappedPlot",
+            "PromotedPlot",
+            "DrawnPlot",
+            "SecondPlot")) {
       assertThatThrownBy(() -> codecOf(name).decode(stored), "%s", name)
           .hasMessageContainingAll(name + ".area", "write a migration");
     }
