@@ -11,12 +11,16 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
 
 @Command(
     name = "node",
     sortOptions = false,
     description = "Runs one node. Flags can also come from a file, as in: tenure node @node.conf")
 final class NodeCommand implements Callable<Integer> {
+  private static final int FAILURE_STATUS = 70;
+
+  @ParentCommand private Main program;
   @Mixin private NodeOptions options;
 
   @Option(
@@ -25,6 +29,9 @@ final class NodeCommand implements Callable<Integer> {
       description = "Shows this help.")
   boolean help;
 
+  /** Null until it has been made. */
+  private volatile Node node;
+
   @Override
   public Integer call() {
     if (options.telemetry.logFormat == TelemetryOptions.LogFormat.JSON) {
@@ -32,7 +39,7 @@ final class NodeCommand implements Callable<Integer> {
     } else {
       ObjectLog.install();
     }
-    Thread.setDefaultUncaughtExceptionHandler(NodeCommand::uncaught);
+    Thread.setDefaultUncaughtExceptionHandler(this::uncaught);
     try {
       return fail(start().join());
     } catch (IllegalArgumentException | UncheckedIOException | ApplicationException e) {
@@ -44,7 +51,7 @@ final class NodeCommand implements Callable<Integer> {
   private CompletableFuture<String> start() {
     try {
       options.check();
-      Node node = new Node(options);
+      node = new Node(options, program.ownsProcess);
       CompletableFuture<String> refusal = node.start();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
       return refusal;
@@ -54,8 +61,14 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private static void stop(Node node, CompletableFuture<String> refusal) {
-    if (!refusal.isDone()) {
+    if (refusal.isDone()) {
+      node.lastWords.ifPresent(LastWords::noteOrderlyStop);
+    } else if (node.lastWords.filter(it -> it.running.isExitCalled()).isPresent()) {
+      node.lastWords.get().sayAfterExit();
+      Runtime.getRuntime().halt(FAILURE_STATUS);
+    } else {
       node.handOver();
+      node.lastWords.ifPresent(LastWords::noteOrderlyStop);
       // A signal is how a node is meant to end, so it is no failure.
       Runtime.getRuntime().halt(0);
     }
@@ -66,7 +79,7 @@ final class NodeCommand implements Callable<Integer> {
     return 1;
   }
 
-  private static void uncaught(Thread thread, Throwable bug) {
+  private void uncaught(Thread thread, Throwable bug) {
     boolean isHarmless = false;
     try {
       isHarmless = OwnThreads.areToBlame(thread, bug);
@@ -80,11 +93,14 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** The cluster is built to survive a node that stops, and not one that is confused. */
-  private static void halt(Thread thread, Throwable bug) {
+  private void halt(Thread thread, Throwable bug) {
     try {
+      if (node != null && node.lastWords.isPresent()) {
+        node.lastWords.get().sayAfter(bug);
+      }
       LoggerFactory.getLogger(Node.class).error("Halting after a bug on {}", thread.getName(), bug);
     } finally {
-      Runtime.getRuntime().halt(70);
+      Runtime.getRuntime().halt(FAILURE_STATUS);
     }
   }
 }

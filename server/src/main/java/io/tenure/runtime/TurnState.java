@@ -53,6 +53,14 @@ public interface TurnState {
   /** Deletes the keys of [from, to), without reading them. */
   void clear(ByteString from, ByteString to);
 
+  /**
+   * Takes room in the node's budget for so many bytes, which the host keeps beside the turn's
+   * output.
+   *
+   * @throws NotLoaded if there is none, and the turn has to run again later
+   */
+  default void takeRoomAside(long bytes) {}
+
   /** How many bytes the turn may still write. See {@link Limits#WRITE_OVERHEAD_BYTES}. */
   default long roomToWrite() {
     return Long.MAX_VALUE;

@@ -7,6 +7,7 @@ import io.tenure.flow.NodeBudget;
 import io.tenure.host.state.CachedRange;
 import io.tenure.host.state.RowCount;
 import io.tenure.host.state.StateCache;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.SocketOutput;
 import io.tenure.runtime.TurnState;
@@ -135,6 +136,8 @@ public final class Turn implements TurnState {
 
   /** Those of the writes, events and posted items. */
   private long outputBytes;
+
+  private long wantedRoomBytes;
 
   private boolean lackedRoom;
   private Load missing;
@@ -489,8 +492,18 @@ public final class Turn implements TurnState {
 
   private void grow(int bytes) {
     outputBytes += bytes;
-    if (room != null && !room.tryToRaiseTo(outputBytes)) {
+    takeRoomFor(outputBytes);
+  }
+
+  @Override
+  public void takeRoomAside(long bytes) {
+    takeRoomFor(outputBytes + bytes);
+  }
+
+  private void takeRoomFor(long bytes) {
+    if (room != null && !room.tryToRaiseTo(bytes)) {
       lackedRoom = true;
+      wantedRoomBytes = bytes;
       throw new NotLoaded();
     }
   }
@@ -508,6 +521,11 @@ public final class Turn implements TurnState {
   /** If so, the outcome means nothing, and the call is to run again once the node has room. */
   public boolean lackedRoom() {
     return lackedRoom;
+  }
+
+  /** Its size is unknown, so that is at least the most that a turn may write. */
+  public int roomForNextRun() {
+    return Math.clamp(wantedRoomBytes, Limits.WRITTEN_BYTES, Integer.MAX_VALUE);
   }
 
   /** Begins to apply the turn to a copy of its object's cache, for the commit with this number. */
