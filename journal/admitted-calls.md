@@ -4,9 +4,11 @@
 |---|---|
 | An independent call that passes `now()` applies again | [Fixed](bugs/independent-call-that-passes-the-time-applies-twice.md), but for a time without a digit, which has an expected failure |
 | An alarm that is cleared and set to the same time repeats its calls | [Fixed](bugs/alarm-set-to-the-same-time-charges-twice.md#clearing-it-first) within one turn. In two turns it is another alarm |
-| A hook that has thrown runs its failed independent calls again | Cleared. A failed call has applied nothing, and its own calls keep their keys, so nothing applies twice. [Otherwise the hook would fail for ever](bugs/hook-never-gets-over-a-failed-call.md) |
+| A hook that has thrown runs its failed independent calls again | [Fixed](bugs/hooks-callee-applies-a-rejected-independent-call.md) where only its callee had thrown. The rest is cleared: a failed call has applied nothing, and its own calls keep their keys, so nothing applies twice. [Otherwise the hook would fail for ever](bugs/hook-never-gets-over-a-failed-call.md) |
 | A retry after the restore of a backup by 0.3.0 applies twice | [Fixed](bugs/restore-charges-twice-with-random-id.md). It is refused |
 | `onPresence` loses its batch | [Fixed](bugs/presence-timeout-loses-a-batch.md) |
+| A full outbox repeats the independent call of `onPresence` | [Fixed](bugs/full-outbox-repeats-a-presence-hooks-independent-call.md) |
+| Code runs before the `first` change of presence | Fixed for [calls](bugs/call-overtakes-the-first-presence.md) and [hooks](bugs/handed-over-room-skips-the-first-presence.md) |
 | A token without a scope applies twice | [Fixed](bugs/retry-with-a-scopeless-token-applies-twice.md) within the key window |
 | A stranger gets the first response if the handler writes first | [Fixed](bugs/writing-call-shows-a-stranger-the-first-response.md), but for a refusal with 2xx, which has an expected failure |
 | A recognised repeat gets `key_expired` | [Fixed](bugs/repeat-gets-an-id-that-was-never-saved.md) |

@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.Alarm;
@@ -48,6 +49,13 @@ class IndependentFailuresTest {
       switch (way) {
         case "callee" -> at("broker").call(Buyer::buy, "itself");
         case "independent callee" -> at("broker").independently().call(Buyer::buy, "itself");
+        case "caught" -> {
+          try {
+            at("broker").call(Buyer::buy, "itself");
+          } catch (Rejected _) {
+            add(1);
+          }
+        }
         default -> {
           try {
             at("card").independently().call(Buyer::add, -1L);
@@ -98,6 +106,14 @@ class IndependentFailuresTest {
     failOverAndTopUp("hook", way);
 
     assertThat(balanceOf("card")).isZero();
+  }
+
+  @Test
+  void hookCatchesItsCalleesRejection_thatStands() {
+    failOverAndTopUp("hook", "caught");
+
+    assertThat(balanceOf("card")).isOne();
+    assertThat(balanceOf("x")).isOne();
   }
 
   private void failOverAndTopUp(String turn, String way) {

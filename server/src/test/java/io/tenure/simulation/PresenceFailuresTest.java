@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import io.tenure.runtime.TurnState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.Cell;
@@ -54,6 +55,12 @@ class PresenceFailuresTest {
         case "note" -> book.call(Foyer::note, id + " " + now() + " " + randomId());
         case "throw-after-id" -> book.call(Foyer::note, id);
         case "throw-after-ticket" -> book.call(Foyer::note, "ticket");
+        case "full" -> {
+          book.call(Foyer::note, id);
+          if (notes.size() == 0) {
+            throw new TurnState.OutboxFull();
+          }
+        }
         default -> {}
       }
       at("gate").call(Foyer::lookUp, id);
@@ -72,6 +79,10 @@ class PresenceFailuresTest {
     @ReadOnly
     public List<String> notes() {
       return notes.last(1000);
+    }
+
+    public void makeRoom() {
+      note("room");
     }
 
     public List<String> booked() {
@@ -153,6 +164,16 @@ class PresenceFailuresTest {
     assertThatItKnowsWhoIsHere();
     assertThat(ask("booked")).hasSize(VISITORS);
     assertThat(ask("badges")).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theOutboxIsFullAfterAnIndependentCall_thatAppliesOnce() {
+    open("full");
+    letAllIn();
+    party.call("makeRoom");
+
+    assertThatItKnowsWhoIsHere();
+    assertThat(ask("booked")).hasSize(VISITORS);
   }
 
   @Test

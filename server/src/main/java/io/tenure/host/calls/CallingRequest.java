@@ -56,6 +56,9 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   /** Whether its turn is certain to be rolled back, and so must leave nothing behind. */
   protected abstract boolean isDryRun();
 
+  /** Whether no other code of its object may run before it. */
+  protected abstract boolean opensActivation();
+
   /** How much its turn may send and start. */
   protected abstract OutboxAllowance outboxAllowance();
 

@@ -56,6 +56,12 @@ public final class CallingTurn {
   /** For all of an attempt's calls together, unless its own caller has less time. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /**
+   * The age of a turn that all other code of its object waits for. It is older than any other, or
+   * the call that has woken the object would take its place.
+   */
+  private static final long OPENING_AGE_MILLIS = 0;
+
   private static final long REPLY_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
@@ -158,7 +164,7 @@ public final class CallingTurn {
         origin.hasAge()
             ? origin.getAge()
             : TurnAge.newBuilder()
-                .setSinceMillis(messaging.ageClock.nowMillis())
+                .setSinceMillis(request.opensActivation() ? OPENING_AGE_MILLIS : messaging.ageClock.nowMillis())
                 .setTieBreaker(context.random().nextLong())
                 .build();
   }
@@ -185,6 +191,11 @@ public final class CallingTurn {
             request,
             earlier,
             new CallJournal(TurnClock.readingsOf(earlier.startOver())));
+  }
+
+  /** Whether the call comes from a turn that opens another object's activation. */
+  public static boolean isOfOpeningTurn(ObjectOrigin origin) {
+    return origin.hasAge() && origin.getAge().getSinceMillis() == OPENING_AGE_MILLIS;
   }
 
   public CallJournal journal() {
@@ -522,8 +533,9 @@ public final class CallingTurn {
 
   private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
     outgoing.setInsists(mayRunAfresh(wanted) && earlier.asksAfresh(isPart));
+    // A hook may catch its callee's failure, so only its own throw lets that callee ask afresh.
     if (request.isSavedWork()
-        && request.keepsIndependentFailures()
+        && (request.keepsIndependentFailures() || !earlier.asksAfresh(/* canRollBack= */ false))
         && context.layout().hasFormat(Formats.FOURTH)) {
       outgoing.keepIndependentFailures();
     }
@@ -627,6 +639,10 @@ public final class CallingTurn {
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
       if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(wanted())) {
         earlier.noteOldFailure();
+      }
+      if (!request.keepsIndependentFailures()
+          && reply.getProgress().getKeyedCallsList().stream().anyMatch(it -> it.getIsRepeat() && it.getChangedNothing())) {
+        earlier.noteOldFailureInCallee();
       }
       if (wanted().isIndependent()) {
         independentCalls.add(outgoing);

@@ -108,6 +108,7 @@ public final class EarlierAttempts {
 
   private final List<Long> repeated = new ArrayList<>(0);
   private boolean hasOldInput;
+  private boolean hasOldFailureInCallee;
   private boolean hasNewStep;
 
   /** Fresh inputs have changed the arguments of an applied call, so the run must not count. */
@@ -269,13 +270,20 @@ public final class EarlierAttempts {
     hasOldInput = true;
   }
 
+  /** A callee was given one. It tries all fresh inputs by itself, so one further run is enough. */
+  void noteOldFailureInCallee() {
+    hasOldFailureInCallee = true;
+  }
+
   /**
    * For a run that has failed. Returns whether the turn is to start over with fresher inputs.
    *
    * @param fatalCall the index of the call whose failure the run has passed on, or -1
    */
   boolean freshenAfter(Outcome failure, int fatalCall) {
-    if (inputs == Inputs.ALL_FRESH || (!hasOldInput && clockReadings.isEmpty())) {
+    boolean mayHelp =
+        hasOldInput || !clockReadings.isEmpty() || (hasOldFailureInCallee && inputs == Inputs.AS_BEFORE);
+    if (inputs == Inputs.ALL_FRESH || !mayHelp) {
       return false;
     }
     if (inputs == Inputs.AS_BEFORE) {

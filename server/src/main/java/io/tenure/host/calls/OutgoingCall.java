@@ -209,7 +209,7 @@ final class OutgoingCall {
       after.addKeyedCalls(
           keyed()
               .setAnswerBytes(reply.getValue().size())
-              .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
+              .setIsRepeat(reply.getIsRepeat()).setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
     }
     return after;
   }

@@ -437,6 +437,12 @@ public final class Activation extends Resident
       attach().usedSinceCallNanos = 0;
     }
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
+    tellPresence();
+    enqueue(request);
+  }
+
+  /** This has to come before any of the object's code is queued. */
+  private void tellPresence() {
     if (type().hasHook(ObjectType.PRESENCE_HOOK)) {
       attach().presence =
           attached.presence != null
@@ -444,7 +450,6 @@ public final class Activation extends Resident
               : new HostPresence(this, new PresenceHook(this));
       attached.presence.tellObject();
     }
-    enqueue(request);
   }
 
   public void enqueue(Request request) {
@@ -458,6 +463,9 @@ public final class Activation extends Resident
 
   @Override
   public void enqueue(Call call, TurnPlan plan, Consumer<Reply.Builder> then) {
+    if (call.getMethod().equals(ObjectType.EFFECT_HOOK) || call.getMethod().equals(ObjectType.UNDELIVERED_HOOK)) {
+      tellPresence();
+    }
     enqueue(Request.ofHost(call, new Work.Planned(plan), then));
   }
 

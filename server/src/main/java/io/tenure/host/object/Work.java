@@ -132,22 +132,22 @@ public sealed interface Work {
     return new Outcome.Returned(ByteString.copyFromUtf8("null"));
   }
 
-  private static Start runUnlessQuarantined(Activation activation) {
+  private static Start runUnlessQuarantined(Request request, Activation activation) {
     Optional<Outcome> refusal = activation.quarantineRefusal();
-    return refusal.isPresent() ? new Start.End(refusal.get()) : runAfterFirstPresence(activation);
+    return refusal.isPresent() ? new Start.End(refusal.get()) : runAfterFirstPresence(request, activation);
   }
 
   /** For a message or a socket, which would take a failure as final. */
-  private static Start runOrPostpone(Activation activation) {
+  private static Start runOrPostpone(Request request, Activation activation) {
     return activation.quarantineRefusal().isPresent()
         ? Start.answer(Replies.error(Status.POSTPONED, "the object is quarantined"))
-        : runAfterFirstPresence(activation);
+        : runAfterFirstPresence(request, activation);
   }
 
   /** The first change of presence makes an object forget things, so no code may overtake it. */
-  private static Start runAfterFirstPresence(Activation activation) {
+  private static Start runAfterFirstPresence(Request request, Activation activation) {
     PresenceHook hook = activation.presenceHook();
-    if (hook == null || !hook.isFirstOverdue()) {
+    if (hook == null || !hook.isFirstOverdue() || (hook.hasFirstTimedOut() && CallingTurn.isOfOpeningTurn(request.call.getOrigin()))) {
       return Start.RUN_CODE;
     }
     return new Start.End(
@@ -177,8 +177,8 @@ public sealed interface Work {
         return new Start.End(noResult());
       } else if (mistake == null) {
         return request.call.getMethod().equals(Methods.CONNECT)
-            ? runOrPostpone(activation)
-            : runUnlessQuarantined(activation);
+            ? runOrPostpone(request, activation)
+            : runUnlessQuarantined(request, activation);
       }
       // Another jar may have the method, and a socket's call must not apply behind its next one.
       return request.call.hasOrder() && mistake.getStatus() == Status.UNKNOWN_METHOD
@@ -223,7 +223,7 @@ public sealed interface Work {
         return Start.answer(request.mistake());
       }
       hook.setRefused(activation.quarantineRefusal().isPresent());
-      return runOrPostpone(activation);
+      return runOrPostpone(request, activation);
     }
 
     @Override
@@ -249,7 +249,7 @@ public sealed interface Work {
         return Start.answer(Replies.aborted());
       }
       activation.participant().beginCall(transaction, turn, /* mayWrite= */ !request.isReadOnly());
-      return runUnlessQuarantined(activation);
+      return runUnlessQuarantined(request, activation);
     }
 
     @Override
@@ -363,7 +363,7 @@ public sealed interface Work {
       alarm.removeIn(turn);
       Start start =
           request.type().hasHook(ObjectType.ALARM_HOOK)
-              ? runUnlessQuarantined(activation)
+              ? runUnlessQuarantined(request, activation)
               : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
       alarm.setRunsCode(start instanceof Start.RunCode);
       return start;
@@ -420,7 +420,7 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       Reply.Builder reply = message.prepare(turn, request.mistake());
-      return reply != null ? Start.answer(reply) : runOrPostpone(activation);
+      return reply != null ? Start.answer(reply) : runOrPostpone(request, activation);
     }
 
     @Override
@@ -462,7 +462,7 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       Reply.Builder reply = plan.prepare(turn);
-      return reply != null ? Start.answer(reply) : runOrPostpone(activation);
+      return reply != null ? Start.answer(reply) : runOrPostpone(request, activation);
     }
 
     @Override

@@ -22,6 +22,9 @@ import java.util.function.Predicate;
  * one <em>wounds</em> it: the holder is aborted, and starts afresh with the age that it had. So
  * every wait is for an older transaction, and there can be no cycle. A holder that has prepared, or
  * that is gathering votes, is spared, because it waits for no further lock.
+ *
+ * <p>The first change of presence is older than all else, and is spared by others of its kind too.
+ * Two of them may call each other's objects, so one that has timed out lets those pass.
  */
 record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
   private static final Comparator<TurnAge> OLDEST_FIRST =
@@ -135,7 +138,10 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
       return activation.participant().isPrepared() ? null : activation.participant().holdersAge();
     }
     CallingTurn turn = waiting.isEmpty() ? null : waiting.first().calls();
-    return turn != null && turn.mayBeWounded() ? turn.age() : null;
+    if (turn == null || !turn.mayBeWounded()) {
+      return null;
+    }
+    return waiting.first().opensActivation() && !activation.presenceHook().hasFirstTimedOut() ? null : turn.age();
   }
 
   /** A turn whose code is running goes on, and meets the older call when it next has to wait. */

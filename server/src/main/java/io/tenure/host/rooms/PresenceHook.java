@@ -67,6 +67,7 @@ public final class PresenceHook {
   private boolean isBackingOff;
   private boolean prefersSlowJoin;
   private boolean isTellingFirst = true;
+  private boolean hasFirstTimedOut;
 
   /** The host had no room for the change, or would not run it, so it has to be told again. */
   private boolean isRefused;
@@ -140,6 +141,10 @@ public final class PresenceHook {
     return isTellingFirst;
   }
 
+  public boolean hasFirstTimedOut() {
+    return hasFirstTimedOut;
+  }
+
   /** Whether the first change has missed its place at the head of the object's queue. */
   public boolean isFirstOverdue() {
     return isTellingFirst && isRefused;
@@ -160,6 +165,7 @@ public final class PresenceHook {
     outcome = ending;
     isRefused = ending instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && !hasCalledOut;
     awaitsUpgrade = ending.equals(CallingTurn.AWAITS_UPGRADE);
+    hasFirstTimedOut |= isTellingFirst && ending instanceof Outcome.Unavailable && !isRefused;
     // No other code may run until the first change has been told.
     isRefused |= isTellingFirst && ending instanceof Outcome.Unavailable;
     history = calls == null ? history : calls.history(isOver());
