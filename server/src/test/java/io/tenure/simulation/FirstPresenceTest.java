@@ -1,6 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.wire.WakeUp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.DurableLog;
@@ -9,6 +8,7 @@ import io.tenure.api.Presence;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Undelivered;
 import io.tenure.wire.Call;
+import io.tenure.wire.WakeUp;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -85,17 +85,23 @@ class FirstPresenceTest {
 
   @Test
   void anObjectIsClaimedWithoutACall_theHookOfItsOutboxWaits() {
-    bench.cluster.network.loses = it -> it instanceof Call call && call.getMethod().equals("nothing");
+    bench.cluster.network.loses =
+        it -> it instanceof Call call && call.getMethod().equals("nothing");
     bench.call("hall/room", "post", Map.of());
     bench.cluster.network.loses = WakeUp.class::isInstance;
     bench.restartHosts();
-    bench.cluster.claimAhead("hall/room", bench.cluster.edges.getFirst(), bench.cluster.hosts.getFirst());
+    bench.cluster.claimAhead(
+        "hall/room", bench.cluster.edges.getFirst(), bench.cluster.hosts.getFirst());
     bench.world.runFor(30_000);
 
     assertThat(turnsOf("room")).containsExactly("first", "first", "hook");
   }
 
   private List<String> turnsOf(String name) {
-    return bench.call("hall/" + name, "turns", Map.of()).valueStream().map(JsonNode::asString).toList();
+    return bench
+        .call("hall/" + name, "turns", Map.of())
+        .valueStream()
+        .map(JsonNode::asString)
+        .toList();
   }
 }

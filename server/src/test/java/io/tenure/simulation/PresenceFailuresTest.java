@@ -1,6 +1,5 @@
 package io.tenure.simulation;
 
-import io.tenure.runtime.TurnState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.api.Cell;
@@ -12,6 +11,7 @@ import io.tenure.api.Presence;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
 import java.time.Duration;
 import java.util.List;

@@ -164,7 +164,8 @@ public final class CallingTurn {
         origin.hasAge()
             ? origin.getAge()
             : TurnAge.newBuilder()
-                .setSinceMillis(request.opensActivation() ? OPENING_AGE_MILLIS : messaging.ageClock.nowMillis())
+                .setSinceMillis(
+                    request.opensActivation() ? OPENING_AGE_MILLIS : messaging.ageClock.nowMillis())
                 .setTieBreaker(context.random().nextLong())
                 .build();
   }
@@ -641,7 +642,8 @@ public final class CallingTurn {
         earlier.noteOldFailure();
       }
       if (!request.keepsIndependentFailures()
-          && reply.getProgress().getKeyedCallsList().stream().anyMatch(it -> it.getIsRepeat() && it.getChangedNothing())) {
+          && reply.getProgress().getKeyedCallsList().stream()
+              .anyMatch(it -> it.getIsRepeat() && it.getChangedNothing())) {
         earlier.noteOldFailureInCallee();
       }
       if (wanted().isIndependent()) {

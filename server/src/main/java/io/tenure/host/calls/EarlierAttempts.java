@@ -282,7 +282,9 @@ public final class EarlierAttempts {
    */
   boolean freshenAfter(Outcome failure, int fatalCall) {
     boolean mayHelp =
-        hasOldInput || !clockReadings.isEmpty() || (hasOldFailureInCallee && inputs == Inputs.AS_BEFORE);
+        hasOldInput
+            || !clockReadings.isEmpty()
+            || (hasOldFailureInCallee && inputs == Inputs.AS_BEFORE);
     if (inputs == Inputs.ALL_FRESH || !mayHelp) {
       return false;
     }

@@ -209,7 +209,8 @@ final class OutgoingCall {
       after.addKeyedCalls(
           keyed()
               .setAnswerBytes(reply.getValue().size())
-              .setIsRepeat(reply.getIsRepeat()).setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
+              .setIsRepeat(reply.getIsRepeat())
+              .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
     }
     return after;
   }

@@ -463,7 +463,8 @@ public final class Activation extends Resident
 
   @Override
   public void enqueue(Call call, TurnPlan plan, Consumer<Reply.Builder> then) {
-    if (call.getMethod().equals(ObjectType.EFFECT_HOOK) || call.getMethod().equals(ObjectType.UNDELIVERED_HOOK)) {
+    if (call.getMethod().equals(ObjectType.EFFECT_HOOK)
+        || call.getMethod().equals(ObjectType.UNDELIVERED_HOOK)) {
       tellPresence();
     }
     enqueue(Request.ofHost(call, new Work.Planned(plan), then));

@@ -134,7 +134,9 @@ public sealed interface Work {
 
   private static Start runUnlessQuarantined(Request request, Activation activation) {
     Optional<Outcome> refusal = activation.quarantineRefusal();
-    return refusal.isPresent() ? new Start.End(refusal.get()) : runAfterFirstPresence(request, activation);
+    return refusal.isPresent()
+        ? new Start.End(refusal.get())
+        : runAfterFirstPresence(request, activation);
   }
 
   /** For a message or a socket, which would take a failure as final. */
@@ -147,7 +149,9 @@ public sealed interface Work {
   /** The first change of presence makes an object forget things, so no code may overtake it. */
   private static Start runAfterFirstPresence(Request request, Activation activation) {
     PresenceHook hook = activation.presenceHook();
-    if (hook == null || !hook.isFirstOverdue() || (hook.hasFirstTimedOut() && CallingTurn.isOfOpeningTurn(request.call.getOrigin()))) {
+    if (hook == null
+        || !hook.isFirstOverdue()
+        || (hook.hasFirstTimedOut() && CallingTurn.isOfOpeningTurn(request.call.getOrigin()))) {
       return Start.RUN_CODE;
     }
     return new Start.End(

@@ -141,7 +141,9 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
     if (turn == null || !turn.mayBeWounded()) {
       return null;
     }
-    return waiting.first().opensActivation() && !activation.presenceHook().hasFirstTimedOut() ? null : turn.age();
+    return waiting.first().opensActivation() && !activation.presenceHook().hasFirstTimedOut()
+        ? null
+        : turn.age();
   }
 
   /** A turn whose code is running goes on, and meets the older call when it next has to wait. */
