@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -29,7 +28,7 @@ public final class AlarmAttempt {
 
   private final LongSupplier nowMillis;
   private final IntConsumer chosen;
-  private final Predicate<AlarmTable.Entry> mayRing;
+  private final boolean isOnlyForInterrupted;
 
   private AlarmTable table;
   private AlarmTable.Entry alarm;
@@ -38,15 +37,22 @@ public final class AlarmAttempt {
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
   public AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
-    this(nowMillis, chosen, _ -> true);
+    this(nowMillis, chosen, /* isOnlyForInterrupted= */ false);
   }
 
-  /** The turn does nothing unless the first alarm that is due may ring. */
-  public AlarmAttempt(
-      LongSupplier nowMillis, IntConsumer chosen, Predicate<AlarmTable.Entry> mayRing) {
+  private AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen, boolean isOnlyForInterrupted) {
     this.nowMillis = nowMillis;
     this.chosen = chosen;
-    this.mayRing = mayRing;
+    this.isOnlyForInterrupted = isOnlyForInterrupted;
+  }
+
+  /** Its turn does nothing unless the first alarm that is due has a key for its calls. */
+  public static AlarmAttempt onlyForInterrupted(LongSupplier nowMillis) {
+    return new AlarmAttempt(nowMillis, _ -> {}, /* isOnlyForInterrupted= */ true);
+  }
+
+  public boolean isOnlyForInterrupted() {
+    return isOnlyForInterrupted;
   }
 
   /**
@@ -58,7 +64,7 @@ public final class AlarmAttempt {
     table = AlarmTable.readFrom(state);
     List<AlarmTable.Entry> due = table.dueAt(nowMillis.getAsLong());
 
-    if (due.isEmpty() || !mayRing.test(due.getFirst())) {
+    if (due.isEmpty() || (isOnlyForInterrupted && due.getFirst().callKey().isEmpty())) {
       return false;
     }
     if (alarm == null) {

@@ -441,9 +441,20 @@ public final class Activation extends Resident
     enqueue(request);
   }
 
-  /** This has to come before any of the object's code is queued. */
+  /**
+   * Whether the first change of presence has yet to run. It gets queued if no call has done that,
+   * as after a handover.
+   */
+  boolean awaitsFirstPresence() {
+    if (attached.presence == null && type().hasHook(ObjectType.PRESENCE_HOOK)) {
+      tenancy.shared.context().loop().execute(this::tellPresence);
+      return true;
+    }
+    return presenceHook() != null && presenceHook().isFirstDue();
+  }
+
   private void tellPresence() {
-    if (type().hasHook(ObjectType.PRESENCE_HOOK)) {
+    if (!closed && type().hasHook(ObjectType.PRESENCE_HOOK)) {
       attach().presence =
           attached.presence != null
               ? attached.presence
@@ -463,10 +474,6 @@ public final class Activation extends Resident
 
   @Override
   public void enqueue(Call call, TurnPlan plan, Consumer<Reply.Builder> then) {
-    if (call.getMethod().equals(ObjectType.EFFECT_HOOK)
-        || call.getMethod().equals(ObjectType.UNDELIVERED_HOOK)) {
-      tellPresence();
-    }
     enqueue(Request.ofHost(call, new Work.Planned(plan), then));
   }
 

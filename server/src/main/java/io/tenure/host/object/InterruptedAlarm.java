@@ -23,7 +23,7 @@ public final class InterruptedAlarm {
     Call call = Call.newBuilder().setObject(object).setMethod(ObjectType.ALARM_HOOK).build();
 
     // It goes by the alarm's own time, so that a clock which is ahead cannot put off a retry.
-    var alarm = new AlarmAttempt(lease::getAlarmMillis, _ -> {}, it -> !it.callKey().isEmpty());
+    var alarm = AlarmAttempt.onlyForInterrupted(lease::getAlarmMillis);
     return Request.ofHost(call, new Work.Ring(alarm), _ -> {});
   }
 }

@@ -146,16 +146,22 @@ public sealed interface Work {
         : runAfterFirstPresence(request, activation);
   }
 
-  /** The first change of presence makes an object forget things, so no code may overtake it. */
+  /**
+   * All of an object's code passes here. The first change of presence makes an object forget
+   * things, so only a turn that the last owner had begun may come before it.
+   */
   private static Start runAfterFirstPresence(Request request, Activation activation) {
     PresenceHook hook = activation.presenceHook();
-    if (hook == null
-        || !hook.isFirstOverdue()
-        || (hook.hasFirstTimedOut() && CallingTurn.isOfOpeningTurn(request.call.getOrigin()))) {
+    boolean mayBreakCycle =
+        hook != null
+            && hook.hasFirstTimedOut()
+            && CallingTurn.isOfOpeningTurn(request.call.getOrigin());
+    boolean isLastOwners = request.alarm() != null && request.alarm().isOnlyForInterrupted();
+    if (mayBreakCycle || isLastOwners || !activation.awaitsFirstPresence()) {
       return Start.RUN_CODE;
     }
     return new Start.End(
-        hook.awaitsUpgrade()
+        hook != null && hook.awaitsUpgrade()
             ? CallingTurn.AWAITS_UPGRADE
             : Outcome.notRun("the object's onPresence has to run first"));
   }

@@ -69,8 +69,8 @@ public final class PresenceHook {
   private boolean isTellingFirst = true;
   private boolean hasFirstTimedOut;
 
-  /** The host had no room for the change, or would not run it, so it has to be told again. */
-  private boolean isRefused;
+  /** The change has to be told again, since its host would not run it. The first begins so. */
+  private boolean isRefused = true;
 
   private boolean awaitsUpgrade;
   private boolean isQueued;
@@ -145,8 +145,8 @@ public final class PresenceHook {
     return hasFirstTimedOut;
   }
 
-  /** Whether the first change has missed its place at the head of the object's queue. */
-  public boolean isFirstOverdue() {
+  /** Whether the first change has not had its turn yet, or needs another. */
+  public boolean isFirstDue() {
     return isTellingFirst && isRefused;
   }
 
