@@ -12,7 +12,7 @@ An independent call's key includes its arguments, so [one that passes `now()` ap
 | Give every retry the saved readings | A turn that only draws a number independently would accept a bid hours after its deadline. An alarm would never give up |
 | Go on with the present time, but count the call as a repeat | The callee keeps one time and the caller another, so the caller believes in a reservation that has ended |
 | Give a retry the saved readings if its call then is a repeat | A turn that notes "late" or "punctual" would always find itself punctual |
-| Give a retry the saved readings if they change only the digits of its call | Built |
+| Give a retry the saved readings if its call then is a repeat, and they have changed only its digits | Built |
 
 The middle three were compared on paper, and their cases are now in `RetryClockTest`.
 
@@ -26,7 +26,7 @@ One guess remains, since a host cannot see how a value was computed: a word with
 
 - Only the readings up to the matching call are reused. Otherwise an alarm that logs the time, and then tests its deadline before a second call, would never see that deadline.
 - The match is the last saved call of that type and method. With the first, a loop of n calls would start over n times.
-- A retry keeps the saved readings even if its call is then still new. It may have begun with a member of a set that the first attempt never reached.
+- At first a retry kept the saved readings even if its call was then still new, since it may have begun with a member of a set that the first attempt never reached. That [gave new calls an old time](bugs/new-call-of-a-retry-gets-an-old-time.md), so the call must now have a saved key.
 - After a throw, an alarm's saved calls are forgotten, since its keys change. A hook forgets only the failed calls with which it ended, so that a callee which rejects an old time does not stop it for ever.
 
 The root already heard of each callee's call through the check of the locks, and that answer already waited for a commit. So no message is new, and `tickets.pml` still describes the numbering.

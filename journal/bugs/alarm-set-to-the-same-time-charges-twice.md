@@ -24,6 +24,10 @@ The tester of the keys of independent calls found that `clearAlarm` removed the 
 
 A turn that commits without the alarm has cancelled it, and a later one of that name and time is another. Remembering its key would be wrong: programs set alarms for `Instant.EPOCH` to mean "at once", and the next job's call would be taken for a repeat.
 
+## What is open
+
+If one call of a transaction clears the alarm and another sets it, it counts as another. The tester of the clock of retries found that. No fix was tried, and `TurnOutputTest` has the expected failure.
+
 ## Tests
 
 `TurnOutputTest.aHalfDoneAlarmIsSetToItsOwnTime_itsIndependentCallAppliesOnce` and `aHalfDoneAlarmIsChangedAndSetBack_…`. `anAlarmThatThrowsIsSetToItsOwnTime_eachAttemptMakesANewCall` guards the renewal, and passes without the fix.

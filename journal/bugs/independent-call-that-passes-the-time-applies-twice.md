@@ -38,9 +38,10 @@ The root saves the readings before each independent call. A retry uses them only
 ## What is open
 
 - A time that is passed as a word without a digit, such as the name of a weekday, looks like another decision. That call applies again.
-- A retry that has made a new call of another method with the present time forgets the saved calls that it has not yet repeated.
+- A retry that has made a new call with the present time forgets the saved calls that it has not yet repeated. So a set in another order can still be paid twice.
+- Readings are given back by their position. A retry that reads the clock more often before its call repeats it (`retries/one-more-reading-of-the-clock-charges-twice`). No fix was built, since any other alignment is a guess.
 - An attempt that ran before format 4 has saved no readings.
 
 ## Tests
 
-`RetryClockTest`, which has the expected failure for the first of those, and `TurnOutputTest.anIndependentCallPassesTheTime_aRetryAppliesItOnce`.
+`RetryClockTest`, which has expected failures for the first three of those, and `TurnOutputTest.anIndependentCallPassesTheTime_aRetryAppliesItOnce`.

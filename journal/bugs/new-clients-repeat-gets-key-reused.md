@@ -12,11 +12,11 @@ The old edge ignores `Tenure-Nulls`, so one request had two fingerprints.
 
 ## Fix
 
-A new edge that gets `key_reused` for such a request asks once more without the nulls. The key is taken, so that cannot apply anything twice. A fix in the host would not do, since the host may be old too.
+Until the format is 4, a new edge that gets `key_reused` for such a request asks once more without the nulls. The key is taken, so that cannot apply anything twice. A fix in the host would not do, since the host may be old too.
 
 ## Cost
 
-A call that only adds such nulls counts as a repeat. A repeat that goes the other way, from a new edge to an old one, still gets `key_reused`.
+Until then, a call that only adds such nulls counts as a repeat. One that comes later, or that goes the other way, from a new edge to an old one, still gets `key_reused`.
 
 ## Tests
 

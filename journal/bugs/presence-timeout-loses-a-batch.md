@@ -24,7 +24,7 @@ The parts of a batch continue one series of keys (`CallHistory`). Giving each pa
 ## Cost
 
 - An id for which the hook throws alone, or is stopped alone, is still lost. One that stops it earns two strikes instead of one.
-- After a throw, the parts draw other random ids, so an independent call that passes one is new, as it is for an alarm.
+- After a throw, the parts draw other random ids, and read other times. An independent call that passes one is new, as it is for an alarm.
 - A call that always times out after an independent one holds up all later changes. In the `first` change it holds up the object's calls too.
 
 ## Tests

@@ -22,6 +22,10 @@ A client's call leaves no kept answer. So the map notes that the secret was lost
 
 Whoever can read a backup can predict the ids of the cluster and of its successors. A backup of 0.3.0 is read once more, and is held even if its unfinished calls passed no id, which the backup does not show. A client's retry fails even if its call does not pass the id that it has drawn.
 
+## What is open
+
+A backup of the restored cluster does not say that ids were lost. If that is restored too before the client retries, the call applies again (`retries/second-restore-forgets-the-lost-ids`). The tester of the clock of retries found that, and no fix was tried.
+
 ## Test
 
 `BackupWriterTest`, `OperatorRequestsTest`, `ManifestTest`, and `BackedUpObjectTest` for older backups. `RandomIdsTest` has the client's retry.

@@ -12,7 +12,7 @@ The turn that judges a repeat stopped at the first writing call, since a callee 
 
 ## Fix
 
-That turn is a dry run. It makes all its calls, independent ones too, as parts of one transaction, which is then rolled back. The handler always runs to its end, and calls are no longer a special case.
+That turn now makes its ordinary calls, and rolls them back. It stops only when it or a callee comes to an independent call that writes.
 
 ## Cost
 
@@ -20,8 +20,10 @@ A repeat locks its callees for a moment. If one of them rejects it, as for a pay
 
 ## What is open
 
+An independent call before the check still shows the first response. Making such calls as a part of the turn was built and undone, since the handler then [answers with what it believes to be saved](repeat-gets-a-number-that-was-rolled-back.md).
+
 A handler that writes and then refuses with a status of 2xx still shows the first response. The host cannot tell that from a success. Comparing the bodies was considered, but an honest repeat's differs too, since the state has changed.
 
 ## Tests
 
-`PublicPathsTest.handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing`, and an expected failure beside it.
+`PublicPathsTest.handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing`, and two expected failures beside it.

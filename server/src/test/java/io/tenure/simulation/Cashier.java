@@ -80,6 +80,8 @@ public final class Cashier extends DurableObject {
           setAlarm("play", time.plusSeconds(1));
           setAlarm("play", time);
         }
+        case "disarm" -> clearAlarm("play");
+        case "arm" -> setAlarm("play", Instant.EPOCH);
         case "hook" -> {
           planned.set(deed.script());
           startEffect(new Errand());

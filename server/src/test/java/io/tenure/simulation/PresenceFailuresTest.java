@@ -53,6 +53,7 @@ class PresenceFailuresTest {
       ObjectRef<Foyer> book = at("book").independently();
       switch (name()) {
         case "note" -> book.call(Foyer::note, id + " " + now() + " " + randomId());
+        case "throw-after-time" -> book.call(Foyer::note, id + " " + now());
         case "throw-after-id" -> book.call(Foyer::note, id);
         case "throw-after-ticket" -> book.call(Foyer::note, "ticket");
         case "full" -> {
@@ -174,6 +175,25 @@ class PresenceFailuresTest {
 
     assertThatItKnowsWhoIsHere();
     assertThat(ask("booked")).hasSize(VISITORS);
+  }
+
+  @Test
+  void aCrowdNeedsMoreCallsThanATurnMayMake_noneAppliesTwice() {
+    open("note");
+    IntStream.range(0, 130).forEach(_ -> party.join(0, false));
+
+    assertThatItKnowsWhoIsHere();
+    assertThat(ask("booked")).hasSize(130);
+  }
+
+  /** The wanted outcome is one note for each. A part does not get the readings of its own ids. */
+  @Test
+  void theHookThrowsAfterCallsThatPassTheTime_noneAppliesTwice_expectedToFail() {
+    open("throw-after-time");
+    letAllIn();
+
+    assertThatItKnowsWhoIsHere();
+    assertThat(ask("booked")).hasSizeGreaterThan(VISITORS);
   }
 
   @Test

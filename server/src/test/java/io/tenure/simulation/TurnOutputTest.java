@@ -385,6 +385,19 @@ class TurnOutputTest {
     assertThat(notes()).hasSize(1);
   }
 
+  /** The wanted outcome is one note. Each call remembers only the alarms that it began with. */
+  @Test
+  void twoCallsClearAndSetAHalfDoneAlarm_itsIndependentCallAppliesOnce_expectedToFail() {
+    holdCallsTo("gate");
+    play("root", deed("alarm", TICKET, GATE), deed("arm"));
+    bench.world.runFor(2000);
+    play("older", call("root", deed("disarm")), call("root", deed("arm")));
+    holdCallsTo("nobody");
+    bench.world.runFor(30_000);
+
+    assertThat(notes()).hasSize(2);
+  }
+
   @Test
   void anAlarmThatThrowsIsSetToItsOwnTime_eachAttemptMakesANewCall() {
     play("root", deed("alarm", TICKET, deed("reject")));

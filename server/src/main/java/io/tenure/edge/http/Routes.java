@@ -333,7 +333,8 @@ final class Routes {
             Inputs.strings(isPost ? stringsOfPost(headers, bodyName) : headers.get(STRINGS)),
             bodyName == null ? "" : Inputs.decode(bodyName));
     Consumer<Result> answer = RawBytes.expectAnswer(headers, client);
-    boolean mayRepeatNulls = isPost && !key.isEmpty() && headers.contains(NULLS);
+    boolean mayRepeatNulls =
+        isPost && !key.isEmpty() && headers.contains(NULLS) && !edge.hasFormat(Formats.FOURTH);
     edge.call(
         client.share,
         invocation,

@@ -25,6 +25,9 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
 
   public abstract long leftNanos(long nowNanos);
 
+  /** Makes up for a run that the host has thrown away. */
+  protected abstract void extendDeadline(long nanos);
+
   /** Null unless the call is traced. */
   public abstract CallTrace trace();
 
@@ -52,9 +55,6 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
    * @param ifUndecided the answer if no earlier attempt can have used a key
    */
   protected abstract boolean hasChainedKeys(boolean ifUndecided);
-
-  /** Whether its turn is certain to be rolled back, and so must leave nothing behind. */
-  protected abstract boolean isDryRun();
 
   /** Whether no other code of its object may run before it. */
   protected abstract boolean opensActivation();

@@ -119,6 +119,7 @@ public final class CallingTurn {
   private boolean isAtomic;
   private boolean isAborted;
   private Outcome refusal;
+  private long openedNanos;
   private long deadlineNanos;
   private long ballotNanos;
 
@@ -243,12 +244,13 @@ public final class CallingTurn {
     return callsIndependently;
   }
 
-  boolean hasChainedKeys() {
-    return hasChainedKeys;
+  /** How many calls of methods that write the open attempt and its callees have made. */
+  public int writingCalls() {
+    return isOpen() ? transaction.getProgress().getWritingCalls() : 0;
   }
 
-  private ObjectCall wanted() {
-    return request.isDryRun() ? journal.wanted().asPartOfTurn() : journal.wanted();
+  boolean hasChainedKeys() {
+    return hasChainedKeys;
   }
 
   private boolean isRoot() {
@@ -266,7 +268,7 @@ public final class CallingTurn {
     if (excess.isPresent()) {
       return excess.get();
     }
-    ObjectCall wanted = wanted();
+    ObjectCall wanted = journal.wanted();
     callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
     return null;
   }
@@ -282,9 +284,9 @@ public final class CallingTurn {
         .addAllKeyedCalls(settledCalls());
     transaction.setFollowsPlainCalls(
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
-    transaction.setIsDryRun(request.isDryRun());
     isAtomic = messaging.areCallsAtomic();
     long nowNanos = context.nanoTime();
+    openedNanos = nowNanos;
     long leftNanos = Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
     // A called turn gives up a little sooner, so that its caller still hears which call was late.
     // The margin shrinks with the depth, or it would use up a long chain's time.
@@ -340,7 +342,7 @@ public final class CallingTurn {
   }
 
   private boolean wantsPlainWrite() {
-    return mayWrite(wanted()) && (wanted().isIndependent() || !isAtomic);
+    return mayWrite(journal.wanted()) && (journal.wanted().isIndependent() || !isAtomic);
   }
 
   /**
@@ -378,7 +380,7 @@ public final class CallingTurn {
     if (request.hasRandomId()) {
       transaction.getProgressBuilder().setHasRandomId(true);
     }
-    ObjectCall wanted = wanted();
+    ObjectCall wanted = journal.wanted();
     boolean isPart = isAtomic && !wanted.isIndependent();
     long id = EarlierAttempts.idOfWanted(journal);
     var outgoing = new OutgoingCall(activation, request, wanted, mayWrite(wanted));
@@ -410,7 +412,8 @@ public final class CallingTurn {
 
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
     Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
-    long timeoutNanos = NANOSECONDS.convert(Collections.min(List.of(wanted().timeout(), left)));
+    long timeoutNanos =
+        NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
     callNumber = outgoing.number();
     call =
         outgoing.exchange(
@@ -627,18 +630,19 @@ public final class CallingTurn {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
-    } else if (reply.getStatus() == Status.NOT_READ_ONLY && mayOnlyReadUntilUpgrade(wanted())) {
+    } else if (reply.getStatus() == Status.NOT_READ_ONLY
+        && mayOnlyReadUntilUpgrade(journal.wanted())) {
       refusal = AWAITS_UPGRADE;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
-        && wanted().isIndependent()
-        && wanted().mayWrite()
+        && journal.wanted().isIndependent()
+        && journal.wanted().mayWrite()
         && !hasMistakenAWrite) {
       // The next run reaches the call again, and makes it as one that writes.
       hasMistakenAWrite = true;
-    } else if (earlier.accept(id, wanted().callee(), reply, isPart)) {
+    } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasOutlivedKey |= reply.getStatus() == Status.KEY_EXPIRED || reply.getHasOutlivedKey();
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
-      if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(wanted())) {
+      if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(journal.wanted())) {
         earlier.noteOldFailure();
       }
       if (!request.keepsIndependentFailures()
@@ -646,7 +650,7 @@ public final class CallingTurn {
               .anyMatch(it -> it.getIsRepeat() && it.getChangedNothing())) {
         earlier.noteOldFailureInCallee();
       }
-      if (wanted().isIndependent()) {
+      if (journal.wanted().isIndependent()) {
         independentCalls.add(outgoing);
       }
       journal.answer(outgoing.answerIn(reply));
@@ -675,6 +679,9 @@ public final class CallingTurn {
         .startOver()
         .ifPresent(
             chosen -> {
+              // Otherwise a turn that needs over half of its time could never be finished.
+              request.extendDeadline(context.nanoTime() - openedNanos);
+              openedNanos = context.nanoTime();
               journal = new CallJournal(chosen.ofRoot());
               calleeClocks.replaceWith(chosen.ofCallees());
             });
@@ -829,8 +836,8 @@ public final class CallingTurn {
 
   private Set<String> mayBeLocked() {
     Set<String> locked = new LinkedHashSet<>(transaction.getProgress().getLockedList());
-    if (call != null && isAtomic && !wanted().isIndependent()) {
-      locked.add(wanted().callee());
+    if (call != null && isAtomic && !journal.wanted().isIndependent()) {
+      locked.add(journal.wanted().callee());
     }
     return locked;
   }

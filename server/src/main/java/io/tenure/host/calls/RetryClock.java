@@ -18,12 +18,12 @@ import java.util.stream.Collectors;
  * those a turn would overlook a deadline that has passed since. So a root saves the readings before
  * each independent call, and a retry still begins with the present time. If it comes to a new call
  * while a saved one of the same kind has not been repeated, it starts over with the old readings,
- * as a {@link Trial}. It keeps them only if that call then differs just in {@linkplain
- * CallForms#wordingOf words with digits}. Otherwise the time is not passed, or it has chosen what
- * to do, and the turn starts over with the present time.
+ * as a {@link Trial}. It keeps them only if that call then is a saved one, and differs just in
+ * {@linkplain CallForms#wordingOf words with digits}. Otherwise the call is new, or the time has
+ * chosen what to do, and the turn starts over with the present time.
  */
 final class RetryClock {
-  /** Each trial repeats the turn's calls twice, so many would outlast any request. */
+  /** Each trial repeats the turn's calls twice, so one kind of call gets only so many. */
   private static final int MOST_VAIN_TRIALS = 8;
 
   /** This is room for about 20,000 different readings. */
@@ -47,8 +47,11 @@ final class RetryClock {
   /** The hashed keys of the present run's calls. */
   private final Set<Long> made = new HashSet<>(0);
 
-  private final Set<Long> triedInVain = new HashSet<>(0);
+  private final Set<KeyedCall> triedInVain = new HashSet<>(0);
   private TimedCalls saved;
+
+  /** What the root was last told to save. */
+  private TimedCalls stored;
 
   /** Null unless one is under way. */
   private Trial trial;
@@ -57,6 +60,7 @@ final class RetryClock {
   private Readings next;
 
   RetryClock(TimedCalls saved) {
+    this.stored = saved;
     this.saved = saved;
   }
 
@@ -73,12 +77,24 @@ final class RetryClock {
     boolean isNew =
         !readings.byTurn().isEmpty()
             && trial == null
-            && saved.getCallsList().stream().noneMatch(it -> it.getKey() == key);
+            && !isSaved(call)
+            && triedInVain.stream().filter(it -> it.getKind() == call.getKind()).count()
+                < MOST_VAIN_TRIALS;
     if (next != null || (isNew && beginTrial(call, readings))) {
       return Verdict.START_OVER;
     }
     made.add(key);
-    return isNew && add(call, readings) ? Verdict.SAVE_AND_SEND : Verdict.SEND;
+    if (isNew) {
+      add(call, readings);
+    }
+    Verdict verdict = saved.equals(stored) ? Verdict.SEND : Verdict.SAVE_AND_SEND;
+    stored = saved;
+    return verdict;
+  }
+
+  private boolean isSaved(KeyedCall call) {
+    long key = Hashes.of(call.getKey());
+    return saved.getCallsList().stream().anyMatch(it -> it.getKey() == key);
   }
 
   /** The last saved call of a kind has the readings of all before it, so one trial serves them. */
@@ -87,9 +103,7 @@ final class RetryClock {
         saved.getCallsList().reversed().stream()
             .filter(it -> it.getKind() == call.getKind() && !made.contains(it.getKey()))
             .findFirst();
-    if (like.isEmpty()
-        || triedInVain.contains(Hashes.of(call.getKey()))
-        || triedInVain.size() >= MOST_VAIN_TRIALS) {
+    if (like.isEmpty() || triedInVain.contains(call)) {
       return false;
     }
     Readings old = new Readings(saved.getReadingsMap()).first(like.get().getReadingCountsMap());
@@ -107,7 +121,7 @@ final class RetryClock {
       TimedCall.Builder timeless = trial.like.toBuilder().setKey(Hashes.of(call.getKey()));
       saved = orUnchanged(saved.toBuilder().addCalls(0, timeless).build());
       giveUpTrial();
-    } else if (call.getWording() != trial.call.getWording()) {
+    } else if (call.getWording() != trial.call.getWording() || !isSaved(call)) {
       giveUpTrial();
     } else {
       trial = null;
@@ -120,20 +134,19 @@ final class RetryClock {
 
   /** The turn has to start over with the readings that it had before the trial. */
   void giveUpTrial() {
-    triedInVain.add(Hashes.of(trial.call.getKey()));
+    triedInVain.add(trial.call);
     next = trial.present;
     trial = null;
   }
 
   /**
-   * Returns whether there is room for the call. If its readings contradict the saved ones, the turn
-   * has gone another way, and the calls that it has not repeated are forgotten.
+   * If the call's readings contradict the saved ones, the turn has gone another way, and the calls
+   * that it has not repeated are forgotten.
    */
-  private boolean add(KeyedCall call, Readings readings) {
+  private void add(KeyedCall call, Readings readings) {
     Readings old = new Readings(saved.getReadingsMap());
     Readings both = old.startingWith(readings);
     boolean agree = both.startsWith(old);
-    TimedCalls before = saved;
     saved =
         orUnchanged(
             savedWithOnly(it -> agree || made.contains(it.getKey()))
@@ -145,7 +158,6 @@ final class RetryClock {
                         .setKind(call.getKind())
                         .putAllReadingCounts(readings.counts()))
                 .build());
-    return !saved.equals(before);
   }
 
   private TimedCalls orUnchanged(TimedCalls larger) {

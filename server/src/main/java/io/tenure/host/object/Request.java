@@ -24,6 +24,7 @@ import io.tenure.wire.ObjectNames;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.TurnKeys;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -36,6 +37,8 @@ public final class Request extends CallingRequest {
   public interface Replier {
     void finish(Address edge, Call call, Reply.Builder reply);
   }
+
+  private static final long LONGEST_EXTENSION_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** Null for a call that the host makes itself. */
   public final Address edge;
@@ -59,6 +62,7 @@ public final class Request extends CallingRequest {
   private boolean isReadOnly;
   private long keyMillis = Keys.NO_TIME;
 
+  private long extensionNanos;
   private long queuedNanos;
   private Reply.Builder refusal;
   private int home;
@@ -188,11 +192,6 @@ public final class Request extends CallingRequest {
   }
 
   @Override
-  protected boolean isDryRun() {
-    return senderCheck != null || call.getOrigin().getTransaction().getIsDryRun();
-  }
-
-  @Override
   protected boolean opensActivation() {
     return work instanceof Work.TellPresence(var hook) && hook.isTellingFirst();
   }
@@ -232,12 +231,18 @@ public final class Request extends CallingRequest {
 
   /** Whether it is too late to start its turn. Any thread may ask. */
   public boolean isExpired(long nowNanos) {
-    return !isInMidTurn() && (refusal != null || deadline.hasPassed(nowNanos));
+    boolean isLate = extensionNanos > 0 ? leftNanos(nowNanos) <= 0 : deadline.hasPassed(nowNanos);
+    return !isInMidTurn() && (refusal != null || isLate);
   }
 
   @Override
   public long leftNanos(long nowNanos) {
-    return deadline.leftNanos(nowNanos);
+    return deadline.leftNanos(nowNanos - extensionNanos);
+  }
+
+  @Override
+  protected void extendDeadline(long nanos) {
+    extensionNanos = Math.min(extensionNanos + nanos, LONGEST_EXTENSION_NANOS);
   }
 
   /** The subscription that orders it among a room's calls, or null. */

@@ -14,8 +14,8 @@ import java.util.function.Supplier;
  * Decides what a stranger is told who repeats an applied HTTP request with other headers. That may
  * be its sender, who signs each attempt afresh, or somebody who is after the first response. So the
  * handler runs again, in a turn that is always rolled back, and the first response is shown only if
- * the handler would have acted on the repeat too. Its independent calls are made as a part of that
- * turn, and so are rolled back with it.
+ * the handler would have acted on the repeat too. Its calls are rolled back with it. An independent
+ * call that writes could not be, so the run ends there.
  */
 final class SenderCheck {
   private static final Outcome ROLL_BACK = new Outcome.Rejected("the request is a repeat");
@@ -40,7 +40,7 @@ final class SenderCheck {
 
   /** A run of the handler that notes how it has ended, and whose outcome saves nothing. */
   Supplier<Outcome> around(Supplier<Outcome> handler, Turn turn) {
-    boolean hasCalledAWrite = repeat.calls() != null && repeat.calls().needsVotes();
+    boolean hasCalledAWrite = repeat.calls() != null && repeat.calls().writingCalls() > 0;
     return () -> {
       response = null;
       Outcome outcome = handler.get();
@@ -61,6 +61,12 @@ final class SenderCheck {
       doubtful = mayGiveIdsAway(fresh) ? fresh : null;
       response = doubtful == null ? fresh : null;
     }
+  }
+
+  /** The handler has come to an independent call that writes, and that counts as accepting. */
+  Outcome endAtIndependentCall() {
+    response = first.getValue();
+    return ROLL_BACK;
   }
 
   /** An answer that stays the same with other ids holds none. */

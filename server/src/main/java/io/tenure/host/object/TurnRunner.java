@@ -10,6 +10,7 @@ import io.tenure.host.commit.OutputGate;
 import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.EventRateLimiter;
+import io.tenure.host.rooms.PresenceHook;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.IntrusiveList;
 import io.tenure.host.turn.OutboxAllowance;
@@ -584,11 +585,19 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return;
     }
     if (calls.takeNeedForNotice()) {
-      if (request.hasDecoyKey()) {
+      if (request.senderCheck != null) {
+        request.beginAnotherTurn();
+        commit(turn, request.senderCheck.endAtIndependentCall());
+        return;
+      } else if (request.hasDecoyKey()) {
         // What cannot be rolled back needs the keys that a retry will have.
         request.abandonAttempt();
         request.setCalls(null);
         request.setDecoyKey(null);
+        return;
+      } else if (request.work instanceof Work.TellPresence(var hook) && hook.isTooLarge()) {
+        request.beginAnotherTurn();
+        commit(turn, PresenceHook.TOO_LARGE);
         return;
       }
       calls.saveNotice();

@@ -22,11 +22,14 @@ record PresenceChange(boolean isFirst, List<String> joined, List<String> left) {
   List<PresenceChange> inPartsOf(int most) {
     List<PresenceChange> parts = new ArrayList<>();
     for (int from = 0; from < size(); from += most) {
-      parts.add(
-          new PresenceChange(
-              false, slice(joined, from - left.size(), most), slice(left, from, most)));
+      parts.add(part(from, most));
     }
     return parts;
+  }
+
+  PresenceChange part(int from, int most) {
+    return new PresenceChange(
+        false, slice(joined, from - left.size(), most), slice(left, from, most));
   }
 
   private static List<String> slice(List<String> ids, int from, int length) {

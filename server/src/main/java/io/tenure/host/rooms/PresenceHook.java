@@ -5,6 +5,7 @@ import io.tenure.host.calls.CallingTurn;
 import io.tenure.loop.Pacer;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
 import io.tenure.wire.PresenceReport;
@@ -35,6 +36,15 @@ public final class PresenceHook {
   /** So that a hook which writes for each id stays well within a turn's limits. */
   private static final int MOST_PER_TURN = 1000;
 
+  /** How a turn ends before its first independent call, if its change {@link #isTooLarge}. */
+  public static final Outcome TOO_LARGE = new Outcome.Failed("the change is told in parts");
+
+  /** With fewer, a hook on a slow cluster could not keep up with any crowd. */
+  private static final int LEAST_SAFE_SIZE = 4;
+
+  private static final Duration SAFE_TIME = Duration.ofSeconds(2);
+  private static final int SAFE_CALLS = CallJournal.MAX_CALLS / 4;
+
   private static final Duration PAUSE = Duration.ofMillis(20);
   private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(30);
@@ -63,6 +73,11 @@ public final class PresenceHook {
   /** How the change's turn has ended, until its reply comes. Null if it has had none. */
   private Outcome outcome;
 
+  /** Most hooks do other work for a join than for a leave. */
+  private int safeJoins = LEAST_SAFE_SIZE;
+
+  private int safeLeaves = LEAST_SAFE_SIZE;
+  private long queuedNanos;
   private long backoffNanos = LONG_PAUSE.toNanos();
   private boolean isBackingOff;
   private boolean prefersSlowJoin;
@@ -122,6 +137,7 @@ public final class PresenceHook {
     }
     if (!due.isEmpty() && !isQueued && !activation.isClosed()) {
       isQueued = true;
+      queuedNanos = activation.tenancy().context().nanoTime();
       Call call =
           Call.newBuilder()
               .setObject(activation.object())
@@ -168,7 +184,37 @@ public final class PresenceHook {
     hasFirstTimedOut |= isTellingFirst && ending instanceof Outcome.Unavailable && !isRefused;
     // No other code may run until the first change has been told.
     isRefused |= isTellingFirst && ending instanceof Outcome.Unavailable;
-    history = calls == null ? history : calls.history(isOver());
+    if (calls != null && (history != null || !isOver())) {
+      history = calls.history(isOver());
+    }
+    if (calls != null && calls.callsIndependently() && ending instanceof Outcome.Returned) {
+      learnSafeSizeFrom(calls);
+    }
+  }
+
+  /**
+   * Whether the change might fail by its size alone. It is then split before its turn does what
+   * cannot be undone.
+   */
+  public boolean isTooLarge() {
+    return due.getFirst().joined().size() > safeJoins || due.getFirst().left().size() > safeLeaves;
+  }
+
+  private void learnSafeSizeFrom(CallingTurn calls) {
+    long nanos = activation.tenancy().context().nanoTime() - queuedNanos;
+    int made = Math.max(calls.journal().answeredCalls(), calls.writingCalls());
+    double room =
+        Math.min(
+            (double) SAFE_CALLS / Math.max(made, 1),
+            (double) SAFE_TIME.toNanos() / Math.max(nanos, 1));
+    safeJoins = safeSize(due.getFirst().joined(), room, safeJoins);
+    safeLeaves = safeSize(due.getFirst().left(), room, safeLeaves);
+  }
+
+  private static int safeSize(List<String> told, double factor, int before) {
+    return told.isEmpty()
+        ? before
+        : Math.clamp((long) (told.size() * factor), LEAST_SAFE_SIZE, MOST_PER_TURN);
   }
 
   private boolean isOver() {
@@ -204,6 +250,11 @@ public final class PresenceHook {
     isTellingFirst = false;
     if (isOver) {
       count = change.countAfter(count);
+    } else if (outcome.equals(TOO_LARGE)) {
+      int leaves = change.left().size();
+      int size = leaves > safeLeaves ? safeLeaves : leaves + safeJoins;
+      due.addFirst(change.part(size, change.size()));
+      due.addFirst(change.part(0, size));
     } else if (change.size() > 1) {
       // Each stop earns a strike, so halving would end in a long quarantine.
       int most = outcome instanceof Outcome.Harmed ? 1 : Math.ceilDiv(change.size(), 2);

@@ -1,5 +1,7 @@
 package io.tenure.host.trial;
 
+import io.tenure.host.calls.CalleeClocks;
+import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.object.Habits;
 import io.tenure.host.object.Quarantine;
 import io.tenure.host.object.Request;
@@ -8,6 +10,7 @@ import io.tenure.host.turn.Turn;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
+import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.Timeouts;
 import java.time.Duration;
@@ -135,6 +138,9 @@ final class Trial {
     ObjectType.Instance instance = request.type().newInstance(object);
     Turn turn = Turn.onEmptyState();
     turn.runFor(request, trials.context);
+    if (request.call.getOrigin().hasTransaction()) {
+      turn.replay(CalleeClocks.journalFor(request.call));
+    }
     trials.turns.run(
         request.kind(),
         new Ticket(Habits.UNKNOWN, trials.context.nanoTime(), 1, /* mayBeRefused= */ true),
@@ -142,22 +148,26 @@ final class Trial {
             lease.isValid()
                 ? instance.run(request.call.getMethod(), request.arguments(), turn)
                 : turn.callOff(),
-        outcome -> ran(request, outcome, turn.wasCalledOff(), turn.wantedCall() != null),
-        () -> ran(request, Quarantine.UNSTOPPABLE, false, false));
+        outcome -> ran(request, outcome, turn),
+        () -> ran(request, Quarantine.UNSTOPPABLE, Turn.onEmptyState()));
   }
 
-  private void ran(Request request, Outcome outcome, boolean wasCalledOff, boolean wantsToCall) {
+  private void ran(Request request, Outcome outcome, Turn turn) {
     isRunning = false;
     if (outcome instanceof Outcome.Harmed harm) {
       trials.strike(object, harm);
       request.reply(Replies.of(outcome));
-    } else if (wasCalledOff || !held.isValid()) {
+    } else if (turn.wasCalledOff() || !held.isValid()) {
       request.reply(Status.NOT_HERE);
-    } else if (wantsToCall) {
+    } else if (turn.wantedCall() != null) {
       // Only an object with an ordinary lease may call another.
       request.reply(Status.NEEDS_HOME);
     } else {
-      request.reply(Replies.ifRoom(Replies.of(outcome), trials.context.outbox(), request.edge));
+      Reply.Builder reply = Replies.of(outcome);
+      if (request.call.getOrigin().hasTransaction()) {
+        reply.setProgress(CallingTurn.progressOf(request, null, turn.callJournal()));
+      }
+      request.reply(Replies.ifRoom(reply, trials.context.outbox(), request.edge));
     }
     runNext();
   }

@@ -78,6 +78,10 @@ public final class CallJournal {
         .count();
   }
 
+  public int answeredCalls() {
+    return answered.size();
+  }
+
   public void answer(CallAnswer answer) {
     answered.add(new Answered(wanted, answer));
     rewind();

@@ -20,11 +20,6 @@ public record ObjectCall(
     boolean isIndependent,
     Duration timeout) {
 
-  public ObjectCall asPartOfTurn() {
-    return new ObjectCall(
-        callee, method, arguments, markedArguments, mayWrite, /* isIndependent= */ false, timeout);
-  }
-
   /** The timeout does not count, since code may work it out from a clock. */
   boolean isSameAs(ObjectCall other) {
     return callee.equals(other.callee)

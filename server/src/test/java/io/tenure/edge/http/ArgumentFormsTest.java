@@ -4,6 +4,7 @@ import static io.tenure.edge.http.TillNode.OBJECT;
 import static io.tenure.edge.http.TillNode.bodyOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.wire.Formats;
 import org.junit.jupiter.api.Test;
 
 /** A call is the same whether its arguments come as JSON, in a query or as plain bytes. */
@@ -69,6 +70,7 @@ class ArgumentFormsTest {
 
   @Test
   void olderEdgeHasIgnoredTheNulls_theRepeatGetsTheFirstResult() {
+    till.setFormat(Formats.THIRD);
     String target = OBJECT + "/file";
     String first = till.post(target, "abc", KEY, RAW);
 
@@ -76,6 +78,8 @@ class ArgumentFormsTest {
         .isEqualTo(first)
         .endsWith("103");
     assertThat(till.post(target, "abcd", KEY, RAW, "Tenure-Nulls: folder")).contains("key_reused");
+    till.setFormat(Formats.FOURTH);
+    assertThat(till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder")).contains("key_reused");
   }
 
   @Test

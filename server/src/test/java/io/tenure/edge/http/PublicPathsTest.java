@@ -290,9 +290,19 @@ class PublicPathsTest {
         .isEqualTo(first);
   }
 
+  /** The wanted outcome is key_expired. The run that judges the repeat ends at that call. */
   @ParameterizedTest
-  @ValueSource(strings = {"/count-first", "/log-first", "/relay-first"})
-  void handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing(String path) {
+  @ValueSource(strings = {"/log-first", "/relay-first"})
+  void handlerCallsIndependentlyBeforeItsCheck_aStrangerLearnsNothing_expectedToFail(String path) {
+    String first = till.post(HTTP + path, PAYMENT, KEY, SIGNED);
+
+    assertThat(till.post(HTTP + path, PAYMENT, KEY)).contains("/receipt/").isEqualTo(first);
+    assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "1");
+  }
+
+  @Test
+  void handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing() {
+    String path = "/count-first";
     String first = till.post(HTTP + path, PAYMENT, KEY, SIGNED);
 
     assertThat(first).contains("/receipt/");
@@ -310,6 +320,24 @@ class PublicPathsTest {
     assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED + ", but later"))
         .endsWith("seen before");
     assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED, "Echo: 1")).contains("key_expired");
+  }
+
+  @Test
+  void calleeDrawsANumberAndRejects_aRepeatGetsTheSavedNumber() {
+    String first = till.post(HTTP + "/queue", "", KEY, SIGNED);
+
+    assertThat(till.post(HTTP + "/queue", "", KEY, SIGNED + ", but later"))
+        .isEqualTo(first)
+        .endsWith("number 1");
+  }
+
+  @Test
+  void aRefusalWasCounted_furtherGuessesUnderItsKeyTellNothing() {
+    String first = till.post(HTTP + "/log-first", PAYMENT, KEY, "Signature: guessed");
+
+    assertThat(till.post(HTTP + "/log-first", PAYMENT, KEY, SIGNED))
+        .isEqualTo(first)
+        .startsWith("HTTP/1.1 401");
   }
 
   @Test

@@ -54,6 +54,12 @@ public final class Till extends DurableObject {
             200, "seen before" + request.header("Echo").map(_ -> ticket).orElse(""));
       }
       return WebResponse.json(200, add(1));
+    } else if (request.path().equals("/queue")) {
+      try {
+        object(Till.class, "third").call(Till::putOnWaitingList);
+      } catch (Rejected waiting) {
+        return WebResponse.text(202, waiting.getMessage());
+      }
     } else if (request.path().equals("/order")) {
       if (REFUSES_NEXT_ORDER.remove(request.query())) {
         return WebResponse.text(409, randomId());
@@ -96,6 +102,10 @@ public final class Till extends DurableObject {
 
   public long file(Optional<String> folder, byte[] data) {
     return add(data.length);
+  }
+
+  public void putOnWaitingList() {
+    throw new Rejected("number " + object(Till.class, "other").independently().call(Till::add, 1L));
   }
 
   public void countAt(String name) {
