@@ -36,6 +36,16 @@ public final class Holdings {
     default boolean awaitsAnswer() {
       return false;
     }
+
+    /** Whether it is a large job that, at its pace so far, ends in good time. */
+    default boolean isOnSchedule() {
+      return false;
+    }
+
+    /** The holder whose work would be lost with this one. */
+    default Holder job() {
+      return this;
+    }
   }
 
   /** A larger value is shared by the connections that send it, instead of copied for each. */
@@ -59,6 +69,12 @@ public final class Holdings {
   private final LongSupplier nanoTime;
   private final SequencedMap<Holder, Held> holders = new LinkedHashMap<>();
   private long shedCount;
+
+  /**
+   * The one large job that may take its time, or null. Without one, two such jobs could evict each
+   * other for ever. With more, one client could keep all the room.
+   */
+  private Holder favoured;
 
   /** Closing one connection runs callbacks, which must not go on to shed the next. */
   private boolean isShedding;
@@ -117,6 +133,16 @@ public final class Holdings {
     }
   }
 
+  /**
+   * Whether the job may take its time. The first to ask while it is on schedule keeps that right.
+   */
+  public boolean spares(Holder job) {
+    if ((favoured == null || !favoured.isOnSchedule()) && holders.containsKey(job)) {
+      favoured = job;
+    }
+    return job.equals(favoured) && job.isOnSchedule();
+  }
+
   /** Sheds as many dawdlers as it takes. Returns false if there is still no room. */
   public boolean makeRoomFor(long itemBytes) {
     while (!limiter.hasRoomFor(itemBytes)
@@ -124,7 +150,7 @@ public final class Holdings {
         && !holders.isEmpty()
         && isDawdling(holders.firstEntry())) {
       Holder oldest = holders.firstEntry().getKey();
-      if (isSmall(oldest) && oldest.awaitsAnswer()) {
+      if ((isSmall(oldest) && oldest.awaitsAnswer()) || spares(oldest.job())) {
         renew(oldest);
       } else {
         shed(oldest);
@@ -163,6 +189,9 @@ public final class Holdings {
   }
 
   public void release(Holder holder) {
+    if (holder.equals(favoured)) {
+      favoured = null;
+    }
     Held held = holders.remove(holder);
     limiter.addBytes(held == null ? 0 : -held.bytes());
   }
