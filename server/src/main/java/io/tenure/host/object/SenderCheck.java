@@ -40,7 +40,7 @@ final class SenderCheck {
 
   /** A run of the handler that notes how it has ended, and whose outcome saves nothing. */
   Supplier<Outcome> around(Supplier<Outcome> handler, Turn turn) {
-    boolean hasCalledAWrite = repeat.calls() != null && repeat.calls().writingCalls() > 0;
+    boolean hasCalledAWrite = repeat.calls() != null && repeat.calls().needsVotes();
     return () -> {
       response = null;
       Outcome outcome = handler.get();

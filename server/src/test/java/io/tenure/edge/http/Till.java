@@ -105,7 +105,10 @@ public final class Till extends DurableObject {
   }
 
   public void putOnWaitingList() {
-    throw new Rejected("number " + object(Till.class, "other").independently().call(Till::add, 1L));
+    long number = object(Till.class, "other").independently().call(Till::add, 1L);
+    if (number > cents.get()) {
+      throw new Rejected("number " + number);
+    }
   }
 
   public void countAt(String name) {
