@@ -209,6 +209,7 @@ final class OutgoingCall {
       after.addKeyedCalls(
           keyed()
               .setAnswerBytes(reply.getValue().size())
+              .setIsRepeat(reply.getIsRepeat())
               .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
     }
     return after;
