@@ -12,11 +12,15 @@ When an edge is short of memory, `Holdings` sheds whoever has held some for over
 
 ## Fix
 
-One job on each loop is spared while it is on schedule: it waits only for the cluster, or its client reads fast enough to finish in a minute. Its connection is spared with it: without that, the slow readers still got nowhere. Sparing all such jobs would let one client keep all the room.
+One job on each loop is spared while it is on schedule: it waits only for the cluster, or its client reads fast enough to finish in 30 s. With a minute, as at first, a reader that y-websocket would never let finish was spared again and again (`spared-reader-that-cannot-finish-shuts-out-others`). Its connection is spared with it: without that, the slow readers still got nowhere. Sparing all such jobs would let one client keep all the room.
 
 ## Cost
 
 While that job runs, other large requests have less room, and may be refused. The other jobs are still closed with 1013 and start again, until their turn comes.
+
+## What is open
+
+The tester of this fix showed that an upload is spared only once its whole message has arrived. Until then its bytes are its connection's, which counts as dawdling. So uploads over slow lines still evict each other (`yjs-uploads-over-real-lines-evict-each-other`).
 
 ## Tests
 

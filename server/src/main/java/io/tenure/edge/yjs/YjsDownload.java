@@ -51,8 +51,8 @@ final class YjsDownload {
   /** Writers can append chunks as fast as they are read, and others wait in the queue. */
   private static final long MOST_JOINING_NANOS = SECONDS.toNanos(60);
 
-  /** A client that needs longer for its document gives way when memory is short. */
-  private static final double MOST_SENDING_NANOS = 60e9;
+  /** y-websocket gives up on a message that takes longer, so such a download is not spared. */
+  private static final double MOST_SENDING_NANOS = 30e9;
 
   /** No larger event is a {@link Messages#notice}. */
   private static final int MOST_NOTICE_JSON_BYTES = 18;
