@@ -1,5 +1,6 @@
 package io.tenure.backup;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -39,10 +41,30 @@ class LargePagesTest {
   private final AtomicInteger pagesRead = new AtomicInteger();
   private final AtomicInteger reading = new AtomicInteger();
   private final AtomicInteger mostAtOnce = new AtomicInteger();
+  private int format = Formats.FOURTH;
+  private CountDownLatch firstReads = new CountDownLatch(1);
 
   @Test
   void twoPagesWouldFillASmallNodesBudget_itIsAskedForOneAtATime(@TempDir Path folder)
       throws Exception {
+    backUp(folder);
+
+    assertThat(mostAtOnce).hasValue(1);
+  }
+
+  /** The first page is held back until a second is asked for, which should never happen. */
+  @Test
+  void beforeTheFourthFormat_itIsAskedForOneAtATime_expectedToFail(@TempDir Path folder)
+      throws Exception {
+    format = Formats.THIRD;
+    firstReads = new CountDownLatch(2);
+
+    backUp(folder);
+
+    assertThat(mostAtOnce).hasValueGreaterThan(1);
+  }
+
+  private void backUp(Path folder) throws Exception {
     var node = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     try (var threads = Executors.newVirtualThreadPerTaskExecutor();
         var http = HttpClient.newHttpClient()) {
@@ -58,7 +80,6 @@ class LargePagesTest {
     }
 
     assertThat(pagesRead).hasValue(GROUPS * PAGES);
-    assertThat(mostAtOnce).hasValue(1);
   }
 
   private void serve(HttpExchange exchange) throws IOException {
@@ -72,17 +93,29 @@ class LargePagesTest {
     }
   }
 
-  private static MapOffered map() {
+  private MapOffered map() {
     ClusterMap.Builder map =
         ClusterMap.newBuilder()
             .setVersion(1)
-            .setFormat(Formats.FOURTH)
+            .setFormat(format)
             .setIdSecret(ByteString.fromHex("c0ffee"))
             .addGroups(Group.newBuilder().addMembers("a"));
     for (int id = 1; id <= GROUPS; id++) {
       map.addGroupsBuilder().setId(id).setKind(Group.Kind.PARTITION).addMembers("a");
     }
     return MapOffered.newBuilder().setMap(map).build();
+  }
+
+  private void awaitFirstReads() throws IOException {
+    firstReads.countDown();
+    try {
+      if (!firstReads.await(1, MINUTES)) {
+        throw new IOException("no further page was asked for");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
+    }
   }
 
   private Answer answer(RelayRequest request) throws IOException {
@@ -101,6 +134,7 @@ class LargePagesTest {
       }
     } else if (!read.getTo().isEmpty()) {
       mostAtOnce.accumulateAndGet(reading.incrementAndGet(), Math::max);
+      awaitFirstReads();
       LockSupport.parkNanos(Duration.ofMillis(30).toNanos());
       reading.decrementAndGet();
       pagesRead.incrementAndGet();

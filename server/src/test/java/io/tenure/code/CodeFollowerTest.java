@@ -143,6 +143,21 @@ class CodeFollowerTest {
     assertThat(follower.present().deployment()).isOne();
   }
 
+  /** Release 0.3.0 left no list of ancestors in the map. The wanted outcome is a refusal. */
+  @Test
+  void anEarlierReleaseHasRestoredTheCluster_itRunsNoStrangersDeployment_expectedToFail()
+      throws IOException {
+    Restore origin = Restore.newBuilder().setBackup("monday").setIsComplete(true).build();
+    layout = new Layout(layout.map().toBuilder().setGeneration(1).setRestore(origin).build());
+    JarBundles.Packed staged = pack("Staged");
+    Deployment.Builder made = deployment(1, deployer.sign(staged.bundle())).toBuilder();
+    follower.catchUp(() -> readings++);
+
+    offer(deployer.sign(made.setCluster("staging").build()), staged);
+
+    assertThat(code.running().getFirst().typeNames()).containsExactly("staged");
+  }
+
   /** The rollback was accepted while other hosts still had the former key. */
   @Test
   void theBasesKeyIsRemovedAfterARollback_aHostThatNeverRanItRefusesIt()

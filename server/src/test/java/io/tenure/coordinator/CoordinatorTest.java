@@ -2,6 +2,7 @@ package io.tenure.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
 import io.tenure.group.Machine;
@@ -9,6 +10,7 @@ import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
@@ -147,6 +149,33 @@ class CoordinatorTest {
     run(2);
 
     assertThat(new Layout(published.getLast()).isServing("c")).isTrue();
+  }
+
+  /** Edges and read-only operators could read it before. The wanted outcome is a new secret. */
+  @Test
+  void formatRisesToTheOneThatHidesTheSecretOfIds_theSecretChanges_expectedToFail() {
+    ByteString known = ByteString.fromHex("c0ffee");
+    ClusterMap.Builder old = FIRST.toBuilder().setIdSecret(known);
+    lead(old.setFormat(Formats.THIRD).setRequiredFormat(Formats.THIRD).build());
+    run(1);
+    assertThat(published.getLast().getFormat()).isEqualTo(Formats.THIRD);
+    coordinator.leaderChanged("", 2);
+    lead(FIRST.toBuilder().setIdSecret(ByteString.fromHex("decade")).build());
+
+    for (int second = 0; second < 10; second++) {
+      for (NodeInfo node : FIRST.getNodesList()) {
+        Report.Builder report =
+            Report.newBuilder()
+                .setNode(node.toBuilder().setNewestFormat(Formats.FOURTH))
+                .setMapVersion(published.getLast().getVersion());
+        coordinator.receive(
+            Address.member(node.getId()), Reports.newBuilder().addReports(report).build());
+      }
+      run(1);
+    }
+
+    assertThat(published.getLast().getFormat()).isEqualTo(Formats.FOURTH);
+    assertThat(published.getLast().getIdSecret()).isEqualTo(known);
   }
 
   private void wish(NodeInfo.State state) {

@@ -34,6 +34,22 @@ class PlannerTest {
     assertThat(new Spread(fleet).replicas(_ -> true).getMax()).isLessThanOrEqualTo(7);
   }
 
+  /**
+   * The wanted outcome is a part for each other region, so that no store grows more than others.
+   */
+  @Test
+  void inFiveRegions_aHomesSecondReplicasAreSpread_expectedToFail() {
+    var large = new Fleet(new Policy(20, 6, 1, Duration.ofSeconds(60)));
+    for (int i = 0; i < 20; i++) {
+      large.join("%c-store-%d".formatted("abcde".charAt(i % 5), i));
+    }
+    large.settle();
+
+    assertThat(large.shards().stream().filter(shard -> shard.getHome().equals("a")))
+        .hasSizeGreaterThanOrEqualTo(4)
+        .allMatch(shard -> regionsOf(shard).startsWith("ab"));
+  }
+
   @Test
   void withOneRegionBetweenTheOthers_itLeadsTheWholeDirectory() {
     run(5, "a-store-1", "a-store-2", "b-store-1", "c-store-1");

@@ -19,6 +19,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.PerfContext;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Scans of a real RocksDB with more deleted rows than one slice passes over. */
 class SlicedScanTest {
@@ -88,6 +91,35 @@ class SlicedScanTest {
     remove(IntStream.range(0, ROWS - 10).filter(row -> row % 70_001 != 0).boxed().toList());
 
     assertEveryKindOfScanTakes(1, 1);
+  }
+
+  /**
+   * RocksDB walks over these rows without counting them, so one slice does the work of two. It is
+   * the same in a file that it has merged while a snapshot needed the rows.
+   */
+  @Test
+  void rowsShareASortedRunWithTheRangeThatDeletesThem_theirScanIsSliced_expectedToFail()
+      throws RocksDBException {
+    int deleted = 2 * ScanBudget.MOST_SKIPPED_ROWS;
+    // A large buffer would become a file of its own, but these all go into one memtable.
+    for (int first = 0; first <= deleted; first += 500) {
+      put(IntStream.range(first, first + 500), 1);
+      table.snapshot().close();
+    }
+    try (Snapshot _ = table.snapshot();
+        RocksDB anyDatabase = RocksDB.open(folder.resolve("other").toString())) {
+      table.deleteRangeIn(SERIES, key(0), key(deleted));
+      table.commit(table.appliedIndex() + 1);
+      model.headSet(deleted).clear();
+      table.snapshot().close();
+      // These counters belong to the thread, whichever database it reads.
+      PerfContext counters = anyDatabase.getPerfContext();
+      counters.reset();
+
+      assertScanTakes(/* downwards= */ false, 1, 1);
+
+      assertThat(counters.getNextOnMemtableCount()).isGreaterThanOrEqualTo(deleted);
+    }
   }
 
   @Test

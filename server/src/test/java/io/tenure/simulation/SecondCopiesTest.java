@@ -98,6 +98,16 @@ class SecondCopiesTest {
     assertOriginalServes();
   }
 
+  /** The wanted outcome is a forward to the home. Instead the copy confirms a write. */
+  @Test
+  void beforeTheUpgradeEnds_theCopyTakesNoCall_expectedToFail() {
+    fork();
+    bench.world.runFor(10_000);
+
+    assertThat(writeAt(STRAY).getStatus()).isEqualTo(Status.OK);
+    assertThat(secondCopies()).isEmpty();
+  }
+
   @Test
   void theCopyIsCalledWithoutPause_itIsSetAsideAllTheSame() {
     fork();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.group.Log;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
+import io.tenure.kv.Snapshot;
 import io.tenure.wire.Address;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -114,6 +115,11 @@ final class SimGroup {
     proposed.clear();
     committed.subList((int) index, committed.size()).clear();
     replicas.values().forEach(replica -> replica.table = new MemoryTable());
+  }
+
+  /** What the leader's table holds. */
+  long storedBytes() {
+    return replicas.get(leader).table.estimateBytes(new byte[0], Snapshot.end());
   }
 
   SimNode leader() {

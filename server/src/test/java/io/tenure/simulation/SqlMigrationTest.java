@@ -282,6 +282,21 @@ class SqlMigrationTest {
     }
   }
 
+  /** The former pages stay beside the staged ones until each is next written. */
+  @Test
+  void aLargeMigrationRewritesEveryPage_theDatabaseKeepsItsSize_expectedToFail() {
+    for (int i = 0; i < 4; i++) {
+      fill(5000);
+    }
+    double bytesBefore = storedBytes();
+
+    deploy(FIRST, DOUBLE);
+    assertThat(read(TOTAL)).isEqualTo("[40000]");
+    bench.world.runFor(60_000);
+
+    assertThat(storedBytes() / bytesBefore).isBetween(1.9, 2.1);
+  }
+
   @Test
   void aMigrationWritesMoreThanATurnMay_onlyAWriteCreatesANewObject() {
     deploy(
@@ -369,6 +384,10 @@ class SqlMigrationTest {
         .insist(OBJECT, Methods.QUERY_DATABASE, Map.of("sql", statement, "limit", 9))
         .value()
         .toStringUtf8();
+  }
+
+  private long storedBytes() {
+    return bench.cluster.groups.stream().mapToLong(SimGroup::storedBytes).sum();
   }
 
   private double commits() {

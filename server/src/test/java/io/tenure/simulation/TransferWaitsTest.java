@@ -107,6 +107,21 @@ class TransferWaitsTest {
     assertThat(cluster.sharesOf(source).transfers().getLastCommitted()).isZero();
   }
 
+  /** The wanted outcome is a transfer that commits. Instead all that it has copied is dropped. */
+  @Test
+  void aTurnTakesThreeSeconds_theTransferGoesOnAfterIt_expectedToFail() {
+    cluster.fixedTurnNanos = Duration.ofSeconds(3).toNanos();
+    add(OBJECT);
+    world.runFor(10);
+    cluster.fixedTurnNanos = 1000;
+
+    orderTransfer();
+    world.runFor(20_000);
+
+    assertThat(cluster.sharesOf(source).transfers().getLastBegun()).isOne();
+    assertThat(cluster.sharesOf(source).transfers().getLastCommitted()).isZero();
+  }
+
   private long longestWaitMillis() {
     world.runFor(3000);
     assertThat(cluster.sharesOf(source).transfers().getLastCommitted()).isEqualTo(1);

@@ -78,6 +78,17 @@ class ArgumentFormsTest {
     assertThat(till.post(target, "abcd", KEY, RAW, "Tenure-Nulls: folder")).contains("key_reused");
   }
 
+  /**
+   * An edge of 0.3.0 ignores the header, so the repeat stands for one that reaches such an edge.
+   */
+  @Test
+  void olderEdgeIgnoresTheRepeatsNulls_itGetsTheFirstResult_expectedToFail() {
+    String target = OBJECT + "/file";
+    assertThat(till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder")).endsWith("103");
+
+    assertThat(till.post(target, "abc", KEY, RAW)).contains("key_reused");
+  }
+
   @Test
   void postHasArgumentsInItsQuery_itIsRefused() {
     assertThat(till.post(OBJECT + "/add?amount=2", "{\"amount\":1}")).startsWith("HTTP/1.1 400");

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class Http2ConnectionTest {
@@ -106,6 +107,30 @@ class Http2ConnectionTest {
 
     assertThat(turns.lastIndexOf(client)).isBetween(1, 10);
     assertThat(heard(DATA)).hasSize(256);
+  }
+
+  /** At most ten turns are wanted, as behind connections of HTTP/1.1. */
+  @Test
+  void manyConnectionsOfHttp2Flood_anotherDoesNotWaitForAllOfThem_expectedToFail() {
+    connect(100 << 20, "");
+    client.send(frame(WINDOW_UPDATE, 0, 0, bytes(1, 0, 0, 0)));
+    List<RawClient> strangers = Stream.generate(() -> new RawClient(client)).limit(50).toList();
+    for (RawClient stranger : strangers) {
+      stranger.send(PREFACE + frame(SETTINGS, 0, 0, ""));
+      stranger.send(frame(WINDOW_UPDATE, 0, 0, bytes(1, 0, 0, 0)));
+    }
+    EmbeddedChannel loop = loopOfTheBacklogs();
+    List<RawClient> turns = new ArrayList<>();
+    for (RawClient stranger : strangers) {
+      stranger.sendOnly(requests(1, 256));
+      afterEachRead(stranger, ReadThrottle.class, () -> turns.add(stranger));
+    }
+    client.sendOnly(requests(1, 256));
+    afterEachRead(client, ReadThrottle.class, () -> turns.add(client));
+
+    loop.runPendingTasks();
+
+    assertThat(turns.indexOf(client)).isEqualTo(50);
   }
 
   @Test

@@ -261,6 +261,17 @@ class PublicPathsTest {
     assertThat(cents("x")).isEqualTo("101");
   }
 
+  /** The wanted outcome is key_expired. */
+  @Test
+  void suchARetryComesAfterTheKeyWindow_itIsNotApplied_expectedToFail() throws Exception {
+    String token = bearerWithoutScope("s", 9_999_999_999L);
+    assertThat(till.post(TIP, "", KEY, token)).endsWith("\r\n101");
+    till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
+
+    assertThat(till.post(TIP, "", KEY, token)).contains("key_expired");
+    assertThat(tipAtEdgeWithoutKeys(token)).endsWith("\r\n102");
+  }
+
   @Test
   void onlyTheRetrysEdgeKnowsTheTokensKey_itAppliesOnce() throws Exception {
     String token = bearerWithoutScope("s", 9_999_999_999L);

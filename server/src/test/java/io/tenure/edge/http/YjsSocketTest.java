@@ -742,6 +742,17 @@ class YjsSocketTest {
   }
 
   @Test
+  void offlineEditsPass32Mebibytes_theyAreSaved_expectedToFail() {
+    budgets = Budgets.of(8L << 30);
+    YjsClient author = connect();
+
+    author.send(MISSING_UPDATES, typing(1, 0, 32 << 20, 0));
+    pass(100);
+
+    assertThat(author.heard()).containsExactly("close 1009");
+  }
+
+  @Test
   void deletionsDoNotFitIntoOneCall_theyAreSaved_andSoAreLaterEdits() {
     YjsClient author = synced();
 

@@ -2,7 +2,9 @@ package io.tenure.host.usage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,26 @@ class RemoteCallersTest {
 
     assertThat(livesInB.stream()).hasSize((int) moves).allMatch(rank -> rank % 2 == 1);
     assertThat(livesInB.get(0, 500).cardinality()).isEqualTo(250);
+  }
+
+  /**
+   * A host does not hear that a move has failed, as it does during a transfer of shares. A proposal
+   * in each window is wanted then.
+   */
+  @Test
+  void movesKeepFailing_eachIsSoonProposedAgain_expectedToFail() {
+    List<Integer> proposedAtSeconds = new ArrayList<>();
+
+    for (int second = 0; second < 200; second += RemoteCallers.WINDOW_SECONDS) {
+      for (int i = 0; i < 100; i++) {
+        if (inA.countFrom("b", "chat/x") > 0) {
+          proposedAtSeconds.add(second);
+        }
+      }
+      inA.endWindow();
+    }
+
+    assertThat(proposedAtSeconds).containsExactly(15, 30, 60, 120);
   }
 
   private void run(int seconds, int callsPerSecond, Runnable call) {

@@ -15,6 +15,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.Claim;
+import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Command;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
@@ -24,6 +25,8 @@ import io.tenure.wire.Operation;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Question;
 import io.tenure.wire.ShardEntry;
+import io.tenure.wire.ShareTables;
+import io.tenure.wire.Shares;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Strikes;
 import java.time.Duration;
@@ -150,6 +153,22 @@ class ForgedBatchTest {
     applyProposed();
 
     assertThat(((BatchResult) sent.getLast()).getClaims(0).getHolder()).isEqualTo("honest");
+  }
+
+  /** The wanted outcome is a lease for the honest host. It is sent to the other instead. */
+  @Test
+  void aHostTakesEveryVacantShare_anotherCanStillStartAnObject_expectedToFail() {
+    ByteString all = Shares.encode(ShareTables.all());
+    send(batch(1, 2, Operation.newBuilder().setTakeShares(all).build()));
+    askToOpen("honest", OpenTenancy.newBuilder().setLengthMillis(2500));
+    applyProposed();
+
+    shard.receive(Address.host("honest"), batch(2, 1, CLAIM.toBuilder().setObject("a/c").build()));
+    applyProposed();
+
+    ClaimResult claim = ((BatchResult) sent.getLast()).getClaims(0);
+    assertThat(claim.getHolder()).isEmpty();
+    assertThat(claim.getHeir()).isEqualTo("host");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.MemoryTable;
 import io.tenure.loop.ManualLoop;
+import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
@@ -15,20 +16,40 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long results are kept, as leaders with different key windows and wall clocks take turns. */
+@ParameterizedClass
+@ValueSource(ints = {Formats.FIRST, Formats.THIRD, Formats.FOURTH})
 class KeyExpiryTest {
   private static final String OBJECT = "counter/x";
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final long YEAR_2999 = Instant.parse("2999-01-01T00:00:00Z").toEpochMilli();
 
-  private ManualLoop loop = new ManualLoop();
-  private MemoryTable table = new MemoryTable();
-  private KeyRecords keys = new KeyRecords(table, _ -> Lease.getDefaultInstance());
+  @Parameter int format;
+  private ManualLoop loop;
+  private MemoryTable table;
+  private Lease.Builder lease;
+  private KeyRecords keys;
   private KeyClockKeeper leader;
+
+  /** From format 4 on, a clock that has dropped results goes back only if a peer agrees. */
+  private boolean doesAPeerAgree;
+
+  @BeforeEach
+  void foundShard() {
+    loop = new ManualLoop();
+    table = new MemoryTable();
+    lease = Lease.newBuilder();
+    keys = new KeyRecords(table, _ -> lease.build());
+    keys.useFormat(format);
+  }
 
   @ParameterizedTest
   @CsvSource({"4, 8", "4, 3600", "3600, 4", "8, 4"})
@@ -55,7 +76,7 @@ class KeyExpiryTest {
         KeyClock.newBuilder().setNowMillis(YEAR_2999).setHorizonMillis(YEAR_2999 - 1).build());
     String key = timedKey(now);
     KeyRecord refusal = KeyRecord.newBuilder().setKey(key).setStatus(Status.KEY_EXPIRED).build();
-    keys.add(OBJECT, refusal, Lease.newBuilder());
+    keys.add(OBJECT, refusal, lease);
 
     leadWithWindowOf(60);
     pass(2);
@@ -134,12 +155,12 @@ class KeyExpiryTest {
     assertThat(find(key).getExpired()).isTrue();
   }
 
-  @Test
-  void whateverWindowsAndWallClocksDo_noKeyIsTakenForNewAgainAndTimeGoesOn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whateverWindowsAndWallClocksDo_noKeyIsTakenForNewAgainAndTimeGoesOn(boolean hasPeer) {
+    doesAPeerAgree = hasPeer;
     for (int seed = 0; seed < 200; seed++) {
-      loop = new ManualLoop();
-      table = new MemoryTable();
-      keys = new KeyRecords(table, _ -> Lease.getDefaultInstance());
+      foundShard();
       playHistory(new SplittableRandom(seed), "seed " + seed);
     }
   }
@@ -189,14 +210,15 @@ class KeyExpiryTest {
 
   private void tick() {
     loop.runFor(100);
-    leader.due(keys, List.of()).ifPresent(keys::move);
+    List<Long> peersWallMillis = doesAPeerAgree ? List.of(loop.wallMillis()) : List.of();
+    leader.due(keys, peersWallMillis).ifPresent(keys::move);
     leader.observe(keys.clock());
     table.commit(table.appliedIndex() + 1);
   }
 
   private String record(String key) {
     KeyRecord record = KeyRecord.newBuilder().setKey(key).setFingerprint(key.hashCode()).build();
-    keys.add(OBJECT, record, Lease.newBuilder());
+    keys.add(OBJECT, record, lease);
     table.commit(table.appliedIndex() + 1);
     return key;
   }
