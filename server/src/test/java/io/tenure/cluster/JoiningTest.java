@@ -1,7 +1,6 @@
 package io.tenure.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.loop.ManualLoop;
@@ -481,9 +480,7 @@ class JoiningTest {
     members.remove("a");
     loop.runFor(60_000);
 
-    assertThat(store.outcome()).isNotEqualTo("old");
-    assertThatThrownBy(() -> assertThat(store.outcome()).isEqualTo("new"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(store.outcome()).isEmpty();
   }
 
   private Node storeBesideAnOldSeed(boolean awaitsRestore) {

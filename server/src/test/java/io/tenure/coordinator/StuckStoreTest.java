@@ -2,7 +2,6 @@ package io.tenure.coordinator;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Census;
@@ -130,8 +129,7 @@ class StuckStoreTest {
 
     run(600, "a1", "b1");
 
-    assertThatThrownBy(() -> assertThat(group().getMembersList()).contains("c2"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(group().getMembersList()).containsExactly("a1", "b1", "c1");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.tenure.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.host.lease.IdleRelease;
@@ -150,7 +149,7 @@ class DeadlineTest {
   void aFirstCallIsDelayedByAsMuchAsTheHostsWallClockIsBehind_itNeverRuns_expectedToFail() {
     delayAFirstCall(15_000, /* hostBehindMillis= */ 15_000);
 
-    assertThatThrownBy(this::assertNothingWasAdded).isInstanceOf(AssertionError.class);
+    assertThat(totalAfterOneMore()).isEqualTo("2");
   }
 
   private void delayAFirstCall(long delayMillis, long hostBehindMillis) {
@@ -162,10 +161,14 @@ class DeadlineTest {
   }
 
   private void assertNothingWasAdded() {
+    assertThat(totalAfterOneMore()).isEqualTo("1");
+  }
+
+  private String totalAfterOneMore() {
     host.isHeapNearlyFull = false;
     add(10_000);
     loop.runFor(2000);
-    assertThat(replies.getLast().getValue().toStringUtf8()).isEqualTo("1");
+    return replies.getLast().getValue().toStringUtf8();
   }
 
   private void add(int timeLeftMillis) {

@@ -3,7 +3,6 @@ package io.tenure.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -334,7 +333,7 @@ class DetourTest {
     var _ = losePackets(a, "b");
     Thread.sleep(Duration.ofSeconds(6));
 
-    assertThatThrownBy(() -> assertHeldDown(a, "b")).isInstanceOf(AssertionError.class);
+    assertThat(isHeldDown(a, "b")).isFalse();
   }
 
   /** Expected to fail: see journal/bugs/lossy-region-keeps-its-objects.md. */
@@ -352,11 +351,11 @@ class DetourTest {
       Thread.sleep(100);
     }
 
-    assertThatThrownBy(() -> assertHeldDown(a, "b")).isInstanceOf(AssertionError.class);
+    assertThat(isHeldDown(a, "b")).isFalse();
   }
 
-  private void assertHeldDown(Node node, String peer) throws Exception {
-    assertThat(loop.submit(() -> node.transport.lossyRoutes.isHeldDown(peer)).get()).isTrue();
+  private boolean isHeldDown(Node node, String peer) throws Exception {
+    return loop.submit(() -> node.transport.lossyRoutes.isHeldDown(peer)).get();
   }
 
   /** Loopback loses nothing, so this speaks for the kernel, of connections and of trials. */

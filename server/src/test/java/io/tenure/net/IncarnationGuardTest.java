@@ -1,7 +1,6 @@
 package io.tenure.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
@@ -307,8 +306,8 @@ class IncarnationGuardTest {
     established(SECOND).channel.close();
     boolean runningProcessEnds = isDismissed(FIRST);
 
-    assertThatThrownBy(() -> assertThat(twinEnds && runningProcessEnds).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(twinEnds).isTrue();
+    assertThat(runningProcessEnds).isTrue();
   }
 
   @Test

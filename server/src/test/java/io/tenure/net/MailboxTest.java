@@ -186,8 +186,8 @@ class MailboxTest {
     mailbox.receive(Address.host("honest"), honest);
     loop.runFor(1);
 
-    assertThatThrownBy(() -> assertThat(inbox.messages.contains(honest)).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(inbox.messages.size()).isPositive();
+    assertThat(inbox.messages.contains(honest)).isFalse();
   }
 
   @Test

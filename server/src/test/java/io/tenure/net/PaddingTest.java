@@ -1,7 +1,6 @@
 package io.tenure.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.bootstrap.Bootstrap;
@@ -74,7 +73,7 @@ class PaddingTest {
         nioLoops, () -> Sockets.limitPackets(new NioSocketChannel()), listenWithoutLimit(accepted));
 
     Channel proxy = accepted.get();
-    assertThatThrownBy(() -> assertSendsNoJumboFrames(proxy)).isInstanceOf(AssertionError.class);
+    assertThat(segmentBytesOf(proxy)).isGreaterThan(Padding.BYTES.size());
   }
 
   private SocketAddress listenWithoutLimit(CompletableFuture<Channel> accepted) {

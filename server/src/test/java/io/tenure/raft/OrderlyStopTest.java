@@ -2,7 +2,6 @@ package io.tenure.raft;
 
 import static io.tenure.raft.Group.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -82,8 +81,7 @@ class OrderlyStopTest extends GroupTestBase {
     group.network.rejoin("c");
 
     group.awaitWaitingFor("a", "The only other voter, b, is silent");
-    assertThatThrownBy(() -> assertThat(group.leads("a") || group.leads("c")).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(group.leads("a") || group.leads("c")).isFalse();
   }
 
   /** Expected to fail: see journal/bugs/stop-during-a-short-pause-stops-every-shard.md. */
@@ -96,8 +94,7 @@ class OrderlyStopTest extends GroupTestBase {
     group.start(restarted);
 
     group.awaitWaitingFor(restarted, "Waiting to hear from c,");
-    assertThatThrownBy(() -> assertThat(group.status(restarted).admitted()).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(group.status(restarted).admitted()).isFalse();
   }
 
   @ParameterizedTest

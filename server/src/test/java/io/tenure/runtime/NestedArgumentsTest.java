@@ -104,8 +104,7 @@ class NestedArgumentsTest {
     assertThat(json.as(Branch.class)).isNotNull();
 
     long bytes = threads.getCurrentThreadAllocatedBytes() - beforeBytes;
-    assertThatThrownBy(() -> assertThat(bytes).isLessThan(10 << 20))
-        .isInstanceOf(AssertionError.class);
+    assertThat(bytes).isGreaterThan(10 << 20);
   }
 
   private static String branches(int depth) {

@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -11,6 +10,7 @@ import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerInfo;
+import io.tenure.wire.Operation;
 import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
@@ -275,7 +275,12 @@ class ReadersSocketTest {
     new Guest(bench.cluster, edge, "club/unused", "wrong", READER);
     bench.world.runFor(3000);
 
-    assertThatThrownBy(() -> assertThat(stored).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(stored)
+        .anyMatch(it -> it instanceof Question question && question.hasCreateHome())
+        .anyMatch(
+            it ->
+                it instanceof Batch batch
+                    && batch.getOperationsList().stream().anyMatch(Operation::hasClaim));
   }
 
   /** Expected to fail: see journal/bugs/reader-fills-the-stores-disks.md. */
@@ -283,7 +288,7 @@ class ReadersSocketTest {
   void itAsksForPresence_itSeesWhoIsThere_expectedToFail() {
     SimSocket viewer = openViewer();
 
-    assertThatThrownBy(() -> assertThat(viewer.viewers).isOne()).isInstanceOf(AssertionError.class);
+    assertThat(viewer.viewers).isZero();
   }
 
   @Test

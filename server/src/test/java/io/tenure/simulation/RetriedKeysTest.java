@@ -1,7 +1,6 @@
 package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -279,7 +278,7 @@ class RetriedKeysTest {
     call(NOBODY, X, "add", "key");
 
     long total = totalOf(X);
-    assertThatThrownBy(() -> assertThat(total).isOne()).isInstanceOf(AssertionError.class);
+    assertThat(total).isEqualTo(2);
   }
 
   private void letOlderEdgesTakeTokens() {

@@ -2,7 +2,6 @@ package io.tenure.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
@@ -67,8 +66,11 @@ class SlowCommitsTest {
 
     List<Result> results = writeFor(20_000);
 
-    assertThatThrownBy(() -> assertThat(results).map(Result::code).containsOnly(Code.OK))
-        .isInstanceOf(AssertionError.class);
+    assertThat(results)
+        .map(Result::code)
+        .filteredOn(code -> code != Code.OK)
+        .isNotEmpty()
+        .isSubsetOf(Code.TIMEOUT, Code.UNAVAILABLE);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.tenure.net.detour;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.net.detour.RelayChoice.Candidate;
 import io.tenure.wire.NodeInfo;
@@ -115,8 +114,7 @@ class RelayChoiceTest {
 
     Set<String> asked = askedWithin(Duration.ofSeconds(10), all);
 
-    assertThatThrownBy(() -> assertThat(asked).hasSameSizeAs(all))
-        .isInstanceOf(AssertionError.class);
+    assertThat(asked).hasSize(27);
   }
 
   /** The relays that a0 asks for a way to b0, if it seeks no other peer and none answers. */

@@ -3,7 +3,6 @@ package io.tenure.runtime.scheduling;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
@@ -34,8 +33,7 @@ class AllCarriersTakenTest {
             .start()
             .waitFor();
 
-    assertThat(exit).isIn(0, SOME_NEVER_STARTED);
-    assertThatThrownBy(() -> assertThat(exit).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(exit).isEqualTo(SOME_NEVER_STARTED);
   }
 
   /** A native sleep keeps a carrier just as computing does, but takes no core from other tests. */

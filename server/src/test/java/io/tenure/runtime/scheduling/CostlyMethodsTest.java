@@ -1,7 +1,6 @@
 package io.tenure.runtime.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.loop.ManualLoop;
 import io.tenure.runtime.Outcome;
@@ -79,8 +78,12 @@ class CostlyMethodsTest {
     }
     loop.runFor(5000);
 
-    assertThatThrownBy(() -> assertThat(outcomes).hasSize(10).containsOnly(DONE))
-        .isInstanceOf(AssertionError.class);
+    assertThat(outcomes)
+        .hasSize(10)
+        .allMatch(
+            it ->
+                it instanceof Outcome.Unavailable refusal
+                    && refusal.detail().equals("its method has too many calls waiting"));
   }
 
   @Test
