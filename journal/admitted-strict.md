@@ -29,4 +29,4 @@ These rows of [the known issues](../docs/known-issues.md) had no test, or only a
 | A deaf region's writes wait just over 10 s; shares move in a level cluster; calls wait while many nodes drain | No test, since the causes are not known |
 | Eighteen expected failures accepted any failed assertion | Each now asserts its wrong outcome |
 | `KeyExpiryTest` ran only at format 1 | It also runs at formats 3 and 4, and its histories also with a peer whose clock agrees, so that the key clock can go back |
-| On starved cores, `two-voters-ignore-a-third-that-has-every-write` ends with a shard that waits for the coordinators | Slow, and not stuck. With all three nodes on one core, the script's read timed out in every run. The nodes took about 30 s to start, the coordinators had a leader after about 50 s, and the right value came within 75 s with no operator. Their own group needs no confirmed map, and `MapConfirmationClient` asks until it is answered |
+| On starved cores, `two-voters-ignore-a-third-that-has-every-write` ends with a shard that waits for the coordinators | Slow, and not stuck. With all three nodes on one core, the script's read timed out in four runs of five, and in all five the right value came within 75 s with no operator. In the two that were traced, the nodes took about 30 s to start, and the coordinators had a leader after about 50 s. Their own group needs no confirmed map, and `MapConfirmationClient` asks until it is answered |

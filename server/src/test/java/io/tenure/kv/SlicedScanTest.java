@@ -104,14 +104,14 @@ class SlicedScanTest {
     // A large buffer would become a file of its own, but these all go into one memtable.
     for (int first = 0; first <= deleted; first += 500) {
       put(IntStream.range(first, first + 500), 1);
-      table.snapshot().close();
+      table.writeBuffers(/* willFlush= */ false);
     }
     try (Snapshot _ = table.snapshot();
         RocksDB anyDatabase = RocksDB.open(folder.resolve("other").toString())) {
       table.deleteRangeIn(SERIES, key(0), key(deleted));
       table.commit(table.appliedIndex() + 1);
       model.headSet(deleted).clear();
-      table.snapshot().close();
+      table.writeBuffers(/* willFlush= */ false);
       // These counters belong to the thread, whichever database it reads.
       PerfContext counters = anyDatabase.getPerfContext();
       counters.reset();
