@@ -26,3 +26,14 @@ The same command ran on ac941e04 and on d309dddc. No request failed. The machine
 | Server CPU per request, µs | 155, 165, 151 | 154, 150, 161 |
 | Warm write above the floor, p99, ms | 8,225, 244, 42 | 298, 18, 38 |
 | Cold write above the floor, p99, ms | 8,577, 448, 143 | 570, 277, 306 |
+
+## With the witness and the saved clock
+
+The same command ran on ac941e04 and on 676636ca, in turn. No progress report showed a failed or retried request. Which fix takes the further CPU was not measured. Every turn now writes to [its host's will](holding-back.md).
+
+| | ac941e04 | 676636ca |
+|---|---|---|
+| Server CPU per request, µs | 159, 160, 163 | 167, 171, 164 |
+| Warm write above the floor, p99, ms | 36, 22, 28 | 31, 33, 32 |
+| Cold write above the floor, p99, ms | 144, 135, 140 | 288, 291, 296 |
+| The whole run with its set-up, s | 86, 76, 77 | 86, 87, 87 |

@@ -1,7 +1,7 @@
 // Happens: a backup by 0.3.0 with half-done calls is restored, backed up by the new release, and restored again. The clients' retries charge twice, with other random ids.
 // Should: "A client's retry that draws an id and then calls independently therefore gets object_failed". (With --control there is one restore.)
 const { check, defect, control, tmp, sleep, Cluster, THREE_NODES, QUICK, jar, write, must, once, lines, command, commandOf, succeed, urlOf, awaitRestore } = require('./lib');
-const OLD = process.env.OLD_TREE ?? '/work/wt/old', WAYS = ['root', 'callee', 'read', 'freeread', 'nested'];
+const OLD = process.env.OLD_TREE ?? '../old', WAYS = ['root', 'callee', 'read', 'freeread', 'nested'];
 check(async () => {
   const cluster = await Cluster.start(THREE_NODES, { tree: OLD, heap: '512m', flags: [...QUICK, '--partitions', '1'], apps: [await jar(`${__dirname}/types/Types.java`, OLD)] }), { a } = cluster;
   for (let i = 0; i < 5; i++) await must(write(a, `shop/warm${i}-shop/buy`));

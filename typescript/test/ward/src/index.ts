@@ -48,6 +48,10 @@ export class Patient extends DurableObject {
     return this.#notes.last(100).join("").length;
   }
 
+  countOfLongRows() {
+    return this.sql.query("SELECT zeroblob(1000000) FROM (VALUES (1), (2), (3))").length;
+  }
+
   longText() {
     return "x".repeat(3_000_000);
   }

@@ -195,7 +195,7 @@ final class ScriptRun {
       case "startEffect" -> answer.add(startEffect(in.text(), in.utf8()));
       case "cancelEffect" -> answer.add(object.cancelEffect(in.text()));
       case "randomId" -> answer.add(object.randomId());
-      case "sql" -> ScriptSql.run(object.sql(), in, answer);
+      case "sql" -> ScriptSql.run(object.sql(), in, answer, this::prepareToCopy);
       case "migrate" -> ScriptSql.migrate(object.sql(), in);
       default -> object.fields().serve(name, in, answer);
     }

@@ -2,7 +2,9 @@ package io.tenure.runtime.script;
 
 import io.tenure.runtime.sql.ObjectSql;
 import io.tenure.runtime.sql.SqlResult;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.function.LongConsumer;
 
 /** Serves a script's statements. A value travels as a letter for its kind, and then its text. */
 final class ScriptSql {
@@ -13,10 +15,13 @@ final class ScriptSql {
         in.flag() ? sql.migrateBreaking(in.count(), in.text()) : sql.migrate(in.count(), in.text());
   }
 
-  static void run(ObjectSql sql, Frame in, Frame.Builder answer) {
+  /** {@code beforeCopying} hears about how many bytes the rows have. */
+  static void run(ObjectSql sql, Frame in, Frame.Builder answer, LongConsumer beforeCopying) {
     String statement = in.text();
     Object[] values = in.texts().stream().map(ScriptSql::valueOf).toArray();
     SqlResult result = sql.run(statement, values, in.count());
+    beforeCopying.accept(
+        result.rows().stream().flatMap(Arrays::stream).mapToLong(ScriptSql::sizeOf).sum());
     answer.add(result.changedRows()).add(result.columns().size());
     result.columns().forEach(answer::add);
     for (Object[] row : result.rows()) {
@@ -34,6 +39,14 @@ final class ScriptSql {
       case 's' -> text;
       case 'b' -> Base64.getDecoder().decode(text);
       default -> null;
+    };
+  }
+
+  private static long sizeOf(Object value) {
+    return switch (value) {
+      case byte[] bytes -> bytes.length;
+      case String text -> text.length();
+      case null, default -> Long.BYTES;
     };
   }
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSet;
@@ -147,6 +149,11 @@ public final class SigningKeys {
     String id = header.getKeyID();
     return keys.stream()
         .filter(key -> suitable != null && suitable.matches(key))
+        // The verifier of another curve would throw, in place of letting the next key be tried.
+        .filter(
+            key ->
+                !(key instanceof ECKey ec)
+                    || Curve.forJWSAlgorithm(header.getAlgorithm()).contains(ec.getCurve()))
         .filter(key -> id == null || key.getKeyID() == null || id.equals(key.getKeyID()))
         .toList();
   }

@@ -83,7 +83,7 @@ class ScriptOutcomesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, lengthOfNotes, 3000000", "0, longText, xxx"})
+  @CsvSource({"30, lengthOfNotes, 3000000", "0, longText, xxx", "0, countOfLongRows, 3"})
   void aTurnReadsOrReturnsMegabytes_itNeedsRoomInTheNodesBudget(
       int notes, String method, String answer) {
     assertThat(runWithBuffered(0, notes, method)).contains(answer);

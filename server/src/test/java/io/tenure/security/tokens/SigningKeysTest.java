@@ -148,6 +148,18 @@ class SigningKeysTest {
         .isEqualTo(JWK.parse(leaf).getRequiredParams());
   }
 
+  @Test
+  void twoKeysHaveDifferentCurves_theSecondSignsTokensToo() throws Exception {
+    var first = new ECKeyGenerator(Curve.P_256).generate();
+    var second = new ECKeyGenerator(Curve.P_384).generate();
+
+    var keys =
+        SigningKeys.inKeyFile(file(pemOf(first.toPublicKey()) + pemOf(second.toPublicKey())));
+
+    assertThat(verifierOf(keys).verify(token(JWSAlgorithm.ES384, new ECDSASigner(second))))
+        .isNotNull();
+  }
+
   private Path file(String text) throws Exception {
     return Files.writeString(folder.resolve("keys"), text);
   }
