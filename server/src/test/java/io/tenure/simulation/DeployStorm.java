@@ -1,5 +1,6 @@
 package io.tenure.simulation;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
@@ -16,10 +17,12 @@ import io.tenure.edge.ObjectLister;
 import io.tenure.edge.Result;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
+import io.tenure.wire.BatchResult;
 import io.tenure.wire.Bundle;
 import io.tenure.wire.BundlePiece;
 import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Deployment;
 import io.tenure.wire.Group;
 import io.tenure.wire.Question;
@@ -97,6 +100,43 @@ public final class DeployStorm {
     storm.world.runFor(3000);
     storm.deploy(1);
     return storm.finished;
+  }
+
+  /** An object runs new code, and moves to a region that hears of the deploy in no other way. */
+  static int moveAheadOfADeploy(long seed) {
+    var storm = new DeployStorm(seed);
+    String object = OBJECTS.getFirst();
+    storm.world.runFor(3000);
+    storm.bench.home = "a";
+    var _ = storm.bench.await(object, "add", Map.of(), "");
+    storm.cluster.network.forger = (_, to, message) -> storm.hideDeployFromC(to, message);
+    var _ = storm.activate(1, Deployments.ALL_NAMES);
+    var _ = storm.relayOn(storm.cluster.edges.getFirst()).settle(1);
+    storm.world.runFor(5000);
+    var _ = storm.bench.await(object, "add", Map.of(), "");
+
+    storm.cluster.laneOf(storm.cluster.edges.getFirst()).move(object, "c", _ -> {});
+    storm.world.runFor(3000);
+
+    return versionIn(storm.bench.await(object, "add", Map.of(), ""));
+  }
+
+  private Message hideDeployFromC(Address to, Message message) {
+    List<Integer> shards =
+        cluster.layout.groups(Group.Kind.SHARD).stream()
+            .filter(it -> it.getHome().equals("c"))
+            .map(Group::getId)
+            .toList();
+    boolean isForShard = shards.stream().anyMatch(it -> to.equals(Address.replica(to.node(), it)));
+    boolean isForRegion = cluster.layout.regionOf(to.node()).equals("c");
+    return switch (message) {
+      case Question it when isForShard && it.getRaiseMark() > 0 ->
+          it.toBuilder().setRaiseMark(0).build();
+      case CodeRequest _ when isForRegion -> Empty.getDefaultInstance();
+      case BatchResult it when isForRegion && !shards.contains(it.getShard()) ->
+          it.toBuilder().setDeploymentMark(0).build();
+      default -> message;
+    };
   }
 
   private CodeFollower followerOn(SimNode host, CallRouter router) {
@@ -181,10 +221,20 @@ public final class DeployStorm {
 
   /** Takes the steps of the command, which itself has a real clock and a real connection. */
   private void deploy(int version) {
+    int percent = world.chance(0.3) ? 50 : Deployments.ALL_NAMES;
+    Deployment next = activate(version, percent);
+    insist(edge -> relayOn(edge).settle(version).thenApply(it -> it.getObstacle().isEmpty()));
+    world.note("version %d is in force".formatted(version));
+    ToIntFunction<String> before = promised;
+    promised = object -> Deployments.isAmong(percent, object) ? version : before.applyAsInt(object);
+    present = next;
+    finished++;
+  }
+
+  private Deployment activate(int version, int percent) {
     ByteString content = ByteString.copyFromUtf8(Integer.toString(version));
     Bundle bundle = Bundles.describe(Bundle.Kind.JAR, content);
     SignedBundle signed = Signer.NOBODY.sign(bundle);
-    int percent = world.chance(0.3) ? 50 : Deployments.ALL_NAMES;
     world.note("deploy version %d to %d%%".formatted(version, percent));
     Deployment next = Deployments.rollOut(present, signed, percent).setNumber(version).build();
     tellRegistry(RegistryCalls.STAGE, signed);
@@ -194,12 +244,7 @@ public final class DeployStorm {
     // One round only, so that some hosts are still loading when the deployment begins.
     insist(edge -> relayOn(edge).check(Deployments.running(next)).thenApply(_ -> true));
     tellRegistry(RegistryCalls.ACTIVATE, Signer.NOBODY.sign(next));
-    insist(edge -> relayOn(edge).settle(version).thenApply(it -> it.getObstacle().isEmpty()));
-    world.note("version %d is in force".formatted(version));
-    ToIntFunction<String> before = promised;
-    promised = object -> Deployments.isAmong(percent, object) ? version : before.applyAsInt(object);
-    present = next;
-    finished++;
+    return next;
   }
 
   private void tellRegistry(String method, Message argument) {

@@ -186,10 +186,18 @@ class PlantedBugTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CODE_IGNORES_MARK, older", "MOVE_WITHOUT_MARK, older", "DEPLOY_ENDS_EARLY, stale"})
+  @CsvSource({"CODE_IGNORES_MARK, older", "DEPLOY_ENDS_EARLY, stale"})
   void withABugInDeploys_someSeedBreaksTheRule(PlantedBug bug, String rule, @TempDir Path scratch)
       throws Exception {
     assertBreaks(DeployStorm.class, bug, rule, 1, scratch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aMoveIsAheadOfADeploy_onlyWithoutItsMarkDoesOlderCodeRun(long seed, @TempDir Path scratch)
+      throws Exception {
+    assertThat(MoveAheadOfADeploy.run(seed)).isOne();
+    assertBreaks(MoveAheadOfADeploy.class, PlantedBug.MOVE_WITHOUT_MARK, "older", seed, 1, scratch);
   }
 
   private static void assertBreaks(
