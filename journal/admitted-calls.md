@@ -8,7 +8,7 @@
 | A retry after the restore of a backup by 0.3.0 applies twice | [Fixed](bugs/restore-charges-twice-with-random-id.md). It is refused |
 | `onPresence` loses its batch | [Fixed](bugs/presence-timeout-loses-a-batch.md) |
 | A full outbox repeats the independent call of `onPresence` | [Fixed](bugs/full-outbox-repeats-a-presence-hooks-independent-call.md) |
-| Code runs before the `first` change of presence | Fixed for [calls](bugs/call-overtakes-the-first-presence.md) and [hooks](bugs/handed-over-room-skips-the-first-presence.md) |
+| Code runs before the `first` change of presence | Fixed for most [calls](bugs/call-overtakes-the-first-presence.md) and [hooks](bugs/handed-over-room-skips-the-first-presence.md) |
 | An alarm that the last owner left half done runs before the `first` change | Cleared by reading. The outcome is that of an alarm which finished just before the failover. After `first` it would find other state, and its independent calls would be new |
 | A call that was announced but never sent shifts the numbers in a retry | Cleared by reading. The turn has made two like calls, and the one that timed out may apply. No third number is used, which `tickets.pml` checks |
 | A token without a scope applies twice | [Fixed](bugs/retry-with-a-scopeless-token-applies-twice.md) within the key window |

@@ -12,13 +12,19 @@ The waking call's transaction is always the older one, so it aborted the hook an
 
 ## Fix
 
-The turn of a `first` change is older than any other. It is also spared by the calls of other such turns, since one room's hook may wake another room.
+An older call waits for up to 2 s before it aborts a `first` change. It does not wait if the hook calls an object that its own transaction holds, since the hook could not finish.
 
-Merely sparing it would not do. A hook that calls the object which woke it would wait for that object, and that for the hook.
+## What was tried
+
+The hook's turn was first made older than any other. A tester of that change showed how much worse it was. A lobby that names a new room by the time was aborted by that room's hook, chose another name, and so opened 860 rooms (`rooms/opening-a-room-never-ends-and-leaves-ghosts`). Two hooks could also deadlock over a third object. That was undone.
 
 ## Cost
 
-Two `first` changes that call each other's objects cannot both come first. They wait until a call times out, and one that has timed out lets the calls of other `first` changes pass. It does so whatever caused its timeout.
+A hook that reaches the waking turn only through a third object delays it by 2 s.
+
+## What is open
+
+The call still comes first if the hook needs an object that the call's turn holds, or calls for over 2 s. `FirstPresenceTest` has an expected failure for the former.
 
 ## Tests
 

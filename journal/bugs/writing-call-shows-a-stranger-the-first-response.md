@@ -12,7 +12,7 @@ The turn that judges a repeat stopped at the first writing call, since a callee 
 
 ## Fix
 
-That turn now makes its ordinary calls, and rolls them back. It stops only when it or a callee comes to an independent call that writes.
+That turn now makes its ordinary calls, and rolls them back. It stops only when it or a callee comes to an independent call that writes. That counts as consent only if the first turn made one too, since it may be the record of a failed login.
 
 ## Cost
 
@@ -20,7 +20,7 @@ A repeat locks its callees for a moment. If one of them rejects it, as for a pay
 
 ## What is open
 
-An independent call before the check still shows the first response. Making such calls as a part of the turn was built and undone, since the handler then [answers with what it believes to be saved](repeat-gets-a-number-that-was-rolled-back.md).
+A handler that calls independently both for a stranger and for the sender still shows the first response. Making such calls as a part of the turn was built and undone, since the handler then [answers with what it believes to be saved](repeat-gets-a-number-that-was-rolled-back.md).
 
 A handler that writes and then refuses with a status of 2xx still shows the first response. The host cannot tell that from a success. Comparing the bodies was considered, but an honest repeat's differs too, since the state has changed.
 

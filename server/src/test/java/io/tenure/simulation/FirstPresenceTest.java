@@ -7,13 +7,12 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.Presence;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Undelivered;
+import io.tenure.edge.Code;
 import io.tenure.wire.Call;
 import io.tenure.wire.WakeUp;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** No code of an activation runs before its first change of presence. */
@@ -57,12 +56,28 @@ class FirstPresenceTest {
 
   private final Workbench bench = new Workbench(1, Hall.class);
 
-  @ParameterizedTest
-  @ValueSource(strings = {"room-lobby", "room-waker"})
-  void aCallWakesAnObjectWhoseHookCalls_itWaitsForTheHook(String room) {
-    bench.call("hall/waker", "invite", Map.of("name", room));
+  @Test
+  void aCallWakesAnObjectWhoseHookCalls_itWaitsForTheHook() {
+    bench.call("hall/waker", "invite", Map.of("name", "room-lobby"));
 
-    assertThat(turnsOf(room)).containsExactly("first", "call");
+    assertThat(turnsOf("room-lobby")).containsExactly("first", "call");
+  }
+
+  /** The wanted order is the other one. Each turn waits for the other, and the older wins. */
+  @Test
+  void theHookCallsTheObjectThatWokeIt_itComesFirst_expectedToFail() {
+    bench.call("hall/waker", "invite", Map.of("name", "room-waker"));
+
+    assertThat(turnsOf("room-waker")).containsExactly("call", "first");
+  }
+
+  @Test
+  void theHookReachesTheWakerThroughAThirdObject_noCallTimesOut() {
+    bench.call("hall/waker", "note", Map.of("text", "awake"));
+
+    assertThat(
+            bench.await("hall/waker", "invite", Map.of("name", "room-floor-waker"), "key").code())
+        .isEqualTo(Code.OK);
   }
 
   @Test

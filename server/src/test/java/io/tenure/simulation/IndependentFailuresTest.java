@@ -49,6 +49,8 @@ class IndependentFailuresTest {
       switch (way) {
         case "callee" -> at("broker").call(Buyer::buy, "itself");
         case "independent callee" -> at("broker").independently().call(Buyer::buy, "itself");
+        case "audited callee" -> at("broker").call(Buyer::buy, "through agent");
+        case "through agent" -> at("agent").independently().call(Buyer::buy, "itself");
         case "caught" -> {
           try {
             at("broker").call(Buyer::buy, "itself");
@@ -101,7 +103,7 @@ class IndependentFailuresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"itself", "callee", "independent callee"})
+  @ValueSource(strings = {"itself", "callee", "independent callee", "audited callee"})
   void hookIsTriedUntilItSucceeds_itGetsPastTheRejection(String way) {
     failOverAndTopUp("hook", way);
 

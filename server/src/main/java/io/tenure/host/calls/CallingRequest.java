@@ -56,9 +56,6 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
    */
   protected abstract boolean hasChainedKeys(boolean ifUndecided);
 
-  /** Whether no other code of its object may run before it. */
-  protected abstract boolean opensActivation();
-
   /** How much its turn may send and start. */
   protected abstract OutboxAllowance outboxAllowance();
 

@@ -56,12 +56,6 @@ public final class CallingTurn {
   /** For all of an attempt's calls together, unless its own caller has less time. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /**
-   * The age of a turn that all other code of its object waits for. It is older than any other, or
-   * the call that has woken the object would take its place.
-   */
-  private static final long OPENING_AGE_MILLIS = 0;
-
   private static final long REPLY_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
@@ -119,6 +113,7 @@ public final class CallingTurn {
   private boolean isAtomic;
   private boolean isAborted;
   private Outcome refusal;
+  private String latestCallee = "";
   private long openedNanos;
   private long deadlineNanos;
   private long ballotNanos;
@@ -165,8 +160,7 @@ public final class CallingTurn {
         origin.hasAge()
             ? origin.getAge()
             : TurnAge.newBuilder()
-                .setSinceMillis(
-                    request.opensActivation() ? OPENING_AGE_MILLIS : messaging.ageClock.nowMillis())
+                .setSinceMillis(messaging.ageClock.nowMillis())
                 .setTieBreaker(context.random().nextLong())
                 .build();
   }
@@ -195,9 +189,13 @@ public final class CallingTurn {
             new CallJournal(TurnClock.readingsOf(earlier.startOver())));
   }
 
-  /** Whether the call comes from a turn that opens another object's activation. */
-  public static boolean isOfOpeningTurn(ObjectOrigin origin) {
-    return origin.hasAge() && origin.getAge().getSinceMillis() == OPENING_AGE_MILLIS;
+  /** How long ago the latest attempt came to its first call. */
+  public long nanosSinceFirstCall() {
+    return context.nanoTime() - openedNanos;
+  }
+
+  public String latestCallee() {
+    return latestCallee;
   }
 
   public CallJournal journal() {
@@ -269,6 +267,7 @@ public final class CallingTurn {
       return excess.get();
     }
     ObjectCall wanted = journal.wanted();
+    latestCallee = wanted.callee();
     callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
     return null;
   }
@@ -647,7 +646,7 @@ public final class CallingTurn {
       }
       if (!request.keepsIndependentFailures()
           && reply.getProgress().getKeyedCallsList().stream()
-              .anyMatch(it -> it.getIsRepeat() && it.getChangedNothing())) {
+              .anyMatch(KeyedCall::getIsOldFailure)) {
         earlier.noteOldFailureInCallee();
       }
       if (journal.wanted().isIndependent()) {

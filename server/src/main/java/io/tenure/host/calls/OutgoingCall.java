@@ -209,7 +209,7 @@ final class OutgoingCall {
       after.addKeyedCalls(
           keyed()
               .setAnswerBytes(reply.getValue().size())
-              .setIsRepeat(reply.getIsRepeat())
+              .setIsOldFailure(reply.getIsRepeat() && reply.getStatus() != Status.OK)
               .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
     }
     return after;

@@ -194,11 +194,6 @@ public final class Request extends CallingRequest {
   }
 
   @Override
-  protected boolean opensActivation() {
-    return work instanceof Work.TellPresence(var hook) && hook.isTellingFirst();
-  }
-
-  @Override
   protected OutboxAllowance outboxAllowance() {
     return work.outboxAllowance(this);
   }

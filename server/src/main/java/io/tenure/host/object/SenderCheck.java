@@ -63,9 +63,12 @@ final class SenderCheck {
     }
   }
 
-  /** The handler has come to an independent call that writes, and that counts as accepting. */
+  /**
+   * The handler has come to an independent call that writes. That counts as accepting if the first
+   * turn made one too.
+   */
   Outcome endAtIndependentCall() {
-    response = first.getValue();
+    response = first.getMayHaveChangedOthers() ? first.getValue() : null;
     return ROLL_BACK;
   }
 

@@ -615,6 +615,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       calls.saveNotice();
     }
     phase = Phase.CALLING;
+    woundWait().watchFirstPresence();
     calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
   }
 

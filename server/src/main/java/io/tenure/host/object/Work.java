@@ -152,12 +152,8 @@ public sealed interface Work {
    */
   private static Start runAfterFirstPresence(Request request, Activation activation) {
     PresenceHook hook = activation.presenceHook();
-    boolean mayBreakCycle =
-        hook != null
-            && hook.hasFirstTimedOut()
-            && CallingTurn.isOfOpeningTurn(request.call.getOrigin());
     boolean isLastOwners = request.alarm() != null && request.alarm().isOnlyForInterrupted();
-    if (mayBreakCycle || isLastOwners || !activation.awaitsFirstPresence()) {
+    if (isLastOwners || !activation.awaitsFirstPresence()) {
       return Start.RUN_CODE;
     }
     return new Start.End(

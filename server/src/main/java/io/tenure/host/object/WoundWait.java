@@ -7,6 +7,7 @@ import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.Participant;
 import io.tenure.host.reply.Replies;
 import io.tenure.wire.MessageIds;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Status;
 import io.tenure.wire.TransactionId;
 import io.tenure.wire.TurnAge;
@@ -23,8 +24,9 @@ import java.util.function.Predicate;
  * every wait is for an older transaction, and there can be no cycle. A holder that has prepared, or
  * that is gathering votes, is spared, because it waits for no further lock.
  *
- * <p>The first change of presence is older than all else, and is spared by others of its kind too.
- * Two of them may call each other's objects, so one that has timed out lets those pass.
+ * <p>The call that has woken an object is older than its first change of presence, but should
+ * follow it. So that turn is wounded only after a while, unless it calls an object which such a
+ * call holds.
  */
 record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
   private static final Comparator<TurnAge> OLDEST_FIRST =
@@ -35,6 +37,10 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
    * less.
    */
   private static final long WARNING_NANOS = Duration.ofMillis(600).toNanos();
+
+  private static final long FIRST_PRESENCE_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long TIMER_SLACK_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Whether the call belongs to the holder or would wound it. Such a call is never shed. */
   boolean passesQueue(Request request) {
@@ -138,12 +144,52 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
       return activation.participant().isPrepared() ? null : activation.participant().holdersAge();
     }
     CallingTurn turn = waiting.isEmpty() ? null : waiting.first().calls();
-    if (turn == null || !turn.mayBeWounded()) {
-      return null;
+    return turn != null && turn.mayBeWounded() && !isSpared(turn) ? turn.age() : null;
+  }
+
+  /**
+   * A turn is about to wait for a call. If it is being spared, it is judged again when that ends.
+   */
+  void watchFirstPresence() {
+    CallingTurn turn = waiting.first().calls();
+    if (isSpared(turn)) {
+      Runnable judge =
+          () -> {
+            if (turn.isOpen() && !activation.isClosed()) {
+              holderChanged();
+              activation.advance();
+            }
+          };
+      activation
+          .tenancy
+          .shared
+          .context()
+          .loop()
+          .after(
+              FIRST_PRESENCE_PATIENCE_NANOS - turn.nanosSinceFirstCall() + TIMER_SLACK_NANOS,
+              judge);
     }
-    return waiting.first().opensActivation() && !activation.presenceHook().hasFirstTimedOut()
-        ? null
-        : turn.age();
+  }
+
+  private boolean isTellingFirstPresence() {
+    return !waiting.isEmpty()
+        && waiting.first().work instanceof Work.TellPresence(var hook)
+        && hook.isTellingFirst();
+  }
+
+  private boolean isSpared(CallingTurn turn) {
+    if (!isTellingFirstPresence() || turn.nanosSinceFirstCall() > FIRST_PRESENCE_PATIENCE_NANOS) {
+      return false;
+    }
+    String callee = turn.latestCallee();
+    return waiting.stream().noneMatch(it -> holds(it.call.getOrigin(), callee));
+  }
+
+  private static boolean holds(ObjectOrigin origin, String object) {
+    return origin.hasAge()
+        && (origin.getObject().equals(object)
+            || origin.getWaitingList().contains(object)
+            || origin.getTransaction().getProgress().getLockedList().contains(object));
   }
 
   /** A turn whose code is running goes on, and meets the older call when it next has to wait. */

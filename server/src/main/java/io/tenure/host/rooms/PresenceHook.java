@@ -42,8 +42,8 @@ public final class PresenceHook {
   /** With fewer, a hook on a slow cluster could not keep up with any crowd. */
   private static final int LEAST_SAFE_SIZE = 4;
 
-  private static final Duration SAFE_TIME = Duration.ofSeconds(2);
-  private static final int SAFE_CALLS = CallJournal.MAX_CALLS / 4;
+  private static final Duration SAFE_TIME = Duration.ofSeconds(5);
+  private static final int SAFE_CALLS = CallJournal.MAX_CALLS / 2;
 
   private static final Duration PAUSE = Duration.ofMillis(20);
   private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
@@ -77,12 +77,10 @@ public final class PresenceHook {
   private int safeJoins = LEAST_SAFE_SIZE;
 
   private int safeLeaves = LEAST_SAFE_SIZE;
-  private long queuedNanos;
   private long backoffNanos = LONG_PAUSE.toNanos();
   private boolean isBackingOff;
   private boolean prefersSlowJoin;
   private boolean isTellingFirst = true;
-  private boolean hasFirstTimedOut;
 
   /** The change has to be told again, since its host would not run it. The first begins so. */
   private boolean isRefused = true;
@@ -137,7 +135,6 @@ public final class PresenceHook {
     }
     if (!due.isEmpty() && !isQueued && !activation.isClosed()) {
       isQueued = true;
-      queuedNanos = activation.tenancy().context().nanoTime();
       Call call =
           Call.newBuilder()
               .setObject(activation.object())
@@ -155,10 +152,6 @@ public final class PresenceHook {
 
   public boolean isTellingFirst() {
     return isTellingFirst;
-  }
-
-  public boolean hasFirstTimedOut() {
-    return hasFirstTimedOut;
   }
 
   /** Whether the first change has not had its turn yet, or needs another. */
@@ -181,7 +174,6 @@ public final class PresenceHook {
     outcome = ending;
     isRefused = ending instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && !hasCalledOut;
     awaitsUpgrade = ending.equals(CallingTurn.AWAITS_UPGRADE);
-    hasFirstTimedOut |= isTellingFirst && ending instanceof Outcome.Unavailable && !isRefused;
     // No other code may run until the first change has been told.
     isRefused |= isTellingFirst && ending instanceof Outcome.Unavailable;
     if (calls != null && (history != null || !isOver())) {
@@ -201,7 +193,7 @@ public final class PresenceHook {
   }
 
   private void learnSafeSizeFrom(CallingTurn calls) {
-    long nanos = activation.tenancy().context().nanoTime() - queuedNanos;
+    long nanos = calls.nanosSinceFirstCall();
     int made = Math.max(calls.journal().answeredCalls(), calls.writingCalls());
     double room =
         Math.min(

@@ -341,6 +341,13 @@ class PublicPathsTest {
   }
 
   @Test
+  void handlerLogsAFailedCheckIndependently_aStrangerLearnsNothing() {
+    assertThat(till.post(HTTP + "/log-failures", PAYMENT, KEY, SIGNED)).contains("/receipt/");
+
+    assertThat(till.post(HTTP + "/log-failures", PAYMENT, KEY)).contains("key_expired");
+  }
+
+  @Test
   void retryMeetsAnEdgeThatHasAnotherFormat_itIsNotApplied() {
     till.post(TIP, "", "Idempotency-Key: new");
     till.setFormat(Formats.THIRD);

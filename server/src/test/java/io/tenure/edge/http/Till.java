@@ -39,6 +39,9 @@ public final class Till extends DurableObject {
       object(Till.class, "other").call(Till::cents, OptionalInt.empty());
     }
     if (!request.header("Signature").orElse("").startsWith("right")) {
+      if (request.path().equals("/log-failures")) {
+        countAt("other");
+      }
       return WebResponse.text(
               request.query().equals("polite") ? 200 : 401, "the signature is wrong")
           .withHeader("X-Incident", request.method().equals("POST") ? randomId() : "none");
