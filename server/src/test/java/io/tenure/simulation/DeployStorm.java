@@ -1,7 +1,7 @@
 package io.tenure.simulation;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
 import io.tenure.code.Bundles;
