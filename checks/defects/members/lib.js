@@ -26,3 +26,19 @@ module.exports.added = ({ kotlin, type, make, text, mustOpen }) => lib.check(asy
   if (stored.status === 200 ? stored.body !== fresh : mustOpen) lib.defect(`the stored value gives ${stored.text}, and the same one made now "${fresh}"`);
   return `the stored value gives ${show(stored)}`;
 });
+
+/** Calls put() in the first version of some TypeScript, deploys the second, and gives touch()'s answer. */
+module.exports.rebuilt = async source => {
+  const bundle = n => {
+    const file = `${fs.mkdtempSync(`${lib.tmp}/src-`)}/box.ts`;
+    fs.writeFileSync(file, `import { DurableObject } from "tenure-objects";\n${version(source, n)}\nconsole.debug("version ${n}");`);
+    return lib.build(file);
+  };
+  const first = await bundle(1), second = await bundle(2);
+  const { a } = await lib.Cluster.start(lib.THREE_NODES, { apps: [first], flags: ['--accept-unsigned-deploys', '--warm-up=false'] });
+  const put = await lib.write(a, 'box/x/put');
+  if (put.status === 500) lib.defect(`a sound value is not stored: ${put.body.detail}`);
+  await lib.must(put);
+  await lib.deploy(a, second);
+  return lib.write(a, 'box/x/touch');
+};

@@ -4,13 +4,21 @@ import type { FieldDescription } from "../manifest.js";
 import { literalPattern } from "./key-patterns.js";
 import { shapesOf } from "./type-shapes.js";
 
+interface Declaration {
+  /** The first letter of cell, map or log. */
+  kind: string;
+  /** Undefined if the name may be any string. */
+  name: { pattern: string; isConstant: boolean } | undefined;
+  type: ts.Type;
+}
+
 /** Finds the cells, maps and logs that a class and its parents declare, if their names can be told. */
 export function fieldsOf(
   instance: ts.Type,
   base: ts.Type,
   checker: ts.TypeChecker,
 ): FieldDescription[] {
-  const found = new Map<string, ts.Type[]>();
+  const found: Declaration[] = [];
   const visit = (node: ts.Node): void => {
     if (ts.isCallExpression(node) && ts.isPropertyAccessExpression(node.expression)) {
       const kind = node.expression.name.text;
@@ -19,16 +27,15 @@ export function fieldsOf(
         base
           .getProperty(kind)!
           .declarations!.some((it) => it === checker.getResolvedSignature(node)?.declaration);
-      const name = isOurs ? patternOf(node.arguments[0]!, checker) : undefined;
-      if (name !== undefined) {
-        const pattern = `^${kind[0]}(?:${name})$`;
-        found.set(pattern, [...(found.get(pattern) ?? []), valueTypeOf(node, instance, checker)]);
+      if (isOurs) {
+        const name = nameOf(node.arguments[0]!, checker);
+        found.push({ kind: kind[0]!, name, type: valueTypeOf(node, instance, checker) });
       }
     }
     ts.forEachChild(node, visit);
   };
   new Set(classesOf(instance)).forEach(visit);
-  return [...found].map(([pattern, types]) => {
+  return [...typesByPattern(found)].map(([pattern, types]) => {
     const shapes = shapesOf(types, checker);
     const fingerprint = createHash("sha256")
       .update(JSON.stringify(shapes))
@@ -36,6 +43,21 @@ export function fieldsOf(
       .readUIntBE(0, 6);
     return { pattern, shapes, fingerprint };
   });
+}
+
+/** A template does not cover a constant name, but may cover one that could not be told. */
+function typesByPattern(declarations: Declaration[]): Map<string, ts.Type[]> {
+  const types = new Map<string, ts.Type[]>();
+  for (const { kind, name, type } of declarations) {
+    if (name) {
+      const rivals = name.isConstant ? [] : declarations.filter((it) => it.kind === kind);
+      const taken = rivals.map((it) => (it.name?.isConstant ? `(?!(?:${it.name.pattern})$)` : ""));
+      const unnamed = rivals.filter((it) => !it.name).map((it) => it.type);
+      const pattern = `^${kind}${taken.join("")}(?:${name.pattern})$`;
+      types.set(pattern, [...(types.get(pattern) ?? unnamed), type]);
+    }
+  }
+  return types;
 }
 
 function classesOf(type: ts.Type): ts.Node[] {
@@ -47,14 +69,16 @@ function classesOf(type: ts.Type): ts.Node[] {
   ];
 }
 
-function patternOf(name: ts.Expression, checker: ts.TypeChecker): string | undefined {
+function nameOf(name: ts.Expression, checker: ts.TypeChecker): Declaration["name"] {
   const type = checker.getTypeAtLocation(name);
   const constants = type.isUnion() ? type.types : [type];
   if (constants.every((each) => each.isStringLiteral())) {
-    return constants.map((each) => literalPattern(each.value)).join("|");
+    const pattern = constants.map((each) => literalPattern(each.value)).join("|");
+ return { pattern, isConstant: true };
   } else if (ts.isTemplateExpression(name)) {
     const texts = [name.head.text, ...name.templateSpans.map((span) => span.literal.text)];
-    return texts.some(Boolean) ? texts.map(literalPattern).join("[^]*") : undefined;
+    const pattern = texts.map(literalPattern).join("[^]*");
+ return texts.some(Boolean) ? { pattern, isConstant: false } : undefined;
   }
   return undefined;
 }

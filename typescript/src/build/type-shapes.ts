@@ -33,17 +33,55 @@ function shapeOf(type: ts.Type, checker: ts.TypeChecker, refer: (type: ts.Type) 
   const parts = type.isIntersection() ? type.types : [type];
   const [, kind] = PRIMITIVES.find(([flags]) => parts.some((part) => part.flags & flags)) ?? [];
   if (type.isUnion()) {
-    return { kind: "union", variants: type.types.map(refer) };
+    const variants = type.types.map((it) => isOfWholeEnum(it, type.types, checker) ? checker.getNumberType() : it);
+    return { kind: "union", variants: [...new Set(variants)].map(refer) };
+  } else if (isOfWholeEnum(type, [type], checker)) {
+    return { kind: "number" };
   } else if (type.isStringLiteral() || type.isNumberLiteral()) {
     return { kind: type.isStringLiteral() ? "string" : "number", only: String(type.value) };
   } else if (type.flags & ts.TypeFlags.BooleanLiteral) {
     return { kind: "boolean", only: checker.typeToString(type) };
   } else if (kind) {
     return { kind };
-  } else if (!parts.every((part) => part.flags & ts.TypeFlags.Object)) {
+  } else if (!parts.every((part) => part.flags & (ts.TypeFlags.Object | ts.TypeFlags.NonPrimitive))) {
     return ANY;
   }
-  return shapeOfBuiltIn(type, checker, refer) ?? shapeOfObject(type, checker, refer);
+  return shapeOfBuiltIn(type, checker, refer) ?? shapeOfMappedBuiltIn(type, checker, refer) ?? shapeOfObject(type, checker, refer);
+}
+
+/** A numeric enum takes any number, such as a combination of flags. A choice of its members does not. */
+function isOfWholeEnum(type: ts.Type, variants: ts.Type[], checker: ts.TypeChecker): boolean {
+  if (!type.isNumberLiteral() || !(type.flags & ts.TypeFlags.EnumLiteral)) {
+    return false;
+  }
+  const whole = checker.getBaseTypeOfLiteralType(type);
+  const present = new Set(variants.map((it) => it.getSymbol()));
+  return !whole.isUnion() || whole.types.every((it) => present.has(it.getSymbol()));
+}
+
+/** A type such as `Readonly<Map<K, V>>` shows what it is made of only in its members. */
+function shapeOfMappedBuiltIn(
+  type: ts.Type,
+  checker: ts.TypeChecker,
+  refer: (type: ts.Type) => number,
+): Shape | undefined {
+  const method = type.getProperty("forEach") ?? type.getProperty("getTime");
+  const owner = method?.declarations?.[0]?.parent;
+  const name = owner && ts.isInterfaceDeclaration(owner) ? owner.name.text.replace(/^Readonly/, "") : "";
+  if (!method || !["Date", "Uint8Array", "Set", "Map"].includes(name)) {
+    return undefined;
+  } else if (method.flags & ts.SymbolFlags.Optional) {
+    return ANY;
+  } else if (name === "Date" || name === "Uint8Array") {
+    return { kind: name === "Date" ? "Date" : "bytes" };
+  }
+  const parametersOf = (callable?: ts.Type) =>
+    callable?.getCallSignatures()[0]?.parameters.map((it) => checker.getTypeOfSymbol(it)) ?? [];
+  const [value, key] = parametersOf(parametersOf(checker.getTypeOfSymbol(method))[0]);
+  if (!value || !key) {
+    return undefined;
+  }
+  return name === "Set" ? { kind: "Set", elements: refer(value) } : { kind: "Map", keys: refer(key), values: refer(value) };
 }
 
 function shapeOfBuiltIn(
@@ -95,5 +133,6 @@ function shapeOfObject(
     members: Object.fromEntries(members.map((it) => [it.name, refer(checker.getTypeOfSymbol(it))])),
     required: members.filter((it) => !(it.flags & ts.SymbolFlags.Optional)).map((it) => it.name),
     ...(others && { others: refer(others) }),
+    ...(others && !type.getStringIndexType() && { mayBeArray: true }),
   };
 }

@@ -11,7 +11,7 @@ export type Shape =
   | { kind: "array"; first: number[]; others: number }
   | { kind: "Set"; elements: number }
   | { kind: "Map"; keys: number; values: number }
-  | { kind: "object"; members: Record<string, number>; required: string[]; others?: number };
+  | { kind: "object"; members: Record<string, number>; required: string[]; others?: number; mayBeArray?: boolean };
 
 interface Misfit {
   readonly path: readonly (string | number)[];
@@ -87,7 +87,9 @@ class Check {
 
   #ofObject(value: unknown, shape: Shape & { kind: "object" }): Misfit | undefined {
     const { members, required, others } = shape;
-    if (!isPlainObject(value)) {
+    if (shape.mayBeArray && Array.isArray(value)) {
+ return this.#ofParts(value.entries(), () => others);
+ } else if (!isPlainObject(value)) {
       // A string or an array is a { length: number } too.
       return demand(required.length > 0 && required.every((name) => name in Object(value)), value);
     }

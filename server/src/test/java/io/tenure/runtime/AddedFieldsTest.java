@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -349,6 +350,221 @@ class AddedFieldsTest {
     }
   }
 
+  static final class Computed {
+    String id;
+    long width;
+    List<String> roles = new ArrayList<>(Arrays.asList("user"));
+    int[] hours = new int[24];
+    long size = Duration.ofDays(1).isZero() ? 0 : Duration.ofDays(1).toHours() + 1;
+    String key = "t-" + UUID.randomUUID();
+    String link = "/" + key;
+
+    Computed(Earlier source) {
+      id = source.id();
+    }
+
+    Computed(String id, long width) {
+      this.id = id;
+      this.width = width;
+    }
+
+    Computed(long width, String id) {
+      this.id = id;
+      this.width = width;
+    }
+  }
+
+  static final class ComputedDifferently {
+    String id;
+    long width;
+    int[] size = new int[24];
+
+    ComputedDifferently() {}
+
+    ComputedDifferently(String id) {
+      this.id = id;
+      size = new int[25];
+    }
+  }
+
+  static final class Point {
+    int x = 7;
+
+    Point() {}
+
+    Point(Point other) {
+      x = other.x;
+    }
+
+    Point next() {
+      var next = new Point(this);
+      next.x++;
+      return next;
+    }
+  }
+
+  record Placed(Point at) {}
+
+  static final class CopiedDeeply {
+    Point at = new Point();
+    Optional<String> note = Optional.empty();
+
+    CopiedDeeply() {}
+
+    CopiedDeeply(CopiedDeeply other) {
+      at = other.at == null ? null : new Point(other.at);
+      note = other.note;
+    }
+  }
+
+  record Noted(Optional<String> note) {}
+
+  static final class Successor {
+    String id;
+    long width;
+    Point size = new Point();
+
+    Successor() {}
+
+    Successor(Successor former) {
+      size = former.size.next();
+    }
+  }
+
+  static final class Checked {
+    String id;
+    long width;
+    int size = 7;
+    List<String> tags = new ArrayList<>();
+
+    Checked() {}
+
+    Checked(String first, String last) {
+      id = first + last;
+      check(this);
+    }
+  }
+
+  private static void check(Checked value) {
+    if (value.id.isEmpty()) {
+      throw new IllegalArgumentException();
+    }
+  }
+
+  static final class Reflective {
+    String id;
+    long width;
+    int size;
+    List<String> tags = new ArrayList<>();
+
+    Reflective() throws ReflectiveOperationException {
+      getClass().getDeclaredField("size").setInt(this, 7);
+    }
+  }
+
+  static final class Discounted extends Base {
+    final long discount;
+    final long size;
+
+    Discounted() {
+      this("", 1, 0);
+    }
+
+    Discounted(String id, long width, long discount) {
+      super(id, width);
+      this.discount = discount;
+      size = 100 * width - discount;
+    }
+  }
+
+  static final class PassedByBuilder extends Base {
+    static final class Builder {
+      int size = 7;
+      List<String> tags = new ArrayList<>();
+
+      PassedByBuilder build() {
+        return new PassedByBuilder("", 1, size, tags);
+      }
+    }
+
+    final int size;
+    final List<String> tags;
+
+    PassedByBuilder(String id, long width, int size, List<String> tags) {
+      super(id, width);
+      this.size = size;
+      this.tags = List.copyOf(tags);
+    }
+  }
+
+  static final class ComputedByBuilder extends Base {
+    static final class Builder {
+      int[] size = new int[24];
+
+      ComputedByBuilder build() {
+        return new ComputedByBuilder("", 1, size);
+      }
+    }
+
+    final int[] size;
+
+    ComputedByBuilder(String id, long width, int[] size) {
+      super(id, width);
+      this.size = size;
+    }
+  }
+
+  static final class SetByBuilder {
+    static final class Builder {
+      int size = 7;
+
+      SetByBuilder build() {
+        var built = new SetByBuilder();
+        built.size = size;
+        return built;
+      }
+    }
+
+    String id;
+    long width;
+    int size;
+  }
+
+  static final class PresetInBuilder extends Base {
+    static final class Builder {
+      int size;
+    }
+
+    final int size;
+
+    PresetInBuilder(Builder builder) {
+      super("", 1);
+      size = builder.size;
+    }
+
+    static Builder builder() {
+      var builder = new Builder();
+      builder.size = 7;
+      return builder;
+    }
+  }
+
+  static final class Forgetful extends Base {
+    Forgetful(String id, long width, int size) {
+      super(id, width);
+      assertThat(size).isNotNegative();
+    }
+  }
+
+  static final class Retentive extends Base {
+    final int size;
+
+    Retentive(String id, long width, int size) {
+      super(id, width);
+      this.size = size;
+    }
+  }
+
   record Listed(List<String> lines) {}
 
   static final class Viewed {
@@ -357,7 +573,7 @@ class AddedFieldsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {Copyable.class, BuiltWithDefaults.class, Bean.class, Summing.class})
+  @ValueSource(classes = {Copyable.class, BuiltWithDefaults.class, Bean.class, Summing.class, Checked.class, Reflective.class, PassedByBuilder.class})
   void everyNewInstanceStartsWithTheSameValue_aStoredOneGetsItToo(Class<?> type) {
     assertThat(readAs(type))
         .extracting("id", "width", "size", "tags")
@@ -441,7 +657,7 @@ class AddedFieldsTest {
         Changing.class,
         AlsoBare.class,
         Child.class,
-        Helped.class
+        Helped.class, ComputedDifferently.class, Successor.class, Discounted.class, ComputedByBuilder.class
       })
   void itsValueCannotBeKnown_theStoredValueIsRefused(Class<?> type) {
     assertThatThrownBy(() -> readAs(type))
@@ -455,6 +671,47 @@ class AddedFieldsTest {
     assertThatThrownBy(
             () -> codecOf(Earlier.class).decode(codecOf(Overloaded.class).encode(overloaded, 1)))
         .hasMessageContaining("Earlier.size");
+  }
+
+  @Test
+  void constructorsShareAComputedInitializer_oneOfThemGivesItsValue() {
+    var read = (Computed) readAs(Computed.class);
+
+    assertThat(read)
+        .extracting("id", "roles", "hours", "size", "link")
+        .containsExactly("a", List.of("user"), new int[24], 25L, "/" + read.key);
+  }
+
+  @Test
+  void copyConstructorCopiesTheFieldDeeply_itHasNoSay() {
+    var stored = codecOf(Noted.class).encode(new Noted(Optional.of("a")), 1);
+
+    assertThat(codecOf(CopiedDeeply.class).decode(stored)).extracting("at.x").isEqualTo(7);
+  }
+
+  @Test
+  void optionalIsEmptyBesideADeepCopyConstructor_anOlderJarStoresTheValueAgain() {
+    var older = codecOf(Placed.class);
+    var read = older.decode(codecOf(CopiedDeeply.class).encode(new CopiedDeeply(), 1));
+
+    assertThat(codecOf(CopiedDeeply.class).decode(older.encode(read, 1)))
+        .extracting("note")
+        .isEqualTo(Optional.empty());
+  }
+
+  /** See journal/bugs/builders-default-is-read-as-zero.md. The right answer is 7. */
+  @ParameterizedTest
+  @ValueSource(classes = {SetByBuilder.class, PresetInBuilder.class})
+  void defaultIsSetOutsideAnyConstructor_aStoredValueGetsIt_expectedToFail(Class<?> type) {
+    assertThat(readAs(type)).extracting("size").isEqualTo(0);
+  }
+
+  /** See journal/bugs/added-members-are-made-from-the-wrong-inputs.md. */
+  @Test
+  void parameterLeftNoTraceAndBecomesAMember_theValueIsRefused_expectedToFail() {
+    var stored = codecOf(Forgetful.class).encode(new Forgetful("a", 4, 7), 1);
+
+    assertThat(codecOf(Retentive.class).decode(stored)).extracting("size").isEqualTo(0);
   }
 
   private static Object readAs(Class<?> type) {

@@ -345,6 +345,7 @@ class KotlinAndLombokTest {
             "EmptyPlot",
             "MeasuredPlot",
             "SquarePlot",
+            "PassedPlot",
             "TrimmedPlot")) {
       assertThat(codecOf(name).decode(stored)).as(name).extracting("area").isEqualTo(12);
     }
@@ -383,6 +384,15 @@ class KotlinAndLombokTest {
     assertThat(codecOf("SeededPlot").decode(stored))
         .extracting("width", "height", "tax")
         .containsExactly(3, 4, 7);
+  }
+
+  /** See journal/bugs/kotlin-constant-that-becomes-a-property-is-refused.md. */
+  @Test
+  void constantBecomesAProperty_itGetsItsDefault_expectedToFail() throws Exception {
+    ByteString stored = stored("Strip", "{'id':'a','width':3}");
+
+    assertThatThrownBy(() -> codecOf("Countdown").decode(stored))
+        .hasMessageContainingAll("Countdown.start", "write a migration");
   }
 
   @Test

@@ -2,14 +2,18 @@ package io.tenure.api.spi;
 
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** A value, a variable or a field in code that is read and not run, and all that flows into it. */
 final class Flow {
+  private static final Pattern COPYING = Pattern.compile("<init>|clone|copy|copyOf|deepCopy|get([A-Z].*)?");
+
   private final Set<Flow> inputs = new HashSet<>();
 
   /** Whether code that gets hold of it can change its contents. */
@@ -48,6 +52,14 @@ final class Flow {
     }
     List<Expression> parts = operands.stream().map(Flow::expression).toList();
     return parts.contains(null) ? null : new Expression(step.author(), step.operation(), parts);
+  }
+
+  /** False if it comes from a literal or a call that a mere copy would have no use for. */
+  boolean mayServeACopy() {
+    return step == null
+        || step.equals(Expression.ZERO)
+        || (step.operation() instanceof DirectMethodHandleDesc call
+            && COPYING.matcher(call.methodName()).matches());
   }
 
   void dependOn(Collection<Flow> others) {

@@ -3,6 +3,7 @@ package io.tenure.api.spi;
 import io.tenure.api.spi.Initializers.Callee;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -80,6 +81,9 @@ final class FlowReader {
 
   private int position;
 
+  /** Where the stack was last empty. */
+  private int startOfStatement;
+
   /**
    * @param arguments what each slot holds at first
    * @param conditions decide whether the method is called
@@ -113,6 +117,7 @@ final class FlowReader {
       if (code.get(position) instanceof LabelTarget target) {
         stack = merged(stack, stacksAtLabels.get(target.label()));
       } else if (stack != null) {
+        startOfStatement = stack.isEmpty() ? position : startOfStatement;
         step(code.get(position));
       }
     }
@@ -208,9 +213,19 @@ final class FlowReader {
         List<Flow> operands = pop(1 + kind.slotSize());
         // Any other owner may be the new object too, by way of a variable.
         Flow value = operands.getFirst().equals(object.self) ? operands.getLast() : mix(operands);
-        object.assign(use, value, conditions());
+        object.assign(use, value, conditions(), statement());
       }
     }
+  }
+
+  /** The instructions of the current statement, as text. Null if it uses a variable. */
+  private String statement() {
+    List<CodeElement> instructions =
+        code.subList(startOfStatement, position).stream().filter(Instruction.class::isInstance).toList();
+    boolean usesVariable =
+        instructions.stream()
+            .anyMatch(it -> it instanceof StoreInstruction || (it instanceof LoadInstruction load && !valueOf(load).equals(object.self)));
+    return usesVariable ? null : instructions.toString();
   }
 
   private void invoke(InvokeInstruction call) {
@@ -224,7 +239,7 @@ final class FlowReader {
     DirectMethodHandleDesc target = targetOf(call);
     String owner = call.owner().asInternalName();
     boolean isOwn = !isStatic && given.getFirst().equals(object.self);
-    Callee callee = isStatic ? null : object.calleeOf(given.getFirst(), target).orElse(null);
+    Callee callee = (isStatic ? object.helperOf(given, target) : object.calleeOf(given.getFirst(), target)).orElse(null);
     if (callee != null) {
       push(TypeKind.from(type), new FlowReader(object, callee, given, conditions()).read());
       object.returnedFrom(callee);
@@ -233,13 +248,17 @@ final class FlowReader {
     } else if (isOwn && Set.of("<init>", "getClass").contains(target.methodName())) {
       // These are the JDK's, and use no field.
       compute(List.of(), type);
-    } else if (owner.startsWith("java/") && !call.isInterface()) {
-      // The JDK's classes may look at the new object, but assign to none of its fields.
+    } else if (owner.startsWith("java/") && !call.isInterface() && !isReflective(owner)) {
+      // The JDK's other classes may look at the new object, but assign to none of its fields.
       callUnread(
           target, given.stream().map(it -> it.equals(object.self) ? object.contents : it).toList());
     } else {
       callUnread(target, given);
     }
+  }
+
+  private static boolean isReflective(String owner) {
+    return owner.startsWith("java/lang/reflect/") || owner.startsWith("java/lang/invoke/") || owner.endsWith("FieldUpdater");
   }
 
   private static DirectMethodHandleDesc targetOf(InvokeInstruction call) {

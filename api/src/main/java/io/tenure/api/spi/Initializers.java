@@ -5,6 +5,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * Tells where one constructor gets each field's first value from. It reads the constructor, and the
- * constructors, methods and lambdas that this runs on the new object. Any other code is assumed to
+ * constructors, methods and lambdas that this runs on the new object, and the static methods that it hands that to. Any other code is assumed to
  * mix all that it is given. None of the class's code is run.
  */
 public final class Initializers {
@@ -30,6 +31,7 @@ public final class Initializers {
    * Where a field's first value comes from.
    *
    * @param expression null unless that is all that it is given
+   * @param statement the code that assigns it, only for comparison. Null if other code has a part
    * @param parameter the position of the parameter that it is given unchanged, or -1
    * @param parameters the positions of those that it may depend on
    * @param fields the other fields that it may depend on
@@ -39,6 +41,7 @@ public final class Initializers {
    */
   public record Source(
       Expression expression,
+      String statement,
       int parameter,
       List<Integer> parameters,
       List<Field> fields,
@@ -71,6 +74,7 @@ public final class Initializers {
   private final List<Flow> parameters;
   private final Map<Field, Flow> fields = new HashMap<>();
   private final Map<Field, Flow> lastAssigned = new HashMap<>();
+  private final Map<Field, String> statements = new HashMap<>();
   private final Map<Flow, Set<Flow>> knownOrigins = new HashMap<>();
   private final Set<Field> everRead = new HashSet<>();
   private final Set<Field> usedSinceDelegation = new HashSet<>();
@@ -116,11 +120,11 @@ public final class Initializers {
     Flow flow = fields.get(field);
     Set<Flow> origins = originsOf(originsOf(flow).contains(self) ? contents : flow);
     int exposure = originsOf(self).size();
+    // Code that reads the field may change what it holds.
+    boolean mayBeChanged = flow.isMutable && everRead.contains(field) && lastAssigned.containsKey(field);
     return new Source(
-        // Code that reads the field may change what it holds.
-        flow.isMutable && everRead.contains(field) && lastAssigned.containsKey(field)
-            ? null
-            : expressionOf(lastAssigned.getOrDefault(field, zero), field),
+        mayBeChanged ? null : expressionOf(lastAssigned.getOrDefault(field, zero), field),
+        mayBeChanged ? null : statements.get(field),
         parameters.indexOf(lastAssigned.getOrDefault(field, zero)),
         IntStream.range(0, parameters.size())
             .filter(i -> origins.contains(parameters.get(i)))
@@ -153,6 +157,41 @@ public final class Initializers {
         .noneMatch(other -> !other.equals(field) && originsOf(fields.get(other)).contains(value));
   }
 
+  /**
+   * What a builder that is nested in the field's class passes for it by default. That is zero if
+   * there is no such builder, and null if it is unknown.
+   */
+  public static Expression defaultArgumentFor(Field field) {
+    Set<Expression> found = new HashSet<>();
+    for (Field own : fieldsOfBuildersIn(field.getDeclaringClass())) {
+        if (own.getName().equals(field.getName())) {
+          Expression given = defaultInBuilder(own);
+          boolean fits = boxed(field.getType()).isAssignableFrom(boxed(own.getType()));
+          found.add(fits || Expression.ZERO.equals(given) ? given : null);
+        }
+    }
+    if (found.isEmpty()) {
+      return Expression.ZERO;
+    }
+    return found.size() == 1 ? found.iterator().next() : null;
+  }
+
+  private static List<Field> fieldsOfBuildersIn(Class<?> type) {
+    try {
+      return Arrays.stream(type.getDeclaredClasses())
+          .filter(Initializers::isBuilder)
+          .flatMap(builder -> Arrays.stream(builder.getDeclaredFields()))
+          .toList();
+    } catch (LinkageError _) {
+      // A nested class that is never used may need a library that was not deployed.
+      return List.of();
+    }
+  }
+
+  private static Class<?> boxed(Class<?> type) {
+    return MethodType.methodType(type).wrap().returnType();
+  }
+
   /** What a builder's field holds if the caller says nothing about it. Null if that is unknown. */
   private static Expression defaultInBuilder(Field field) {
     Set<Expression> found = new HashSet<>();
@@ -173,18 +212,23 @@ public final class Initializers {
   private boolean isCopyConstructor() {
     return parameters.size() == 1
         && fields.keySet().stream()
-            .allMatch(it -> isCopied(it) || !originsOf(fields.get(it)).containsAll(parameters));
+            .allMatch(it -> isCopied(it) || isMadeOfOriginal(it) || !originsOf(fields.get(it)).containsAll(parameters));
   }
 
-  /** A collection or an array may be copied in its turn. Anything else has to be unchanged. */
+  private boolean isMadeOfOriginal(Field field) {
+    return fields.get(field).isMutable && originsOf(fields.get(field)).contains(ofTemplate.get(field));
+  }
+
+  /** Whether the field is given the original's value, or a copy of that. */
   private boolean isCopied(Field field) {
     Flow original = ofTemplate.get(field);
     Class<?> type = field.getType();
     boolean hasElements =
         type.isArray() || Iterable.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
-    return hasElements
-        ? originsOf(fields.get(field)).contains(original)
-        : (original != null && original.equals(lastAssigned.get(field)));
+    Flow value = lastAssigned.getOrDefault(field, zero);
+    return value.equals(original)
+        || (isMadeOfOriginal(field)
+            && (hasElements || originsOf(value).stream().allMatch(Flow::mayServeACopy)));
   }
 
   Flow read(Flow owner, FieldInstruction use) {
@@ -201,12 +245,13 @@ public final class Initializers {
     return fields.get(field);
   }
 
-  void assign(FieldInstruction use, Flow value, List<Flow> conditions) {
+  void assign(FieldInstruction use, Flow value, List<Flow> conditions, String statement) {
     fieldOf(lineage, use)
         .ifPresent(
             field -> {
               fields.get(field).madeOf(List.of(value)).dependOn(conditions);
               lastAssigned.put(field, conditions.isEmpty() ? value : fields.get(field));
+              statements.put(field, conditions.isEmpty() && !everRead.contains(field) ? statement : null);
               usedSinceDelegation.add(field);
             });
   }
@@ -232,6 +277,22 @@ public final class Initializers {
         .filter(it -> !isVirtual || it.method().flags().has(AccessFlag.PRIVATE))
         .or(() -> isVirtual ? find(call, classes.stream()) : Optional.empty())
         .filter(it -> it.method().code().isPresent());
+  }
+
+  /** The static method that is called, if it is handed the new object and is not the JDK's. */
+  Optional<Callee> helperOf(List<Flow> arguments, DirectMethodHandleDesc call) {
+    if (!arguments.contains(self) || ++calls > MOST_CALLS) {
+      return Optional.empty();
+    }
+    try {
+      Class<?> owner =
+          MethodType.fromMethodDescriptorString(
+                  MethodTypeDesc.of(call.owner()).descriptorString(), lineage.getFirst().getClassLoader())
+              .returnType();
+      return find(call, lineageOf(owner).stream()).filter(it -> it.method().code().isPresent());
+    } catch (TypeNotPresentException | LinkageError _) {
+      return Optional.empty();
+    }
   }
 
   private Optional<Callee> find(DirectMethodHandleDesc call, Stream<Class<?>> owners) {

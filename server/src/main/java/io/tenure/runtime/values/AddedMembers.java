@@ -1,12 +1,14 @@
 package io.tenure.runtime.values;
 
 import io.tenure.api.spi.Expression;
+import io.tenure.api.spi.Initializers;
 import io.tenure.api.spi.KotlinClasses;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,20 +38,25 @@ final class AddedMembers {
   /** For each member, what every instance that lacks only it is given, if that takes no run. */
   private final List<Optional<Expression>> defaults;
 
+  /** For each member, whether all constructors start it alike, even if that takes a run. */
+  private final List<Boolean> hasDefault;
+
   AddedMembers(Struct struct) {
     this.struct = struct;
+    List<Expression> arguments = Arrays.stream(struct.members).map(it -> Initializers.defaultArgumentFor(it.field)).toList();
     this.constructors =
         Arrays.stream(struct.type.getDeclaredConstructors())
             .filter(each -> !each.isSynthetic())
-            .map(each -> new Reconstruction(struct, each))
+            .map(each -> new Reconstruction(struct, each, arguments))
             .toList();
     this.primary =
         KotlinClasses.primaryConstructorOf(struct.type)
-            .map(it -> new Reconstruction(struct, (Constructor<?>) it.function()))
+            .map(it -> new Reconstruction(struct, (Constructor<?>) it.function(), arguments))
             .orElse(null);
     this.movedInitializers =
         Arrays.stream(struct.members).map(member -> movedInitializerOf(member.field)).toList();
     this.defaults = IntStream.range(0, struct.members.length).mapToObj(this::findDefault).toList();
+    this.hasDefault = IntStream.range(0, struct.members.length).mapToObj(this::startsAlike).toList();
   }
 
   /** Whether the member comes back as null, zero or false if it is absent. */
@@ -63,7 +70,7 @@ final class AddedMembers {
     // A constructor that is written by hand may leave out the initializer that Lombok has moved.
     return movedInitializers.get(member).isPresent()
         ? constructors.stream().noneMatch(each -> each.sourceOf(member).isLiteral())
-        : defaults.get(member).isPresent();
+        : hasDefault.get(member);
   }
 
   /**
@@ -106,6 +113,10 @@ final class AddedMembers {
 
   private Object valueOf(int member, Object[] values, Map<Reconstruction, Object> remade) {
     List<Reconstruction> deciding = decidersOf(member, values);
+    List<Reconstruction> alike = withSameCode(deciding, member);
+    if (!alike.isEmpty()) {
+      return firstAnswerOf(alike, member, values, remade);
+    }
     if (sharedExpression(deciding, member, values).isPresent()) {
       deciding = deciding.subList(0, 1);
     }
@@ -118,6 +129,19 @@ final class AddedMembers {
     return answers.getFirst();
   }
 
+  /** One of them may throw for want of an argument that has nothing to do with the member. */
+  private Object firstAnswerOf(
+      List<Reconstruction> alike, int member, Object[] values, Map<Reconstruction, Object> remade) {
+    try {
+      return answerOf(alike.getFirst(), member, values, remade);
+    } catch (UnfitValue e) {
+      if (alike.size() == 1) {
+        throw e;
+      }
+      return firstAnswerOf(alike.subList(1, alike.size()), member, values, remade);
+    }
+  }
+
   private Object answerOf(
       Reconstruction constructor, int index, Object[] values, Map<Reconstruction, Object> remade) {
     Struct.Member member = struct.members[index];
@@ -127,7 +151,7 @@ final class AddedMembers {
         Arrays.stream(absentIn(values))
             .anyMatch(i -> constructor.sourceOf(i).fields().contains(member.field));
     if (expression != null && !isNeededByAnother) {
-      return evaluate(expression, member);
+      return constructor.evaluate(expression, index);
     }
     Object made = remade.computeIfAbsent(constructor, _ -> constructor.construct(values));
     if (!constructor.isTrusted(index, made, values)
@@ -146,16 +170,16 @@ final class AddedMembers {
     return constructor.sourceOf(index).isExposed()
         && own != null
         && !member.isLock
-        && !struct.areAlike(evaluate(own, member), member.get(made));
+        && !struct.areAlike(constructor.evaluate(own, index), member.get(made));
   }
 
   /** The constructors that have a say in the member's value. There is at least one. */
   private List<Reconstruction> decidersOf(int member, Object[] values) {
     List<Reconstruction> makers =
         constructors.stream().filter(each -> !onlyCopies(each, member, values)).toList();
-    // In Java, one constructor states a new parameter's default by passing it to another.
+    // One constructor states a new parameter's default by passing it to another.
     boolean mayBePassed =
-        primary == null && makers.stream().anyMatch(it -> it.restsOnANewParameter(member, values));
+        primary == null ? makers.stream().anyMatch(it -> it.restsOnANewParameter(member, values)) : isPassedToPrimary(member, values);
     List<Reconstruction> deciding =
         makers.stream()
             .filter(
@@ -165,6 +189,13 @@ final class AddedMembers {
                         : !each.sourceOf(member).isDelegated())
             .toList();
     return deciding.isEmpty() ? constructors : deciding;
+  }
+
+  /** Whether Kotlin has no default for it, and a secondary constructor has the former parameters. */
+  private boolean isPassedToPrimary(int member, Object[] values) {
+    List<Class<?>> former = primary.formerParameterTypes(values);
+    return primary.restsOnANewRequiredParameter(member, values)
+        && constructors.stream().anyMatch(it -> it.parameterTypes().equals(former));
   }
 
   private boolean onlyCopies(Reconstruction constructor, int member, Object[] values) {
@@ -180,13 +211,36 @@ final class AddedMembers {
     return constructor.restsOnANewParameter(member, values)
         && constructors.stream()
             .map(Reconstruction::parameterTypes)
-            .anyMatch(types -> types.isEmpty() || types.equals(former));
+            .anyMatch(types -> types.equals(former) || (types.isEmpty() && !constructor.restsOnAFormerParameter(member, values)));
+  }
+
+  /** If all of these make the member by the same code, every constructor that has it, simplest first. */
+  private List<Reconstruction> withSameCode(List<Reconstruction> deciding, int member) {
+    List<List<String>> codes = deciding.stream().map(it -> it.statementsBehind(member)).distinct().toList();
+    if (codes.size() != 1 || codes.getFirst().isEmpty()) {
+      return List.of();
+    }
+    return constructors.stream()
+        .filter(it -> codes.contains(it.statementsBehind(member)))
+        .sorted(Comparator.comparingInt(it -> it.parameterTypes().size()))
+        .toList();
+  }
+
+  private boolean startsAlike(int member) {
+    return defaults.get(member).isPresent()
+        || withSameCode(decidersOf(member, lackingOnly(member)), member).stream()
+            .anyMatch(it -> it.sourceOf(member).fields().isEmpty());
   }
 
   private Optional<Expression> findDefault(int member) {
+    Object[] values = lackingOnly(member);
+    return sharedExpression(decidersOf(member, values), member, values);
+  }
+
+  private Object[] lackingOnly(int member) {
     Object[] values = Arrays.stream(struct.members).map(each -> each.zero).toArray();
     values[member] = Struct.ABSENT;
-    return sharedExpression(decidersOf(member, values), member, values);
+    return values;
   }
 
   private static Optional<Expression> sharedExpression(
@@ -206,14 +260,6 @@ final class AddedMembers {
           .filter(Method::trySetAccessible);
     } catch (NoSuchMethodException | NoClassDefFoundError _) {
       return Optional.empty();
-    }
-  }
-
-  private Object evaluate(Expression expression, Struct.Member member) {
-    try {
-      return expression.valueFor(member.field);
-    } catch (InvocationTargetException e) {
-      throw Struct.failureOfConstructor(struct.type, e);
     }
   }
 

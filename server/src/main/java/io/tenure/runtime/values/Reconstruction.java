@@ -33,7 +33,11 @@ final class Reconstruction {
 
   private final List<Source> sources;
 
-  Reconstruction(Struct struct, Constructor<?> constructor) {
+  /** For each member, what a new parameter for it is given. An element is null if that is unknown. */
+  private final List<Expression> defaultArguments;
+
+  Reconstruction(Struct struct, Constructor<?> constructor, List<Expression> defaultArguments) {
+    this.defaultArguments = defaultArguments;
     this.struct = struct;
     this.constructor = constructor;
     this.kotlin = KotlinParameters.of(constructor).orElse(null);
@@ -63,6 +67,29 @@ final class Reconstruction {
     return sourceOf(member).parameters().stream().anyMatch(i -> isNew(i, values));
   }
 
+  boolean restsOnANewRequiredParameter(int member, Object[] values) {
+    return sourceOf(member).parameters().stream().anyMatch(i -> isNew(i, values) && !hasDefault(i));
+  }
+
+  /** Whether the member is worked out from a parameter that was there before, too. */
+  boolean restsOnAFormerParameter(int member, Object[] values) {
+    return sourceOf(member).parameter() < 0
+        && sourceOf(member).parameters().stream().anyMatch(i -> !isNew(i, values));
+  }
+
+  /** All the code that makes the member. Empty if that needs an argument, or is not known. */
+  List<String> statementsBehind(int member) {
+    Source source = sourceOf(member);
+    List<String> statements =
+        IntStream.range(0, sources.size())
+            .filter(i -> i == member || source.fields().contains(struct.members[i].field))
+            .mapToObj(this::sourceOf)
+            .filter(it -> it.statement() != null && it.parameters().isEmpty() && !it.isExposed())
+            .map(Source::statement)
+            .toList();
+    return statements.size() == 1 + source.fields().size() ? statements : List.of();
+  }
+
   /** What an absent member is given whatever the stored ones are. Null if it takes a run. */
   Expression expressionOf(int member, Object[] values) {
     Source source = sourceOf(member);
@@ -72,9 +99,12 @@ final class Reconstruction {
     } else if (parameter < 0) {
       return source.expression();
     }
-    boolean isZero =
-        hasDefault(parameter) ? kotlin.defaultsToZero(parameter) : !refusesNull(parameter);
-    return isZero && storedBehind(parameter, values).findAny().isEmpty() ? Expression.ZERO : null;
+    if (storedBehind(parameter, values).findAny().isPresent()) {
+      return null;
+    } else if (hasDefault(parameter)) {
+      return kotlin.defaultsToZero(parameter) ? Expression.ZERO : null;
+    }
+    return refusesNull(parameter) ? null : defaultArguments.get(member);
   }
 
   Object construct(Object[] values) {
@@ -90,7 +120,7 @@ final class Reconstruction {
         throw new UnfitValue(
             struct.members[member].name + " may not be null, so give it a default");
       } else {
-        arguments[i] = member >= 0 ? zeroFor(i) : standInFor(i, values);
+        arguments[i] = member >= 0 ? newArgument(i, member) : standInFor(i, values);
       }
     }
     try {
@@ -204,6 +234,26 @@ final class Reconstruction {
     return stored(values)
         .filter(i -> sourceOf(i).parameters().contains(parameter))
         .filter(i -> sourceOf(i).parameter() < 0 || sourceOf(i).parameter() == parameter);
+  }
+
+  private Object newArgument(int parameter, int member) {
+    Expression given = defaultArguments.get(member);
+    if (Expression.ZERO.equals(given)) {
+      return zeroFor(parameter);
+    }
+    Object value = given == null ? null : evaluate(given, member);
+    if (given == null || !fits(parameter, value)) {
+      throw new UnfitValue("the builder's default for %s cannot be told".formatted(struct.members[member].name));
+    }
+    return value;
+  }
+
+  Object evaluate(Expression expression, int member) {
+    try {
+      return expression.valueFor(struct.members[member].field);
+    } catch (InvocationTargetException e) {
+      throw Struct.failureOfConstructor(struct.type, e);
+    }
   }
 
   private Object zeroFor(int parameter) {

@@ -1,0 +1,9 @@
+# An added TypeScript member is taken for a rename (open)
+
+The tester of added members and stored types found this. A value has a member that its type does not declare, and the type gains one without `?`. The value is refused, though 0.3.0 served it.
+
+Such a value is just what a rename leaves: it lacks a required member and has an unknown one. Nothing in it says which type wrote it, so to serve it would also serve renamed members as `undefined`. We keep the refusal, which loses nothing, and ends once the member is declared with `?`.
+
+For the same reason a rename is not noticed if the member has `?` or stands beside an index signature. A value that only lacks a required member is read, as in 0.3.0, whose programs rely on that.
+
+`stored-types.test.ts` has the expected failures. The script of this name is in `checks/defects/members`.
