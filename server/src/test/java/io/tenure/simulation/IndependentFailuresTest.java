@@ -13,6 +13,7 @@ import io.tenure.wire.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,13 @@ class IndependentFailuresTest {
       switch (way) {
         case "callee" -> at("broker").call(Buyer::buy, "itself");
         case "independent callee" -> at("broker").independently().call(Buyer::buy, "itself");
+        case "caught" -> {
+          try {
+            at("broker").call(Buyer::buy, "itself");
+          } catch (Rejected _) {
+            add(1);
+          }
+        }
         default -> {
           try {
             at("card").independently().call(Buyer::add, -1L);
@@ -98,6 +106,14 @@ class IndependentFailuresTest {
     failOverAndTopUp("hook", way);
 
     assertThat(balanceOf("card")).isZero();
+  }
+
+  @Test
+  void hookCatchesItsCalleesRejection_thatStands() {
+    failOverAndTopUp("hook", "caught");
+
+    assertThat(balanceOf("card")).isOne();
+    assertThat(balanceOf("x")).isOne();
   }
 
   private void failOverAndTopUp(String turn, String way) {

@@ -11,6 +11,7 @@ import io.tenure.api.Presence;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.Application;
+import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
 import java.time.Duration;
 import java.util.List;
@@ -52,8 +53,15 @@ class PresenceFailuresTest {
       ObjectRef<Foyer> book = at("book").independently();
       switch (name()) {
         case "note" -> book.call(Foyer::note, id + " " + now() + " " + randomId());
+        case "throw-after-time" -> book.call(Foyer::note, id + " " + now());
         case "throw-after-id" -> book.call(Foyer::note, id);
         case "throw-after-ticket" -> book.call(Foyer::note, "ticket");
+        case "full" -> {
+          book.call(Foyer::note, id);
+          if (notes.size() == 0) {
+            throw new TurnState.OutboxFull();
+          }
+        }
         default -> {}
       }
       at("gate").call(Foyer::lookUp, id);
@@ -72,6 +80,10 @@ class PresenceFailuresTest {
     @ReadOnly
     public List<String> notes() {
       return notes.last(1000);
+    }
+
+    public void makeRoom() {
+      note("room");
     }
 
     public List<String> booked() {
@@ -153,6 +165,35 @@ class PresenceFailuresTest {
     assertThatItKnowsWhoIsHere();
     assertThat(ask("booked")).hasSize(VISITORS);
     assertThat(ask("badges")).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void theOutboxIsFullAfterAnIndependentCall_thatAppliesOnce() {
+    open("full");
+    letAllIn();
+    party.call("makeRoom");
+
+    assertThatItKnowsWhoIsHere();
+    assertThat(ask("booked")).hasSize(VISITORS);
+  }
+
+  @Test
+  void aCrowdNeedsMoreCallsThanATurnMayMake_noneAppliesTwice() {
+    open("note");
+    IntStream.range(0, 130).forEach(_ -> party.join(0, false));
+
+    assertThatItKnowsWhoIsHere();
+    assertThat(ask("booked")).hasSize(130);
+  }
+
+  /** The wanted outcome is one note for each. A part does not get the readings of its own ids. */
+  @Test
+  void theHookThrowsAfterCallsThatPassTheTime_noneAppliesTwice_expectedToFail() {
+    open("throw-after-time");
+    letAllIn();
+
+    assertThatItKnowsWhoIsHere();
+    assertThat(ask("booked")).hasSizeGreaterThan(VISITORS);
   }
 
   @Test

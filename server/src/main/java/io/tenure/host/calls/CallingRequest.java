@@ -25,6 +25,9 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
 
   public abstract long leftNanos(long nowNanos);
 
+  /** Makes up for a run that the host has thrown away. */
+  protected abstract void extendDeadline(long nanos);
+
   /** Null unless the call is traced. */
   public abstract CallTrace trace();
 
@@ -53,8 +56,8 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
    */
   protected abstract boolean hasChainedKeys(boolean ifUndecided);
 
-  /** Whether its turn is certain to be rolled back, and so must leave nothing behind. */
-  protected abstract boolean isDryRun();
+  /** Whether no other code of its object may run before it. */
+  protected abstract boolean opensActivation();
 
   /** How much its turn may send and start. */
   protected abstract OutboxAllowance outboxAllowance();

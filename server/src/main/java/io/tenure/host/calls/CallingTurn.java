@@ -56,6 +56,12 @@ public final class CallingTurn {
   /** For all of an attempt's calls together, unless its own caller has less time. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /**
+   * The age of a turn that all other code of its object waits for. It is older than any other, or
+   * the call that has woken the object would take its place.
+   */
+  private static final long OPENING_AGE_MILLIS = 0;
+
   private static final long REPLY_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
@@ -113,6 +119,7 @@ public final class CallingTurn {
   private boolean isAtomic;
   private boolean isAborted;
   private Outcome refusal;
+  private long openedNanos;
   private long deadlineNanos;
   private long ballotNanos;
 
@@ -158,7 +165,8 @@ public final class CallingTurn {
         origin.hasAge()
             ? origin.getAge()
             : TurnAge.newBuilder()
-                .setSinceMillis(messaging.ageClock.nowMillis())
+                .setSinceMillis(
+                    request.opensActivation() ? OPENING_AGE_MILLIS : messaging.ageClock.nowMillis())
                 .setTieBreaker(context.random().nextLong())
                 .build();
   }
@@ -185,6 +193,11 @@ public final class CallingTurn {
             request,
             earlier,
             new CallJournal(TurnClock.readingsOf(earlier.startOver())));
+  }
+
+  /** Whether the call comes from a turn that opens another object's activation. */
+  public static boolean isOfOpeningTurn(ObjectOrigin origin) {
+    return origin.hasAge() && origin.getAge().getSinceMillis() == OPENING_AGE_MILLIS;
   }
 
   public CallJournal journal() {
@@ -231,12 +244,13 @@ public final class CallingTurn {
     return callsIndependently;
   }
 
-  boolean hasChainedKeys() {
-    return hasChainedKeys;
+  /** How many calls of methods that write the open attempt and its callees have made. */
+  public int writingCalls() {
+    return isOpen() ? transaction.getProgress().getWritingCalls() : 0;
   }
 
-  private ObjectCall wanted() {
-    return request.isDryRun() ? journal.wanted().asPartOfTurn() : journal.wanted();
+  boolean hasChainedKeys() {
+    return hasChainedKeys;
   }
 
   private boolean isRoot() {
@@ -254,7 +268,7 @@ public final class CallingTurn {
     if (excess.isPresent()) {
       return excess.get();
     }
-    ObjectCall wanted = wanted();
+    ObjectCall wanted = journal.wanted();
     callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
     return null;
   }
@@ -270,9 +284,9 @@ public final class CallingTurn {
         .addAllKeyedCalls(settledCalls());
     transaction.setFollowsPlainCalls(
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
-    transaction.setIsDryRun(request.isDryRun());
     isAtomic = messaging.areCallsAtomic();
     long nowNanos = context.nanoTime();
+    openedNanos = nowNanos;
     long leftNanos = Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
     // A called turn gives up a little sooner, so that its caller still hears which call was late.
     // The margin shrinks with the depth, or it would use up a long chain's time.
@@ -328,7 +342,7 @@ public final class CallingTurn {
   }
 
   private boolean wantsPlainWrite() {
-    return mayWrite(wanted()) && (wanted().isIndependent() || !isAtomic);
+    return mayWrite(journal.wanted()) && (journal.wanted().isIndependent() || !isAtomic);
   }
 
   /**
@@ -366,7 +380,7 @@ public final class CallingTurn {
     if (request.hasRandomId()) {
       transaction.getProgressBuilder().setHasRandomId(true);
     }
-    ObjectCall wanted = wanted();
+    ObjectCall wanted = journal.wanted();
     boolean isPart = isAtomic && !wanted.isIndependent();
     long id = EarlierAttempts.idOfWanted(journal);
     var outgoing = new OutgoingCall(activation, request, wanted, mayWrite(wanted));
@@ -398,7 +412,8 @@ public final class CallingTurn {
 
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
     Duration left = Duration.ofNanos(deadlineNanos - context.nanoTime());
-    long timeoutNanos = NANOSECONDS.convert(Collections.min(List.of(wanted().timeout(), left)));
+    long timeoutNanos =
+        NANOSECONDS.convert(Collections.min(List.of(journal.wanted().timeout(), left)));
     callNumber = outgoing.number();
     call =
         outgoing.exchange(
@@ -522,8 +537,9 @@ public final class CallingTurn {
 
   private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
     outgoing.setInsists(mayRunAfresh(wanted) && earlier.asksAfresh(isPart));
+    // A hook may catch its callee's failure, so only its own throw lets that callee ask afresh.
     if (request.isSavedWork()
-        && request.keepsIndependentFailures()
+        && (request.keepsIndependentFailures() || !earlier.asksAfresh(/* canRollBack= */ false))
         && context.layout().hasFormat(Formats.FOURTH)) {
       outgoing.keepIndependentFailures();
     }
@@ -614,21 +630,27 @@ public final class CallingTurn {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
-    } else if (reply.getStatus() == Status.NOT_READ_ONLY && mayOnlyReadUntilUpgrade(wanted())) {
+    } else if (reply.getStatus() == Status.NOT_READ_ONLY
+        && mayOnlyReadUntilUpgrade(journal.wanted())) {
       refusal = AWAITS_UPGRADE;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
-        && wanted().isIndependent()
-        && wanted().mayWrite()
+        && journal.wanted().isIndependent()
+        && journal.wanted().mayWrite()
         && !hasMistakenAWrite) {
       // The next run reaches the call again, and makes it as one that writes.
       hasMistakenAWrite = true;
-    } else if (earlier.accept(id, wanted().callee(), reply, isPart)) {
+    } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasOutlivedKey |= reply.getStatus() == Status.KEY_EXPIRED || reply.getHasOutlivedKey();
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
-      if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(wanted())) {
+      if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(journal.wanted())) {
         earlier.noteOldFailure();
       }
-      if (wanted().isIndependent()) {
+      if (!request.keepsIndependentFailures()
+          && reply.getProgress().getKeyedCallsList().stream()
+              .anyMatch(it -> it.getIsRepeat() && it.getChangedNothing())) {
+        earlier.noteOldFailureInCallee();
+      }
+      if (journal.wanted().isIndependent()) {
         independentCalls.add(outgoing);
       }
       journal.answer(outgoing.answerIn(reply));
@@ -657,6 +679,9 @@ public final class CallingTurn {
         .startOver()
         .ifPresent(
             chosen -> {
+              // Otherwise a turn that needs over half of its time could never be finished.
+              request.extendDeadline(context.nanoTime() - openedNanos);
+              openedNanos = context.nanoTime();
               journal = new CallJournal(chosen.ofRoot());
               calleeClocks.replaceWith(chosen.ofCallees());
             });
@@ -811,8 +836,8 @@ public final class CallingTurn {
 
   private Set<String> mayBeLocked() {
     Set<String> locked = new LinkedHashSet<>(transaction.getProgress().getLockedList());
-    if (call != null && isAtomic && !wanted().isIndependent()) {
-      locked.add(wanted().callee());
+    if (call != null && isAtomic && !journal.wanted().isIndependent()) {
+      locked.add(journal.wanted().callee());
     }
     return locked;
   }

@@ -437,14 +437,30 @@ public final class Activation extends Resident
       attach().usedSinceCallNanos = 0;
     }
     cameBackAfter(NANOSECONDS.toMillis(lastUsedNanos - beforeNanos));
-    if (type().hasHook(ObjectType.PRESENCE_HOOK)) {
+    tellPresence();
+    enqueue(request);
+  }
+
+  /**
+   * Whether the first change of presence has yet to run. It gets queued if no call has done that,
+   * as after a handover.
+   */
+  boolean awaitsFirstPresence() {
+    if (attached.presence == null && type().hasHook(ObjectType.PRESENCE_HOOK)) {
+      tenancy.shared.context().loop().execute(this::tellPresence);
+      return true;
+    }
+    return presenceHook() != null && presenceHook().isFirstDue();
+  }
+
+  private void tellPresence() {
+    if (!closed && type().hasHook(ObjectType.PRESENCE_HOOK)) {
       attach().presence =
           attached.presence != null
               ? attached.presence
               : new HostPresence(this, new PresenceHook(this));
       attached.presence.tellObject();
     }
-    enqueue(request);
   }
 
   public void enqueue(Request request) {
