@@ -12,7 +12,11 @@ const CASES: [string, unknown[], unknown[]][] = [
   ["Right", [1, 2, 3, 0], ["Read"]],
   ["Right | null", [3, null], ["Read"]],
   ["{ kind: Right.Read }", [{ kind: 1 }], [{ kind: 2 }]],
-  ["Readonly<Map<string, number>>", [new Map([["a", 1]])], [new Map([["a", "1"]]), new Map([[1, 1]])]],
+  [
+    "Readonly<Map<string, number>>",
+    [new Map([["a", 1]])],
+    [new Map([["a", "1"]]), new Map([[1, 1]])],
+  ],
   ["Readonly<Set<number>>", [new Set([1])], [new Set(["1"])]],
   ["Readonly<Date>", [new Date(0)], [0, {}]],
   ["Partial<Date>", [new Date(0), {}], []],
@@ -42,7 +46,8 @@ const CASES: [string, unknown[], unknown[]][] = [
 async function readerOf(source: string) {
   const { manifest } = await buildFrom(source, {}, { erasableSyntaxOnly: false });
   const fields = new Map(manifest.types.a!.fields.map((it) => [new RegExp(it.pattern), it]));
-  return (field: string, value: unknown) => new FieldType(field, fields).decode(toStored(value, "it"));
+  return (field: string, value: unknown) =>
+    new FieldType(field, fields).decode(toStored(value, "it"));
 }
 
 test("a stored value is read unless it contradicts its declared type", async () => {

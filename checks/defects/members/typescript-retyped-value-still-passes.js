@@ -1,6 +1,6 @@
 // Happens: a value changes from text to a number, and the code still adds 1 to "1" and saves "11": if the field's constant name also matches another's template, or (--readonly) in a Readonly<Map>.
 // Should: it is refused (typescript.md; 30, 51). (--control has no such template, or a plain Map.)
-const { check, defect, control, rebuilt, show } = require('./lib');
+const { check, defect, control, rebuilt } = require('./lib');
 const map = 'Map<string, ‹string›«number»>';
 check(async () => {
   const answer = await rebuilt(process.argv.includes('--readonly') ? `export class Box extends DurableObject {

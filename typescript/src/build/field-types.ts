@@ -74,11 +74,11 @@ function nameOf(name: ts.Expression, checker: ts.TypeChecker): Declaration["name
   const constants = type.isUnion() ? type.types : [type];
   if (constants.every((each) => each.isStringLiteral())) {
     const pattern = constants.map((each) => literalPattern(each.value)).join("|");
- return { pattern, isConstant: true };
+    return { pattern, isConstant: true };
   } else if (ts.isTemplateExpression(name)) {
     const texts = [name.head.text, ...name.templateSpans.map((span) => span.literal.text)];
     const pattern = texts.map(literalPattern).join("[^]*");
- return texts.some(Boolean) ? { pattern, isConstant: false } : undefined;
+    return texts.some(Boolean) ? { pattern, isConstant: false } : undefined;
   }
   return undefined;
 }

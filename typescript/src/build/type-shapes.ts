@@ -33,7 +33,9 @@ function shapeOf(type: ts.Type, checker: ts.TypeChecker, refer: (type: ts.Type) 
   const parts = type.isIntersection() ? type.types : [type];
   const [, kind] = PRIMITIVES.find(([flags]) => parts.some((part) => part.flags & flags)) ?? [];
   if (type.isUnion()) {
-    const variants = type.types.map((it) => isOfWholeEnum(it, type.types, checker) ? checker.getNumberType() : it);
+    const variants = type.types.map((it) =>
+      isOfWholeEnum(it, type.types, checker) ? checker.getNumberType() : it,
+    );
     return { kind: "union", variants: [...new Set(variants)].map(refer) };
   } else if (isOfWholeEnum(type, [type], checker)) {
     return { kind: "number" };
@@ -43,10 +45,16 @@ function shapeOf(type: ts.Type, checker: ts.TypeChecker, refer: (type: ts.Type) 
     return { kind: "boolean", only: checker.typeToString(type) };
   } else if (kind) {
     return { kind };
-  } else if (!parts.every((part) => part.flags & (ts.TypeFlags.Object | ts.TypeFlags.NonPrimitive))) {
+  } else if (
+    !parts.every((part) => part.flags & (ts.TypeFlags.Object | ts.TypeFlags.NonPrimitive))
+  ) {
     return ANY;
   }
-  return shapeOfBuiltIn(type, checker, refer) ?? shapeOfMappedBuiltIn(type, checker, refer) ?? shapeOfObject(type, checker, refer);
+  return (
+    shapeOfBuiltIn(type, checker, refer) ??
+    shapeOfMappedBuiltIn(type, checker, refer) ??
+    shapeOfObject(type, checker, refer)
+  );
 }
 
 /** A numeric enum takes any number, such as a combination of flags. A choice of its members does not. */
@@ -67,7 +75,8 @@ function shapeOfMappedBuiltIn(
 ): Shape | undefined {
   const method = type.getProperty("forEach") ?? type.getProperty("getTime");
   const owner = method?.declarations?.[0]?.parent;
-  const name = owner && ts.isInterfaceDeclaration(owner) ? owner.name.text.replace(/^Readonly/, "") : "";
+  const name =
+    owner && ts.isInterfaceDeclaration(owner) ? owner.name.text.replace(/^Readonly/, "") : "";
   if (!method || !["Date", "Uint8Array", "Set", "Map"].includes(name)) {
     return undefined;
   } else if (method.flags & ts.SymbolFlags.Optional) {
@@ -81,7 +90,9 @@ function shapeOfMappedBuiltIn(
   if (!value || !key) {
     return undefined;
   }
-  return name === "Set" ? { kind: "Set", elements: refer(value) } : { kind: "Map", keys: refer(key), values: refer(value) };
+  return name === "Set"
+    ? { kind: "Set", elements: refer(value) }
+    : { kind: "Map", keys: refer(key), values: refer(value) };
 }
 
 function shapeOfBuiltIn(

@@ -11,7 +11,13 @@ export type Shape =
   | { kind: "array"; first: number[]; others: number }
   | { kind: "Set"; elements: number }
   | { kind: "Map"; keys: number; values: number }
-  | { kind: "object"; members: Record<string, number>; required: string[]; others?: number; mayBeArray?: boolean };
+  | {
+      kind: "object";
+      members: Record<string, number>;
+      required: string[];
+      others?: number;
+      mayBeArray?: boolean;
+    };
 
 interface Misfit {
   readonly path: readonly (string | number)[];
@@ -88,8 +94,8 @@ class Check {
   #ofObject(value: unknown, shape: Shape & { kind: "object" }): Misfit | undefined {
     const { members, required, others } = shape;
     if (shape.mayBeArray && Array.isArray(value)) {
- return this.#ofParts(value.entries(), () => others);
- } else if (!isPlainObject(value)) {
+      return this.#ofParts(value.entries(), () => others);
+    } else if (!isPlainObject(value)) {
       // A string or an array is a { length: number } too.
       return demand(required.length > 0 && required.every((name) => name in Object(value)), value);
     }

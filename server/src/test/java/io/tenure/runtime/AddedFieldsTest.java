@@ -573,7 +573,16 @@ class AddedFieldsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {Copyable.class, BuiltWithDefaults.class, Bean.class, Summing.class, Checked.class, Reflective.class, PassedByBuilder.class})
+  @ValueSource(
+      classes = {
+        Copyable.class,
+        BuiltWithDefaults.class,
+        Bean.class,
+        Summing.class,
+        Checked.class,
+        Reflective.class,
+        PassedByBuilder.class
+      })
   void everyNewInstanceStartsWithTheSameValue_aStoredOneGetsItToo(Class<?> type) {
     assertThat(readAs(type))
         .extracting("id", "width", "size", "tags")
@@ -657,7 +666,11 @@ class AddedFieldsTest {
         Changing.class,
         AlsoBare.class,
         Child.class,
-        Helped.class, ComputedDifferently.class, Successor.class, Discounted.class, ComputedByBuilder.class
+        Helped.class,
+        ComputedDifferently.class,
+        Successor.class,
+        Discounted.class,
+        ComputedByBuilder.class
       })
   void itsValueCannotBeKnown_theStoredValueIsRefused(Class<?> type) {
     assertThatThrownBy(() -> readAs(type))

@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 
 /** A value, a variable or a field in code that is read and not run, and all that flows into it. */
 final class Flow {
-  private static final Pattern COPYING = Pattern.compile("<init>|clone|copy|copyOf|deepCopy|get([A-Z].*)?");
+  private static final Pattern COPYING =
+      Pattern.compile("<init>|clone|copy|copyOf|deepCopy|get([A-Z].*)?");
 
   private final Set<Flow> inputs = new HashSet<>();
 

@@ -221,10 +221,16 @@ final class FlowReader {
   /** The instructions of the current statement, as text. Null if it uses a variable. */
   private String statement() {
     List<CodeElement> instructions =
-        code.subList(startOfStatement, position).stream().filter(Instruction.class::isInstance).toList();
+        code.subList(startOfStatement, position).stream()
+            .filter(Instruction.class::isInstance)
+            .toList();
     boolean usesVariable =
         instructions.stream()
-            .anyMatch(it -> it instanceof StoreInstruction || (it instanceof LoadInstruction load && !valueOf(load).equals(object.self)));
+            .anyMatch(
+                it ->
+                    it instanceof StoreInstruction
+                        || (it instanceof LoadInstruction load
+                            && !valueOf(load).equals(object.self)));
     return usesVariable ? null : instructions.toString();
   }
 
@@ -239,7 +245,9 @@ final class FlowReader {
     DirectMethodHandleDesc target = targetOf(call);
     String owner = call.owner().asInternalName();
     boolean isOwn = !isStatic && given.getFirst().equals(object.self);
-    Callee callee = (isStatic ? object.helperOf(given, target) : object.calleeOf(given.getFirst(), target)).orElse(null);
+    Callee callee =
+        (isStatic ? object.helperOf(given, target) : object.calleeOf(given.getFirst(), target))
+            .orElse(null);
     if (callee != null) {
       push(TypeKind.from(type), new FlowReader(object, callee, given, conditions()).read());
       object.returnedFrom(callee);
@@ -258,7 +266,9 @@ final class FlowReader {
   }
 
   private static boolean isReflective(String owner) {
-    return owner.startsWith("java/lang/reflect/") || owner.startsWith("java/lang/invoke/") || owner.endsWith("FieldUpdater");
+    return owner.startsWith("java/lang/reflect/")
+        || owner.startsWith("java/lang/invoke/")
+        || owner.endsWith("FieldUpdater");
   }
 
   private static DirectMethodHandleDesc targetOf(InvokeInstruction call) {

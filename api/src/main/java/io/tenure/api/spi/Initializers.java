@@ -23,8 +23,9 @@ import java.util.stream.Stream;
 
 /**
  * Tells where one constructor gets each field's first value from. It reads the constructor, and the
- * constructors, methods and lambdas that this runs on the new object, and the static methods that it hands that to. Any other code is assumed to
- * mix all that it is given. None of the class's code is run.
+ * constructors, methods and lambdas that this runs on the new object, and the static methods that
+ * it hands that to. Any other code is assumed to mix all that it is given. None of the class's code
+ * is run.
  */
 public final class Initializers {
   /**
@@ -121,7 +122,8 @@ public final class Initializers {
     Set<Flow> origins = originsOf(originsOf(flow).contains(self) ? contents : flow);
     int exposure = originsOf(self).size();
     // Code that reads the field may change what it holds.
-    boolean mayBeChanged = flow.isMutable && everRead.contains(field) && lastAssigned.containsKey(field);
+    boolean mayBeChanged =
+        flow.isMutable && everRead.contains(field) && lastAssigned.containsKey(field);
     return new Source(
         mayBeChanged ? null : expressionOf(lastAssigned.getOrDefault(field, zero), field),
         mayBeChanged ? null : statements.get(field),
@@ -164,11 +166,11 @@ public final class Initializers {
   public static Expression defaultArgumentFor(Field field) {
     Set<Expression> found = new HashSet<>();
     for (Field own : fieldsOfBuildersIn(field.getDeclaringClass())) {
-        if (own.getName().equals(field.getName())) {
-          Expression given = defaultInBuilder(own);
-          boolean fits = boxed(field.getType()).isAssignableFrom(boxed(own.getType()));
-          found.add(fits || Expression.ZERO.equals(given) ? given : null);
-        }
+      if (own.getName().equals(field.getName())) {
+        Expression given = defaultInBuilder(own);
+        boolean fits = boxed(field.getType()).isAssignableFrom(boxed(own.getType()));
+        found.add(fits || Expression.ZERO.equals(given) ? given : null);
+      }
     }
     if (found.isEmpty()) {
       return Expression.ZERO;
@@ -212,11 +214,16 @@ public final class Initializers {
   private boolean isCopyConstructor() {
     return parameters.size() == 1
         && fields.keySet().stream()
-            .allMatch(it -> isCopied(it) || isMadeOfOriginal(it) || !originsOf(fields.get(it)).containsAll(parameters));
+            .allMatch(
+                it ->
+                    isCopied(it)
+                        || isMadeOfOriginal(it)
+                        || !originsOf(fields.get(it)).containsAll(parameters));
   }
 
   private boolean isMadeOfOriginal(Field field) {
-    return fields.get(field).isMutable && originsOf(fields.get(field)).contains(ofTemplate.get(field));
+    return fields.get(field).isMutable
+        && originsOf(fields.get(field)).contains(ofTemplate.get(field));
   }
 
   /** Whether the field is given the original's value, or a copy of that. */
@@ -251,7 +258,8 @@ public final class Initializers {
             field -> {
               fields.get(field).madeOf(List.of(value)).dependOn(conditions);
               lastAssigned.put(field, conditions.isEmpty() ? value : fields.get(field));
-              statements.put(field, conditions.isEmpty() && !everRead.contains(field) ? statement : null);
+              statements.put(
+                  field, conditions.isEmpty() && !everRead.contains(field) ? statement : null);
               usedSinceDelegation.add(field);
             });
   }
@@ -287,7 +295,8 @@ public final class Initializers {
     try {
       Class<?> owner =
           MethodType.fromMethodDescriptorString(
-                  MethodTypeDesc.of(call.owner()).descriptorString(), lineage.getFirst().getClassLoader())
+                  MethodTypeDesc.of(call.owner()).descriptorString(),
+                  lineage.getFirst().getClassLoader())
               .returnType();
       return find(call, lineageOf(owner).stream()).filter(it -> it.method().code().isPresent());
     } catch (TypeNotPresentException | LinkageError _) {

@@ -43,7 +43,8 @@ final class AddedMembers {
 
   AddedMembers(Struct struct) {
     this.struct = struct;
-    List<Expression> arguments = Arrays.stream(struct.members).map(it -> Initializers.defaultArgumentFor(it.field)).toList();
+    List<Expression> arguments =
+        Arrays.stream(struct.members).map(it -> Initializers.defaultArgumentFor(it.field)).toList();
     this.constructors =
         Arrays.stream(struct.type.getDeclaredConstructors())
             .filter(each -> !each.isSynthetic())
@@ -56,7 +57,8 @@ final class AddedMembers {
     this.movedInitializers =
         Arrays.stream(struct.members).map(member -> movedInitializerOf(member.field)).toList();
     this.defaults = IntStream.range(0, struct.members.length).mapToObj(this::findDefault).toList();
-    this.hasDefault = IntStream.range(0, struct.members.length).mapToObj(this::startsAlike).toList();
+    this.hasDefault =
+        IntStream.range(0, struct.members.length).mapToObj(this::startsAlike).toList();
   }
 
   /** Whether the member comes back as null, zero or false if it is absent. */
@@ -179,7 +181,9 @@ final class AddedMembers {
         constructors.stream().filter(each -> !onlyCopies(each, member, values)).toList();
     // One constructor states a new parameter's default by passing it to another.
     boolean mayBePassed =
-        primary == null ? makers.stream().anyMatch(it -> it.restsOnANewParameter(member, values)) : isPassedToPrimary(member, values);
+        primary == null
+            ? makers.stream().anyMatch(it -> it.restsOnANewParameter(member, values))
+            : isPassedToPrimary(member, values);
     List<Reconstruction> deciding =
         makers.stream()
             .filter(
@@ -191,7 +195,9 @@ final class AddedMembers {
     return deciding.isEmpty() ? constructors : deciding;
   }
 
-  /** Whether Kotlin has no default for it, and a secondary constructor has the former parameters. */
+  /**
+   * Whether Kotlin has no default for it, and a secondary constructor has the former parameters.
+   */
   private boolean isPassedToPrimary(int member, Object[] values) {
     List<Class<?>> former = primary.formerParameterTypes(values);
     return primary.restsOnANewRequiredParameter(member, values)
@@ -211,12 +217,20 @@ final class AddedMembers {
     return constructor.restsOnANewParameter(member, values)
         && constructors.stream()
             .map(Reconstruction::parameterTypes)
-            .anyMatch(types -> types.equals(former) || (types.isEmpty() && !constructor.restsOnAFormerParameter(member, values)));
+            .anyMatch(
+                types ->
+                    types.equals(former)
+                        || (types.isEmpty()
+                            && !constructor.restsOnAFormerParameter(member, values)));
   }
 
-  /** If all of these make the member by the same code, every constructor that has it, simplest first. */
+  /**
+   * If all of these make the member by the same code, every constructor that has it, simplest
+   * first.
+   */
   private List<Reconstruction> withSameCode(List<Reconstruction> deciding, int member) {
-    List<List<String>> codes = deciding.stream().map(it -> it.statementsBehind(member)).distinct().toList();
+    List<List<String>> codes =
+        deciding.stream().map(it -> it.statementsBehind(member)).distinct().toList();
     if (codes.size() != 1 || codes.getFirst().isEmpty()) {
       return List.of();
     }

@@ -33,7 +33,9 @@ final class Reconstruction {
 
   private final List<Source> sources;
 
-  /** For each member, what a new parameter for it is given. An element is null if that is unknown. */
+  /**
+   * For each member, what a new parameter for it is given. An element is null if that is unknown.
+   */
   private final List<Expression> defaultArguments;
 
   Reconstruction(Struct struct, Constructor<?> constructor, List<Expression> defaultArguments) {
@@ -243,7 +245,8 @@ final class Reconstruction {
     }
     Object value = given == null ? null : evaluate(given, member);
     if (given == null || !fits(parameter, value)) {
-      throw new UnfitValue("the builder's default for %s cannot be told".formatted(struct.members[member].name));
+      throw new UnfitValue(
+          "the builder's default for %s cannot be told".formatted(struct.members[member].name));
     }
     return value;
   }
