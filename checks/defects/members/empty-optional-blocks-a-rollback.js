@@ -9,7 +9,7 @@ check(async () => {
     public void put() { c.set(new T()); }
     public int touch() { var v = c.get(); v.at.n++; c.set(v); return v.at.n; } }`;
   const [first, second] = await Promise.all([1, 2].map(n => javaJar('Box', version(source, n))));
-  const { a } = await Cluster.start(THREE_NODES, { tree: process.argv.includes('--old') ? '/work/wt/old' : '.', apps: [second], flags: ['--accept-unsigned-deploys', '--warm-up=false'] });
+  const { a } = await Cluster.start(THREE_NODES, { tree: process.argv.includes('--old') ? '../old' : '.', apps: [second], flags: ['--accept-unsigned-deploys', '--warm-up=false'] });
   await must(write(a, 'box/x/put'));
   await deploy(a, first);
   const answer = await write(a, 'box/x/touch');

@@ -371,6 +371,30 @@ function randomKey() {
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
+// src/headers.ts
+function headersInUtf8(given) {
+  const pairs = given && Symbol.iterator in given ? given : Object.entries(given ?? {});
+  return Array.from(pairs, ([name, value]) => [String(name), bytesOf(String(value))]);
+}
+function withTextHeaders(response) {
+  const { headers } = response;
+  const get = headers.get.bind(headers);
+  const clone = response.clone.bind(response);
+  headers.get = (name) => {
+    const bytes = get(name);
+    return bytes && textOf(bytes);
+  };
+  return Object.defineProperty(response, "clone", { value: () => withTextHeaders(clone()) });
+}
+function bytesOf(text) {
+  return Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join("");
+}
+function textOf(bytes) {
+  const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+  const text = decoder.decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)));
+  return bytesOf(text) === bytes ? text : bytes;
+}
+
 // src/paths.ts
 var PLAIN_PATH = /^(\/[\w~-]+)+$/;
 function segment(text) {
@@ -470,20 +494,18 @@ var Caller = class {
     }
     const request = new Request(url, {
       method: options.method,
-      headers: options.headers,
+      headers: headersInUtf8(options.headers),
       body: options.body
     });
     const { method } = request;
     const headers = { ...headersGuarding(url.pathname), ...quorumHeader(options) };
-    options = {
-      ...options,
-      key: options.key ?? request.headers.get("idempotency-key") ?? void 0
-    };
+    const key = request.headers.get("idempotency-key");
+    options = { ...options, key: options.key ?? (key === null ? void 0 : textOf(key)) };
     request.headers.delete("idempotency-key");
-    request.headers.forEach((value, name) => headers[name] = inUtf8(value));
+    request.headers.forEach((value, name) => headers[name] = value);
     const path = url.pathname + url.search;
     const { response, body } = ["GET", "HEAD"].includes(method) ? answerIn(await this.#send(path, { method, headers }, options)) : await this.#sendOnce(path, { method, headers, body: await request.arrayBuffer() }, options);
-    return response.status === 0 ? response : new Response(body.byteLength > 0 ? body : null, response);
+    return response.status === 0 ? response : withTextHeaders(new Response(body.byteLength > 0 ? body : null, response));
   }
   /** Sends a write under one key, so that it takes effect at most once. */
   async #sendOnce(path, init, options) {
@@ -591,9 +613,6 @@ function inQuery(json) {
 }
 function isString(json) {
   return json.startsWith('"');
-}
-function inUtf8(value) {
-  return Array.from(new TextEncoder().encode(value), (byte) => String.fromCharCode(byte)).join("");
 }
 function isStringThatMayBeJson(json) {
   return isString(json) && /^\s*([-\d"[{]|true|false|null)/.test(JSON.parse(json));
@@ -905,6 +924,9 @@ var ResumingSubscription = class {
     const query = String(new URLSearchParams(options.parameters));
     this.#diagnosis = new Diagnosis(caller.settings, path, query, this.#stop.signal);
     this.closed = this.#run();
+  }
+  get seq() {
+    return this.#lastSeq;
   }
   get generation() {
     return this.#lastGeneration;
