@@ -19,6 +19,8 @@ Torture, `SmallHeapTest` and the [check from outside](../checks/outside/README.m
 A review sampled 17 of the deleted scripts, and for 6 of them the tests covered only a part. So all are back from commit 6775bf8a, except the seven whose verdict below is "gone". The tests stay too.
 Three things had to change. A restore now needs `--replace`. The peer in `lib/secured.js` must send a start time, or the node refuses its link and a script passes for the wrong reason. And the scripts were older than the lint check.
 
+Fifty of the 208 have been run since, and passed. On two cores that were shared with a build, `two-retired-replicas-fork-a-shard` could not be set up, and `two-voters-ignore-a-third-that-has-every-write` [missed its time](admitted-strict.md) once.
+
 ## Method
 
 For each script we read its opening lines, which say what happens and what should, and then the body of each test below. Apart from `SlowCheckTest`, we did not take the fixes out again to see the tests fail. Most files in [bugs](bugs) record that this was done at the time.

@@ -12,4 +12,4 @@ From reading: `Holds.acquit` is not saved, so a restart of the heir brings the d
 
 ## Tests
 
-Only the script of this name.
+The script of this name. `HoldsTest` has an expected failure for the late news.

@@ -12,4 +12,4 @@ From reading: `ScriptRun.prepareToCopy` excuses only a single frame of over 1 Mi
 
 ## Tests
 
-Only the script of this name.
+The script of this name. An expected failure in `ScriptOutcomesTest` shows that such frames take no room.

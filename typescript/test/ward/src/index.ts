@@ -52,6 +52,11 @@ export class Patient extends DurableObject {
     return this.sql.query("SELECT zeroblob(1000000) FROM (VALUES (1), (2), (3))").length;
   }
 
+  sendManyTexts() {
+    for (let i = 0; i < 30; i++) this.sql.query("SELECT length(?)", "x".repeat(100_000));
+    return "sent";
+  }
+
   longText() {
     return "x".repeat(3_000_000);
   }

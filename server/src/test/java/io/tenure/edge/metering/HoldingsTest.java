@@ -66,6 +66,16 @@ class HoldingsTest {
   }
 
   @Test
+  void aLargeUploadHasNearlyArrived_itsConnectionIsSpared_expectedToFail() {
+    var connection = new Holding(holdings);
+    connection.gatherFragment(8 << 20);
+    holdings.count(connection, 8 << 20);
+    nowNanos += SECONDS.toNanos(3);
+
+    assertThat(holdings.spares(connection.job())).isFalse();
+  }
+
+  @Test
   void severalLargeJobsKeepAllTheRoom_onlyTheFirstIsSpared() {
     holdings.hold(onSchedule("first"), 50_000);
     holdings.hold(onSchedule("second"), 50_000);

@@ -96,6 +96,15 @@ class HoldsTest {
         .hasSizeGreaterThan(25);
   }
 
+  @Test
+  void aDeathIsHeardOfOnlyAfterTheCodeHasRunElsewhere_itIsAcquitted_expectedToFail() {
+    holds.acquit(BAD, nowNanos);
+    die(UNKNOWN, BAD);
+    die(UNKNOWN, BAD);
+
+    assertThat(secondsLeftIn(holds)).isEqualTo(60);
+  }
+
   private void die(Death.Cause cause, long suspect) {
     var death = Death.newBuilder().setProcess(++process).setCause(cause).addSuspects(suspect);
     holds.learn(Deaths.newBuilder().addDeaths(death).build(), nowNanos);

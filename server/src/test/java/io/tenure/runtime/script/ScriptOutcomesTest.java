@@ -90,6 +90,11 @@ class ScriptOutcomesTest {
     assertThat(runWithBuffered(64 << 20, notes, method)).isEqualTo("no room");
   }
 
+  @Test
+  void aTurnSendsMegabytesInManyStatements_itNeedsRoomToo_expectedToFail() {
+    assertThat(runWithBuffered(64 << 20, 0, "sendManyTexts")).isEqualTo("\"sent\"");
+  }
+
   private String runWithBuffered(long bytes, int notes, String method) {
     Turn turn = Turn.onEmptyState();
     var note =
