@@ -497,6 +497,23 @@ class AddedFieldsTest {
     }
   }
 
+  static final class BesideAnotherBuilder extends Base {
+    static final class LineBuilder {
+      int size = 7;
+
+      String build() {
+        return "-".repeat(size);
+      }
+    }
+
+    final int size;
+
+    BesideAnotherBuilder(String id, long width, int size) {
+      super(id, width);
+      this.size = size;
+    }
+  }
+
   static final class ComputedByBuilder extends Base {
     static final class Builder {
       int[] size = new int[24];
@@ -710,6 +727,11 @@ class AddedFieldsTest {
     assertThat(codecOf(CopiedDeeply.class).decode(older.encode(read, 1)))
         .extracting("note")
         .isEqualTo(Optional.empty());
+  }
+
+  @Test
+  void aNestedBuilderBuildsSomethingElse_itsDefaultIsNotUsed() {
+    assertThat(readAs(BesideAnotherBuilder.class)).extracting("size").isEqualTo(0);
   }
 
   /** See journal/bugs/builders-default-is-read-as-zero.md. The right answer is 7. */

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -182,6 +183,15 @@ public final class Initializers {
     try {
       return Arrays.stream(type.getDeclaredClasses())
           .filter(Initializers::isBuilder)
+          .filter(
+              builder ->
+                  Stream.of(builder.getDeclaredMethods(), builder.getMethods())
+                      .flatMap(Arrays::stream)
+                      .map(Method::getReturnType)
+                      .anyMatch(
+                          made ->
+                              made != Object.class
+                                  && (made.isAssignableFrom(type) || type.isAssignableFrom(made))))
           .flatMap(builder -> Arrays.stream(builder.getDeclaredFields()))
           .toList();
     } catch (LinkageError _) {
