@@ -33,3 +33,16 @@ No format or message has changed. Beside an older node, a decline costs at most 
 
 [At a fifth of peak](../giving-way.md#results) on those cores, the last object was back after 10.0 and 11.3 s with all four fixes, and after 7.7 and 9.6 s with two of them. It had taken 18 s. At a quarter it took 11.2 s.
 From the second to the fifth second, compilers take over a third of the cores, and few objects start. That is no wrong decision, and we left it.
+
+## The full runs
+
+These used the commands of BENCHMARKS.md, with all four fixes and nothing else on the machine. In every run the cluster was already behind at the end of its warm-up, before the fault. One sample showed 7% of the cores taken from outside.
+
+| Run | Longest wait before the fault, s | The last back, s | |
+|---|--:|--:|---|
+| Region | 16.7 | 16.0 | No request failed |
+| Host | 4.2 | 6.4 | 235 requests failed |
+| Region | 17.3 | | It collapsed, and was ended after 200 s |
+| Host | 15.0 | never | It carried 38,000 requests a second |
+| Region | 17.3 | never | 65% of the requests failed |
+| Host | 11.8 | | It was far behind, and was ended for want of time |
