@@ -46,3 +46,5 @@ These used the commands of BENCHMARKS.md, with all four fixes and nothing else o
 | Host | 15.0 | never | It carried 38,000 requests a second |
 | Region | 17.3 | never | 65% of the requests failed |
 | Host | 11.8 | | It was far behind, and was ended for want of time |
+
+ac941e04 then ran the loss of a host once. It was 15 s behind before the fault, and was ended after 150 s. So the machine could probably not carry the peak at that time, and these runs show neither a gain nor a regression.
