@@ -36,6 +36,13 @@ test("a body in UTF-8 arrives whole", async () => {
   expect((await posting("a=Zo%C3%AB+1", "utf8").formData()).get("a")).toBe("Zoë 1");
 });
 
+test.for(["Скидка 50% на a", "Café 50% off", "%é%4é😀%"])(
+  "a form with a bare percent sign keeps %s",
+  async (text) => {
+    expect((await posting(`a=${text}%20b`, "utf8").formData()).get("a")).toBe(`${text} b`);
+  },
+);
+
 test("json() keeps every digit of a whole number", async () => {
   const body = '{"id":9007199254740993,"more":[9007199254740993.0,7,0.5]}';
 

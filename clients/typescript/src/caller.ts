@@ -3,6 +3,7 @@ import { Backoff, sleep } from "./backoff.js";
 import { asBytes } from "./bytes.js";
 import type { EdgeSelector } from "./edges.js";
 import { OutcomeUnknownError, RefusedError, type Problem } from "./errors.js";
+import { repeatableForm } from "./forms.js";
 import { demandWhole } from "./json.js";
 import { newKey, randomKey } from "./keys.js";
 import type { CallOptions, FetchOptions, ReadOptions, Settings } from "./options.js";
@@ -86,10 +87,15 @@ export class Caller {
     options = { ...options, key: options.key ?? (key === null ? undefined : textOf(key)) };
     request.headers.delete("idempotency-key");
     request.headers.forEach((value, name) => (headers[name] = value));
+    const form = options.body instanceof FormData ? await repeatableForm(request) : undefined;
+    if (form !== undefined) {
+      headers["content-type"] = form.type;
+    }
+    const content = form ?? request;
     const path = url.pathname + url.search;
     const { response, body } = ["GET", "HEAD"].includes(method)
       ? answerIn(await this.#send(path, { method, headers }, options))
-      : await this.#sendOnce(path, { method, headers, body: await request.arrayBuffer() }, options);
+      : await this.#sendOnce(path, { method, headers, body: await content.arrayBuffer() }, options);
     return response.status === 0
       ? response
       : withTextHeaders(new Response(body.byteLength > 0 ? body : null, response));

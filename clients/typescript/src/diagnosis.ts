@@ -11,6 +11,9 @@ const SOCKET_CHECK = "/healthz/socket";
 /** For so many heartbeats, sockets may fail while requests get through, as when a proxy restarts. */
 const HEARTBEATS_WITHOUT_SOCKETS = 3;
 
+/** The clients whose tokens have opened a socket. Any other is told of a refused token at once. */
+const hadGoodToken = new WeakSet<Settings>();
+
 /**
  * Finds out why one subscription's sockets fail to open, which a WebSocket does not reveal, and
  * whether it is worth trying again.
@@ -33,6 +36,7 @@ export class Diagnosis {
   }
 
   connected(): void {
+    hadGoodToken.add(this.#settings);
     this.#hasConnected = true;
     this.#hadTokenRefused = false;
   }
@@ -111,7 +115,8 @@ export class Diagnosis {
    * does not know, and hands out the one that it has until it is time for the next.
    */
   #awaitsRenewalOf(token: string | undefined): boolean {
-    return this.#hasConnected && this.#settings.canRenewToken && expiryMsOf(token) > Date.now();
+    const settings = this.#settings;
+    return hadGoodToken.has(settings) && settings.canRenewToken && expiryMsOf(token) > Date.now();
   }
 }
 

@@ -42,6 +42,23 @@ test("a fetch is retried under one key, until the handler answers with whatever 
   );
 });
 
+test("a form that is sent again has the same bytes, whatever it holds", async (t) => {
+  const edge = await scriptedEdge(t, ok(1), ok(1));
+  const object = new Tenure({ edges: edge.url }).object("a", "b");
+  const text = "Zoë 日本\r\n--tenure-0-form\r\n";
+  const body = new FormData();
+  body.set("text", text);
+  body.set("file", new Blob(["--tenure-1-form--"]), "é.txt");
+
+  await object.fetch("/", { method: "POST", body, key: "k" });
+  await object.fetch("/", { method: "POST", body, key: "k" });
+
+  const [first, second] = edge.requests.map((it) => [it.body, it.headers["content-type"]]);
+  assert.deepEqual(second, first);
+  const form = await new Response(first[0], { headers: { "content-type": first[1] } }).formData();
+  assert.deepEqual([form.get("text"), await form.get("file").text()], [text, "--tenure-1-form--"]);
+});
+
 test("a fetch cannot lead out of its object", async (t) => {
   const edge = await scriptedEdge(t, ok(1));
   const object = new Tenure({ edges: edge.url }).object("a", "b");

@@ -147,6 +147,23 @@ test("only a second refused token in a row ends the subscription", async (t) => 
   assert.equal(probes.length, 0);
 });
 
+test("a subscription that begins after its token's key was withdrawn awaits the next token", async (t) => {
+  const refusal = problem(401, "unauthenticated", "no");
+  const probes = [refusal, refusal, refusal, problem(403, "forbidden", "no")];
+  const edge = await socketEdge(t, (send, socket) => [send(hello(3)), socket.close(4401)]);
+  const token = () => `e30.${Buffer.from('{"exp":9999999999}').toString("base64url")}.x`;
+  const chat = new Tenure({ edges: edge.url, token }).object("chat", "x");
+  const first = chat.subscribe({ onConnection: (live) => live === null && first.close() });
+  await first.closed;
+
+  edge.server.removeAllListeners("upgrade").removeAllListeners("request");
+  edge.server.on("request", ({ url }, response) =>
+    (url.endsWith("/-") ? probes.shift() : refusal)(response),
+  );
+
+  await assert.rejects(chat.subscribe({}).closed, { code: "forbidden" });
+});
+
 test("a token expires, and the subscription resumes at the same edge with a new one", async (t) => {
   const offers = [];
   const edge = await socketEdge(

@@ -73,12 +73,10 @@ const STRICT_READERS: ThisType<Request> = {
     return jsonIn(await this.text());
   },
   async formData() {
-    if (/^application\/x-www-form-urlencoded/i.test(this.headers.get("content-type") ?? "")) {
-      for (const [escapes] of (await this.clone().text()).matchAll(/(?:%[\da-f]{2})+/gi)) {
-        utf8In(Buffer.from(escapes.replaceAll("%", ""), "hex"));
-      }
-    }
-    return formIn(Buffer.from(await this.arrayBuffer()), this.headers);
+    const body = Buffer.from(await this.arrayBuffer());
+    const type = this.headers.get("content-type") ?? "";
+    const isUrlEncoded = /^application\/x-www-form-urlencoded/i.test(type);
+    return formIn(isUrlEncoded ? inAscii(body) : body, this.headers);
   },
 };
 
@@ -91,6 +89,15 @@ function jsonIn(text: string): unknown {
       ? new Rejected("bad_body", error.describe("the body", "member"))
       : error;
   }
+}
+
+/** Beside a bare "%", Node's parser keeps only the low byte of a character that is not escaped. */
+function inAscii(form: Buffer): Buffer {
+  const text = utf8In(form).replace(/\P{ASCII}+/gu, encodeURIComponent);
+  for (const [escapes] of text.matchAll(/(?:%[\da-f]{2})+/gi)) {
+    utf8In(Buffer.from(escapes.replaceAll("%", ""), "hex"));
+  }
+  return Buffer.from(text);
 }
 
 /** A file may hold any bytes, so only the parsed form shows whether its texts were UTF-8. */

@@ -35,6 +35,10 @@ final class BackupWriter {
   /** For all groups. A node closes connections that hold too much, which may be only 32 MiB. */
   private static final int MOST_DOWNLOADING_BYTES = 24 << 20;
 
+  /** A link that is fast enough carries all groups' files at once. */
+  private static final long MOST_UPLOADING_BYTES =
+      2L * GROUPS_AT_ONCE * FILES_AT_ONCE * Chunks.CHUNK_BYTES;
+
   private static final DateTimeFormatter ID_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(UTC);
 
@@ -43,6 +47,7 @@ final class BackupWriter {
   private final Throttle throttle;
   private final Consumer<String> progress;
   private final TransferRoom downloads = new TransferRoom(MOST_DOWNLOADING_BYTES, System::nanoTime);
+  private final TransferRoom uploads = new TransferRoom(MOST_UPLOADING_BYTES, System::nanoTime);
   private final Instant takenAt = Instant.now().truncatedTo(SECONDS);
   private final String id =
       "%s-%08x".formatted(ID_TIME.format(takenAt), ThreadLocalRandom.current().nextInt());
@@ -171,15 +176,21 @@ final class BackupWriter {
     return layout.groups(Group.Kind.SHARD).stream().filter(Group::getFounded).toList();
   }
 
-  private Manifest.Chunk store(Group group, int number, List<ExportPage> pages) throws IOException {
+  private Manifest.Chunk store(Group group, int number, List<ExportPage> pages)
+      throws BackupException, IOException, InterruptedException {
     String name = Manifest.fileOf(id, group.getId(), number);
     ExportPage.Builder joined = ExportPage.newBuilder();
     pages.forEach(joined::mergeFrom);
     byte[] file = Chunks.compress(joined.clearNext().build().toByteArray());
-    // A write that is interrupted may still have made the file.
-    written.add(name);
-    storage.write(name, file);
-    return Chunks.describe(number, file);
+    return uploads.transfer(
+        file,
+        file.length,
+        it -> {
+          // A write that is interrupted may still have made the file.
+          written.add(name);
+          storage.write(name, it);
+          return Chunks.describe(number, it);
+        });
   }
 
   private void deleteWritten(Exception cause) {

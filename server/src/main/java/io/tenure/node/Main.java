@@ -62,7 +62,7 @@ public final class Main {
   private void runAndExit(String[] args) {
     // Reading the flags takes several times as long as the JVM's own start.
     if (args.length > 0 && args[0].equals("node")) {
-      HangUp.ignore();
+      Signals.ignoreHangUp();
       EarlyStop.enable();
     }
     int exitCode;

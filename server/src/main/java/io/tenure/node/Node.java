@@ -189,6 +189,7 @@ final class Node implements NodeControls {
     isStopping = true;
     new HandOver().take(edge, options.edge.stopNotice, host, replicas);
     traceExport.ifPresent(TraceExport::flush);
+    lastWords.ifPresent(LastWords::noteOrderlyStop);
   }
 
   /** Without an edge, the port is only for health and metrics. */

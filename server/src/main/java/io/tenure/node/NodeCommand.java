@@ -53,7 +53,11 @@ final class NodeCommand implements Callable<Integer> {
       options.check();
       node = new Node(options, program.ownsProcess);
       CompletableFuture<String> refusal = node.start();
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, refusal), "stop"));
+      var hook = new Thread(() -> stop(node, refusal), "stop");
+      Runtime.getRuntime().addShutdownHook(hook);
+      if (program.ownsProcess) {
+        Shutdown.onSignal(node::handOver, hook);
+      }
       return refusal;
     } finally {
       EarlyStop.disable();
@@ -67,9 +71,8 @@ final class NodeCommand implements Callable<Integer> {
       node.lastWords.get().sayAfterExit();
       Runtime.getRuntime().halt(FAILURE_STATUS);
     } else {
+      // A signal has come that the node could not take for itself.
       node.handOver();
-      node.lastWords.ifPresent(LastWords::noteOrderlyStop);
-      // A signal is how a node is meant to end, so it is no failure.
       Runtime.getRuntime().halt(0);
     }
   }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.tenure.backup.storage.BackupStorage;
 import io.tenure.backup.storage.FolderStorage;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
@@ -16,6 +17,8 @@ import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
 import io.tenure.wire.RelayRequest;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -25,7 +28,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +60,7 @@ class BackupWriterTest {
   private volatile Set<String> lost = Set.of();
   private Set<String> lostAfterSnapshots = Set.of();
   private int declines;
+  private boolean hasTwoLargePages;
   @TempDir private Path folder;
 
   @Test
@@ -76,7 +85,49 @@ class BackupWriterTest {
     assertThat(Manifest.decode(backUp().encode()).idSecret()).isEqualTo("c0ffee");
   }
 
+  @Test
+  void theFirstUploadIsSlow_noOtherJoinsItOnTheLink() throws Exception {
+    hasTwoLargePages = true;
+    var begun = new AtomicInteger();
+    var secondHasBegun = new CountDownLatch(1);
+    var wasJoined = new AtomicBoolean();
+    var real = new FolderStorage(folder);
+    InvocationHandler slowAtFirst =
+        (_, method, arguments) -> {
+          if (method.getName().equals("write") && begun.incrementAndGet() == 1) {
+            wasJoined.set(secondHasBegun.await(3, TimeUnit.SECONDS));
+          }
+          secondHasBegun.countDown();
+          return method.invoke(real, arguments);
+        };
+    Class<?>[] storage = {BackupStorage.class};
+
+    Manifest manifest =
+        backUpTo(
+            (BackupStorage)
+                Proxy.newProxyInstance(getClass().getClassLoader(), storage, slowAtFirst));
+
+    assertThat(manifest.sources().getFirst().chunks()).hasSize(2);
+    assertThat(wasJoined).isFalse();
+  }
+
+  private ExportPage pageAt(ByteString from) {
+    if (!hasTwoLargePages) {
+      return ExportPage.getDefaultInstance();
+    }
+    byte[] noise = new byte[Chunks.CHUNK_BYTES];
+    new Random(1).nextBytes(noise);
+    return ExportPage.newBuilder()
+        .setKeyClock(ByteString.copyFrom(noise))
+        .setNext(ByteString.copyFromUtf8(from.isEmpty() ? "second" : ""))
+        .build();
+  }
+
   private Manifest backUp() throws Exception {
+    return backUpTo(new FolderStorage(folder));
+  }
+
+  private Manifest backUpTo(BackupStorage storage) throws Exception {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::serve);
     server.start();
@@ -84,7 +135,6 @@ class BackupWriterTest {
       URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
       var relay = new HttpRelay(List.of(url), http, Optional.empty());
       var cluster = new ClusterClient(relay, Duration.ofSeconds(30));
-      var storage = new FolderStorage(folder);
       return new BackupWriter(cluster, storage, new Throttle(1e9), this::report).write();
     } finally {
       server.stop(0);
@@ -119,6 +169,7 @@ class BackupWriterTest {
       declines += lost.contains("b") ? 0 : 1;
       return answer.setDeclined(Leader.newBuilder().setGroup(PARTITION));
     }
-    return answer.setExported(ExportPage.getDefaultInstance());
+    return answer.setExported(
+        pageAt(Question.parseFrom(request.getPart()).getReadSnapshot().getFrom()));
   }
 }

@@ -61,7 +61,7 @@ public record Problem(
     return new Problem(code, detail + "; " + advice, status, retryable, mayHaveApplied, body);
   }
 
-  static Problem withoutToken(RuntimeException cause) {
+  static Problem withoutToken(Exception cause) {
     return new Problem("unauthenticated", "cannot get a token: " + cause, 0, true, false, null);
   }
 

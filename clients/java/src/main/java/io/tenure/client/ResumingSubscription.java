@@ -165,7 +165,7 @@ final class ResumingSubscription<E> implements Subscription {
     Optional<String> token;
     try {
       token = caller.transport.authorization();
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       report(Problem.withoutToken(e));
       return Duration.ZERO;
     }

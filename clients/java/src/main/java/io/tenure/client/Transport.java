@@ -58,7 +58,7 @@ final class Transport {
   Attempt send(HttpRequest.Builder unsigned, long nanosLeft) {
     try {
       authorization().ifPresent(bearer -> unsigned.setHeader("Authorization", bearer));
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       return new Failed(Problem.withoutToken(e), Duration.ZERO);
     }
     HttpRequest request = unsigned.build();
@@ -125,7 +125,10 @@ final class Transport {
     return opening;
   }
 
-  /** The value of the header, if there is a token. It throws whatever the supplier throws. */
+  /**
+   * The value of the header, if there is a token. It throws whatever the supplier throws, which in
+   * Kotlin may be a checked exception.
+   */
   Optional<String> authorization() {
     return Optional.ofNullable(token.get()).map(text -> "Bearer " + text);
   }

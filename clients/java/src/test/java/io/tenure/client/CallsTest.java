@@ -430,6 +430,15 @@ class CallsTest {
     assertThat(edge.requests.get(1).key()).isEqualTo(edge.requests.get(0).key());
   }
 
+  @Test
+  void tokensSupplierThrowsACheckedExceptionOnce_theCallGoesOn() throws IOException {
+    ScriptedEdge edge = edge(ok("1"));
+    try (var client =
+        TenureClient.builder(List.of(edge.url())).token(new TokenThatFailsOnce()).build()) {
+      assertThat(client.object("ledger", "x").call("add", Map.of(), Integer.class)).isOne();
+    }
+  }
+
   private ScriptedEdge edge(HttpHandler... answers) throws IOException {
     var edge = new ScriptedEdge(answers);
     opened.add(edge);

@@ -83,10 +83,14 @@ final class S3Retries {
     if (spent.compareTo(patience) >= 0 || Thread.currentThread().isInterrupted()) {
       return false;
     } else if (failure instanceof AwsServiceException refusal) {
+      String code =
+          refusal.awsErrorDetails() == null ? null : refusal.awsErrorDetails().errorCode();
+      // A refusal without a code has broken off, or does not come from a store.
       return PASSING_STATUSES.contains(refusal.statusCode())
           || refusal.isThrottlingException()
-          || (refusal.awsErrorDetails() != null
-              && PASSING_CODES.contains(String.valueOf(refusal.awsErrorDetails().errorCode())));
+          || (code == null
+              ? spent.compareTo(PATIENCE_WITH_AN_ADDRESS) < 0
+              : PASSING_CODES.contains(code));
     } else if (!hasAnswered
         && stemsFrom(failure, ConnectException.class, UnknownHostException.class)) {
       return spent.compareTo(PATIENCE_WITH_AN_ADDRESS) < 0;

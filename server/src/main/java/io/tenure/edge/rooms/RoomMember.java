@@ -44,6 +44,9 @@ public final class RoomMember {
   /** Its read that is waiting to share a call, or null. */
   Invocation gatheringRead;
 
+  /** Its latest call, if that is a read which another socket's call is to answer, or else null. */
+  SocketCalls.SocketCall carriedRead;
+
   /** Its calls that wait for admission, or null. */
   WaitingClient waiting;
 

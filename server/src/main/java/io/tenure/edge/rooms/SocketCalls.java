@@ -175,7 +175,7 @@ final class SocketCalls {
     room.proceed();
   }
 
-  private final class SocketCall extends PendingCall implements Hosts.Listener {
+  final class SocketCall extends PendingCall implements Hosts.Listener {
     private final RoomMember seat;
     private final Consumer<Result> then;
     private final long serial = ++callCount;
@@ -201,6 +201,7 @@ final class SocketCalls {
     /** An unkeyed read leaves no record, so running it again might show it a later write. */
     void resend() {
       giveUpAttempt();
+      stopBeingCarried();
       sharers = List.of(this);
       wasTakenForARead |= isPlainRead();
       if (wasTakenForARead && mayBeOvertaken()) {
@@ -222,6 +223,12 @@ final class SocketCalls {
         // This call must not overtake it.
         reads.hurry(seat.gatheringRead);
       }
+      SocketCall earlier = seat.carriedRead;
+      if (earlier != null && !earlier.isFinished()) {
+        // If the shared run draws a random id, that read needs its own, and must have it first.
+        earlier.stopBeingCarried();
+        earlier.send(Priority.NEW_WORK);
+      }
       wasTakenForARead |= isPlainRead();
       if (isPlainRead() && !unsharedMethods.contains(invocation.method())) {
         seat.gatheringRead = invocation;
@@ -233,9 +240,20 @@ final class SocketCalls {
 
     void sendFor(List<SocketCall> readers, Runnable ended) {
       readers.forEach(reader -> reader.seat.gatheringRead = null);
+      readers.stream().skip(1).forEach(reader -> reader.seat.carriedRead = reader);
       sharers = readers;
       onAnswer = ended;
       send(Priority.NEW_WORK);
+    }
+
+    private boolean isCarried() {
+      return equals(seat.carriedRead);
+    }
+
+    private void stopBeingCarried() {
+      if (isCarried()) {
+        seat.carriedRead = null;
+      }
     }
 
     private void send(Priority priority) {
@@ -321,7 +339,7 @@ final class SocketCalls {
       }
       endAttempt(/* mayHaveRun= */ true);
       for (SocketCall call : sharers) {
-        if (call.isFinished()) {
+        if (call.isFinished() || !(call.equals(this) || call.isCarried())) {
           continue;
         }
         if (reply.getHasRandomId() && !call.equals(this)) {
@@ -346,6 +364,7 @@ final class SocketCalls {
     public void answered(Result result, Reply reply) {
       unanswered.remove(amongUnanswered);
       seat.openCalls--;
+      stopBeingCarried();
       seat.hasCallInDoubt |= result.code() != Code.OK && result.mayHaveApplied();
       onAnswer.run();
       if (result.code() == Code.OK) {

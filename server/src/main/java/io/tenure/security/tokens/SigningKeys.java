@@ -3,7 +3,9 @@ package io.tenure.security.tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
@@ -149,12 +151,18 @@ public final class SigningKeys {
     String id = header.getKeyID();
     return keys.stream()
         .filter(key -> suitable != null && suitable.matches(key))
-        // The verifier of another curve would throw, in place of letting the next key be tried.
-        .filter(
-            key ->
-                !(key instanceof ECKey ec)
-                    || Curve.forJWSAlgorithm(header.getAlgorithm()).contains(ec.getCurve()))
+        .filter(key -> fits(key, header.getAlgorithm()))
         .filter(key -> id == null || key.getKeyID() == null || id.equals(key.getKeyID()))
         .toList();
+  }
+
+  /** The verifier of a key that does not fit would throw, and the next key would not be tried. */
+  private static boolean fits(JWK key, JWSAlgorithm algorithm) {
+    return switch (key) {
+      case ECKey ec -> Curve.forJWSAlgorithm(algorithm).contains(ec.getCurve());
+      case OctetSequenceKey secret ->
+          MACSigner.getCompatibleAlgorithms(secret.size()).contains(algorithm);
+      default -> true;
+    };
   }
 }

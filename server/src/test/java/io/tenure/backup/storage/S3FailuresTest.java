@@ -116,6 +116,14 @@ class S3FailuresTest {
   }
 
   @Test
+  void aRefusalLacksItsReason_theRequestIsRepeated() throws IOException {
+    fault = exchange -> answer(exchange, 404, "<Error><Co".getBytes(UTF_8));
+
+    assertThat(storage.read("MANIFEST")).isEmpty();
+    assertThat(warnings).hasSize(1);
+  }
+
+  @Test
   void connectionsCloseUnanswered_theFileIsWrittenAfterwards() throws IOException {
     fault = HttpExchange::close;
 

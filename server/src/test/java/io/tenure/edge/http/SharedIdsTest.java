@@ -32,6 +32,25 @@ class SharedIdsTest {
     demandOwnIds(RawClient.frame(0x81, "{\"t\":\"call\",\"id\":1,\"method\":\"newId\"}"));
   }
 
+  @Test
+  void socketsSendAFurtherCallBehindSuchARead_itIsAnsweredFirst() {
+    clients.forEach(client -> client.openSocket(TillNode.OBJECT, ""));
+    String read = RawClient.frame(0x81, "{\"t\":\"call\",\"id\":1,\"method\":\"newId\"}");
+    String next = RawClient.frame(0x81, "{\"t\":\"call\",\"id\":2,\"method\":\"cents\"}");
+
+    clients.forEach(client -> client.sendOnly(read));
+    clients.forEach(client -> client.sendOnly(next));
+    List<String> heard = clients.stream().map(RawClient::hear).toList();
+    clients.forEach(client -> client.wire.hangUp());
+
+    assertThat(heard)
+        .allSatisfy(
+            it -> assertThat(it).containsSubsequence("\"result\",\"id\":1", "\"result\",\"id\":2"));
+    assertThat(ID.matcher(String.join("", heard)).results().map(MatchResult::group))
+        .hasSize(READERS)
+        .doesNotHaveDuplicates();
+  }
+
   private void demandOwnIds(String request) {
     clients.forEach(client -> client.sendOnly(request));
     List<String> ids =

@@ -160,6 +160,17 @@ class SigningKeysTest {
         .isNotNull();
   }
 
+  @Test
+  void theFirstSecretIsTooShortForAnAlgorithm_theSecondSignsWithIt() throws Exception {
+    String longer = "2".repeat(64);
+    var keys = SigningKeys.inSecretFile(file("1".repeat(44) + "\n" + longer + "\n"));
+
+    for (var algorithm : JWSAlgorithm.Family.HMAC_SHA) {
+      assertThat(verifierOf(keys).verify(token(algorithm, new MACSigner(longer))).subject())
+          .isEqualTo("ann");
+    }
+  }
+
   private Path file(String text) throws Exception {
     return Files.writeString(folder.resolve("keys"), text);
   }

@@ -1,0 +1,23 @@
+# A backup failed at its end when a 404 broke off
+
+Found by the tester of the operator's tools.
+
+## How it showed
+
+The connection closed within the 404 by which the store said that there was no manifest yet. The backup exited with 1.
+
+## Cause
+
+The SDK found no error code in that answer, and `S3Retries` took it for final.
+
+## Fix
+
+A refusal without a code is repeated for 15 s.
+
+## Cost
+
+An endpoint that is no S3 store is reported 15 s later.
+
+## Tests
+
+`S3FailuresTest`, and the script of this name.
