@@ -21,7 +21,7 @@ A freed page that becomes the last overflow page of a new row keeps its old byte
 
 Erasing uses only the room that the turn's own writes leave. The stored format is the same.
 
-The tester of this fix showed two ways in which it still failed turns. A callee's erasing used up the room of its whole transaction (`erasing-fails-a-turn-that-calls`), so a callee now spends at most 64 KiB on it. And each freed page was fetched from a distant store by itself (`erasing-fetches-each-freed-page`), so that now stops after a second.
+The tester of this fix showed two ways in which it still failed turns. A callee's erasing used up the room of its whole transaction (`erasing-fails-a-turn-that-calls`), so a callee now spends at most 64 KiB on it, [beyond its limits](erasing-adds-up-over-a-turns-calls.md). And each freed page was fetched from a distant store by itself (`erasing-fetches-each-freed-page`), so that now stops after a second.
 
 ## Cost
 
@@ -35,7 +35,6 @@ So the bound in `SqlApiTest.anIndexedInsert_writesFewBytes` rose from 700 to 1,1
 - A turn that has no room left within its 16 MiB leaves data in the pages that it has changed or freed, until those are next written. So does a migration that rewrites 2 MiB or more.
 - So does a callee that changes more than about 16 pages, and a turn that cannot read its freed pages in a second.
 - A large migration, even a failed one, leaves copies of live rows that a later deletion does not reach. An R*Tree keeps deleted coordinates in its nodes. `deleted-rows-stay-in-a-later-backup` shows both.
-- A callee's 64 KiB are for each call, so 100 calls to one object can use up 6.4 MiB of its 16 (`erasing-adds-up-over-a-turns-calls`).
 - What an earlier release deleted stays until its page is next written.
 - FTS5 keeps the words of deleted rows in its index until it merges that. They are live data to SQLite.
 - Up to three adjacent bytes can stay between two cells, or in a chain.

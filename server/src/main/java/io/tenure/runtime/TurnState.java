@@ -85,6 +85,12 @@ public interface TurnState {
     return false;
   }
 
+  /**
+   * Says that so many bytes were written only to erase deleted data. A step cannot know what the
+   * rest of its transaction needs, so these do not count towards the limits that it shares.
+   */
+  default void noteErasing(long bytes) {}
+
   /** Adds an event for the object's subscribers, and returns its number. */
   long emit(ByteString json);
 

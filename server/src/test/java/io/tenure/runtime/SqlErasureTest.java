@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Sql;
 import io.tenure.api.SqlException;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -65,14 +66,28 @@ class SqlErasureTest {
 
     desk.execute("UPDATE t SET a = 'opened'");
 
-    assertThat(
-            desk.object.state.entries.entrySet().stream()
-                .filter(row -> !row.getValue().equals(before.get(row.getKey())))
-                .mapToInt(row -> row.getValue().size())
-                .sum())
-        .isLessThan(128 << 10);
+    assertThat(bytesWrittenSince(before)).isLessThan(128 << 10);
     desk.execute("DELETE FROM t WHERE rowid = 1001");
     assertThat(storedMarks()).isEmpty();
+  }
+
+  @Test
+  void aStepDeletesHalfOfManyPages_itErasesNoMoreThanItMay() {
+    desk.execute("CREATE TABLE t (a TEXT)");
+    desk.execute(COUNT_TO + "INSERT INTO t SELECT hex(randomblob(900 + i % 2 * 200)) FROM n", 1000);
+    desk.object.state.isStep = true;
+    var before = desk.object.state.entries;
+
+    desk.execute("DELETE FROM t WHERE rowid % 2 = 1");
+
+    assertThat(bytesWrittenSince(before)).isLessThan(128 << 10);
+  }
+
+  private int bytesWrittenSince(Map<ByteString, ByteString> before) {
+    return desk.object.state.entries.entrySet().stream()
+        .filter(row -> !row.getValue().equals(before.get(row.getKey())))
+        .mapToInt(row -> row.getValue().size())
+        .sum();
   }
 
   @Test

@@ -155,7 +155,7 @@ public final class Participant {
     return ListedStep.newBuilder()
         .setObject(activation.object())
         .setStep(step.id)
-        .setBytes((int) changes.bytes())
+        .setBytes((int) changes.countedBytes())
         .build();
   }
 

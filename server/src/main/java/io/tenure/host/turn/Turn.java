@@ -137,6 +137,9 @@ public final class Turn implements TurnState {
   /** Those of the writes, events and posted items. */
   private long outputBytes;
 
+  /** See {@link Changes#erasingBytes}. */
+  private long erasingBytes;
+
   private long wantedRoomBytes;
 
   private boolean lackedRoom;
@@ -674,6 +677,11 @@ public final class Turn implements TurnState {
     return isStep;
   }
 
+  @Override
+  public void noteErasing(long bytes) {
+    erasingBytes += bytes;
+  }
+
   public void setStrikes(Strikes strikes) {
     this.strikes = strikes;
   }
@@ -681,7 +689,8 @@ public final class Turn implements TurnState {
   public Changes changes() {
     Commit.Builder commit = Commit.newBuilder();
     addTo(commit);
-    return new Changes(commit.build(), List.copyOf(socketOutputs), List.copyOf(posted));
+    return new Changes(
+        commit.build(), List.copyOf(socketOutputs), List.copyOf(posted), erasingBytes);
   }
 
   /** A copy for a run that will be thrown away. It is given the same answers to its calls. */
@@ -710,6 +719,7 @@ public final class Turn implements TurnState {
     socketOutputs = new ArrayList<>(changes.socketOutputs());
     posted = new ArrayList<>(changes.posted());
     postedBytes = changes.postedBytes();
+    erasingBytes = changes.erasingBytes();
   }
 
   @Override

@@ -253,6 +253,11 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
+  public void noteErasing(long bytes) {
+    state.noteErasing(bytes);
+  }
+
+  @Override
   public void deleteObject() {
     admitWrite(0);
     hasWrittenSinceDeletion = false;

@@ -45,7 +45,7 @@ final class PageRows {
   /** Nor must the reads, if each is a round trip to a distant store. */
   private static final long MOST_ERASING_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A step cannot know how much room the rest of its transaction needs, so it takes little. */
+  /** A transaction holds this beyond its limits for each of its steps, so it is little. */
   private static final int MOST_BYTES_TO_ERASE_IN_STEP = 64 << 10;
 
   /** Large enough that a turn should not make its own. */
@@ -99,25 +99,30 @@ final class PageRows {
     if (change.isEmpty()) {
       return false;
     }
+    if (!removesData && staysShort(rows, change)) {
+      state.put(SqlKeys.row(page, rows.size()), change);
+    } else {
+      ByteString base = baseOf(content);
+      ByteString least = changeThatSpares(unused, assemble(rows, schema), content);
+      dueFolds.add(
+          new DueFold(
+              page, base, rows, nextKeyOf(page, rows, schema), least, staysShort(rows, least)));
+    }
+    return true;
+  }
+
+  private static boolean staysShort(
+      List<Map.Entry<ByteString, ByteString>> rows, ByteString change) {
     int bytes = change.size();
     boolean hasStaged = false;
     for (var row : rows) {
       bytes += row.getValue().size();
       hasStaged |= SqlKeys.isStaged(row.getKey());
     }
-    boolean isShort =
-        rows.size() < MOST_ROWS
-            && bytes <= MOST_ROW_BYTES
-            && change.size() < PAGE_BYTES / 2
-            && !hasStaged;
-    if (isShort && !removesData) {
-      state.put(SqlKeys.row(page, rows.size()), change);
-    } else {
-      ByteString base = baseOf(content);
-      ByteString least = changeThatSpares(unused, assemble(rows, schema), content);
-      dueFolds.add(new DueFold(page, base, rows, nextKeyOf(page, rows, schema), least, isShort));
-    }
-    return true;
+    return rows.size() < MOST_ROWS
+        && bytes <= MOST_ROW_BYTES
+        && change.size() < PAGE_BYTES / 2
+        && !hasStaged;
   }
 
   private static void fillWithZeros(byte[] content, List<Span> spans) {
@@ -159,14 +164,16 @@ final class PageRows {
    * it erases pages that the turn has freed. These must be the turn's last writes.
    */
   void finishChanges(BitSet freed) {
-    long erasingBytes = state.isStep() ? MOST_BYTES_TO_ERASE_IN_STEP : Long.MAX_VALUE;
+    long mostErasingBytes = state.isStep() ? MOST_BYTES_TO_ERASE_IN_STEP : Long.MAX_VALUE;
+    long erasingBytes = 0;
     dueFolds.sort(Comparator.comparingInt(due -> -due.rows().size()));
     long spareBytes =
         Math.max(0, state.roomToWrite() - dueFolds.stream().mapToLong(DueFold::leastBytes).sum());
     for (DueFold due : dueFolds) {
       long furtherBytes = due.bytesToFold() - due.leastBytes();
-      if (furtherBytes <= spareBytes && (!due.onlyErases() || furtherBytes <= erasingBytes)) {
-        erasingBytes -= due.onlyErases() ? furtherBytes : 0;
+      if (furtherBytes <= spareBytes
+          && (!due.onlyErases() || erasingBytes + furtherBytes <= mostErasingBytes)) {
+        erasingBytes += due.onlyErases() ? furtherBytes : 0;
         spareBytes -= furtherBytes;
         due.rows().forEach(row -> state.delete(row.getKey()));
         state.put(SqlKeys.row(due.page(), 0), due.base());
@@ -175,7 +182,8 @@ final class PageRows {
       }
     }
     dueFolds.clear();
-    erase(freed, Math.min(erasingBytes, state.roomToWrite()));
+    state.noteErasing(erasingBytes);
+    erase(freed, Math.min(mostErasingBytes - erasingBytes, state.roomToWrite()));
   }
 
   private void erase(BitSet pages, long mostBytes) {
@@ -188,6 +196,7 @@ final class PageRows {
         return;
       }
       rows.forEach(row -> state.delete(row.getKey()));
+      state.noteErasing(bytesToDelete(rows));
     }
   }
 
