@@ -31,7 +31,7 @@ const CASES: [string, unknown[], unknown[]][] = [
   ["Record<string, number>", [{ a: 1 }, Object.create(null)], [{ a: "1" }, [1]]],
   [
     "{ id: string; cents: number }",
-    [{ id: "a" }, { id: "a", cents: 1, note: "" }],
+    [{ id: "a" }, { id: "a", cents: 1, note: "" }, { id: "a", name: "Ann" }],
     [{ id: "a", euros: 1 }, { id: "a", cents: "1" }, "a", null],
   ],
   ["{ euros: number } | { cents: number }", [{ euros: 1 }, { cents: 1 }], [{ cents: "1" }]],
@@ -120,7 +120,8 @@ test("expected to fail: a renamed member is told from an added one", async () =>
       #renamed = this.map<{ count?: number }>("renamed");`),
   );
 
-  expect(() => read("madded", { id: "a", name: "Ann" })).toThrow("has 'name' and lacks 'level'");
+  expect(() => read("madded", { id: "a", age: 30 })).toThrow("has 'age' and lacks 'level'");
+  expect(read("madded", { id: "a", rank: "3" })).toStrictEqual({ id: "a", rank: "3" });
   expect(read("mrenamed", { quantity: 1 })).toStrictEqual({ quantity: 1 });
 });
 
@@ -129,4 +130,12 @@ test("expected to fail: a field whose name is any string refuses a retyped value
   const read = await readerOf(typeWith('#all = ["count"].map((name) => this.cell(name, 0));'));
 
   expect(read("ccount", "1")).toBe("1");
+});
+
+// See journal/bugs/typescript-refuses-combined-enum-flags.md.
+test("expected to fail: a constant that a numeric enum has lost is refused", async () => {
+  const read = await readerOf(`enum State { Open = 1, Closed = 2 }
+    export class A extends t.DurableObject { #states = this.map<State>("states"); }`);
+
+  expect(read("mstates", 4)).toBe(4);
 });

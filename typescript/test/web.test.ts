@@ -45,6 +45,20 @@ test("json() keeps every digit of a whole number", async () => {
   });
 });
 
+test("Response.json() sends back every digit that json() has read", async () => {
+  const body = '{"id":9007199254740993,"more":[-9007199254740993,"7",0.5]}';
+  const init = { status: 201, headers: { "x-name": "Zoë 日本" } };
+
+  const response = Response.json(await posting(body, "utf8").json(), init);
+
+  expect(await fieldsOfResponse(response)).toEqual([
+    201,
+    ["content-type", "application/json", "x-name", asBytes("Zoë 日本")],
+    Buffer.from(body).toString("base64"),
+  ]);
+  expect(() => Response.json(undefined)).toThrow(TypeError);
+});
+
 test("a copy of a request reads its body as strictly", async () => {
   const copy = new Request("http://a", posting("9007199254740993", "utf8"));
 

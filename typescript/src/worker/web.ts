@@ -1,6 +1,7 @@
 // Carries the request and the response of an object's HTTP handler.
 
 import { isUtf8 } from "node:buffer";
+import { randomUUID } from "node:crypto";
 import { Rejected, Violation } from "../errors.js";
 import { parseArguments } from "../values/decode.js";
 import { Misfit, Schemas } from "../values/schema.js";
@@ -33,6 +34,7 @@ export function adaptWebClassesOnFirstUse(): void {
   const adapted = () => {
     Object.defineProperties(globalThis, Object.fromEntries(originals));
     keepTextInHeaders();
+    takeBigintsInJson();
     Object.assign(Request.prototype, STRICT_READERS);
     return globalThis;
   };
@@ -45,6 +47,22 @@ export function adaptWebClassesOnFirstUse(): void {
       },
     });
   }
+}
+
+/** A request's `json()` may give a `bigint`, for which the plain `Response.json` would throw. */
+function takeBigintsInJson(): void {
+  const plain = Response.json;
+  // Node 20 lacks JSON.rawJSON, so the digits pass as a string that no other can be mistaken for.
+  const mark = randomUUID();
+  const marked = new RegExp(`"${mark}(-?\\d+)"`, "g");
+  Response.json = (data: unknown, init?: ResponseInit) => {
+    const text = JSON.stringify(data, (_, it: unknown) =>
+      typeof it === "bigint" ? mark + it : it,
+    );
+    return text === undefined
+      ? plain(data, init)
+      : new Response(text.replace(marked, "$1"), plain(null, init));
+  };
 }
 
 export function requestIn(json: string): Request {
