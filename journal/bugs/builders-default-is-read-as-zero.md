@@ -2,13 +2,18 @@
 
 The tester of added members and stored types found this. A builder gained `int limit = 100`, and `build()` called `new T(name, limit)`. Stored values got 0, which was saved. 0.3.0 did so too. A builder's default was used only if the constructor was handed the builder itself.
 
-A new parameter now gets the initializer of the field with its member's name in a nested builder of that class. At first any nested builder counted, which the tester of this fix showed (`added-member-takes-another-builders-default`). If that cannot be evaluated, the value is refused, and needs a migration.
+## What failed
 
-Still open: a value that is set outside any constructor, as by `builder()`, by a builder's setter or by `build()` after `new`, is not seen. Nothing stored says which of those methods ran, so no fix was tried.
+The first fix gave a new parameter the initializer of the builder's field of that name. That was a guess about `build()`, whose code is not read. Its tester showed that any nested builder counted (`added-member-takes-another-builders-default`). The default was also missed if it was inherited or stood beside a constructor without parameters, and was read unconverted if `build()` converted it (`builders-default-is-still-misread`).
 
-That tester found two more faults, for which no fix has been tried:
+## Fix
 
-- The default is still read as zero if the builder inherits it, or beside a private constructor without parameters. If `build()` converts it, it is read unconverted (`builders-default-is-still-misread`).
-- This fix causes the other. 0.3.0 marked a stored zero of such a member as unset. A jar from before the member may so drop it, and the newer jar then reads the builder's default (`upgrade-lets-a-rollback-erase-a-stored-zero`). We kept the fix, since the old fault needed no rollback.
+That guess is gone. The constructors alone give the value. If they give null, zero or false, and a builder of the class starts its field of that name with anything else, the value is refused. Such a zero is not unset either.
 
-`AddedFieldsTest` has the tests and the expected failure. The script of this name is in `checks/defects/members`.
+The cost is a migration where `build()` merely passes the default on, or turns it into zero. A constructor that takes the builder needs none.
+
+## What is open
+
+A default is still not seen if `builder()`, a setter or `build()` makes it, if the builder's field has another name than the member, or if the builder is not nested in the class or a superclass. Nothing stored says which of those methods ran, so no fix was tried.
+
+`AddedFieldsTest` has the tests and the expected failure. The scripts are in `checks/defects/members`.

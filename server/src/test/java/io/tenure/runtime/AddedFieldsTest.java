@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
 import java.beans.PropertyChangeSupport;
@@ -547,6 +548,42 @@ class AddedFieldsTest {
     int size;
   }
 
+  static final class InheritedByBuilder extends Base {
+    static class Settings {
+      int size = 7;
+    }
+
+    static final class Builder extends Settings {
+      InheritedByBuilder build() {
+        return new InheritedByBuilder(size * 1000);
+      }
+    }
+
+    final int size;
+
+    InheritedByBuilder(int size) {
+      super("", 1);
+      this.size = size;
+    }
+  }
+
+  static final class ZeroInBuilder extends Base {
+    static final class Builder {
+      Integer size = 0;
+
+      ZeroInBuilder build() {
+        return new ZeroInBuilder(size);
+      }
+    }
+
+    final int size;
+
+    ZeroInBuilder(int size) {
+      super("", 1);
+      this.size = size;
+    }
+  }
+
   static final class PresetInBuilder extends Base {
     static final class Builder {
       int size;
@@ -597,8 +634,7 @@ class AddedFieldsTest {
         Bean.class,
         Summing.class,
         Checked.class,
-        Reflective.class,
-        PassedByBuilder.class
+        Reflective.class
       })
   void everyNewInstanceStartsWithTheSameValue_aStoredOneGetsItToo(Class<?> type) {
     assertThat(readAs(type))
@@ -687,7 +723,10 @@ class AddedFieldsTest {
         ComputedDifferently.class,
         Successor.class,
         Discounted.class,
-        ComputedByBuilder.class
+        ComputedByBuilder.class,
+        PassedByBuilder.class,
+        SetByBuilder.class,
+        InheritedByBuilder.class
       })
   void itsValueCannotBeKnown_theStoredValueIsRefused(Class<?> type) {
     assertThatThrownBy(() -> readAs(type))
@@ -734,11 +773,45 @@ class AddedFieldsTest {
     assertThat(readAs(BesideAnotherBuilder.class)).extracting("size").isEqualTo(0);
   }
 
+  @Test
+  void buildersDefaultIsZero_aStoredValueGetsIt() {
+    assertThat(readAs(ZeroInBuilder.class)).extracting("size").isEqualTo(0);
+  }
+
+  @Test
+  void fieldIsZeroAndItsBuilderHasAnotherDefault_anOlderJarDoesNotDropIt() {
+    var stored = codecOf(SetByBuilder.class).encode(new SetByBuilder(), 1);
+
+    assertThat(droppedByBase(stored)).containsExactly("Base.size");
+  }
+
+  @Test
+  void formerReleaseTookAZeroForUnset_anOlderJarReadsTheValueButDoesNotDropIt() {
+    var stored = codecOf(Retentive.class).encode(new Retentive("a", 4, 0), 1);
+    // Release 0.3.0 wrote no entry before the offset of the unset member.
+    var former =
+        stored
+            .substring(0, stored.byteAt(stored.size() - 1) + 2)
+            .concat(ByteString.copyFrom(new byte[] {0, stored.byteAt(stored.size() - 1)}));
+
+    assertThat(droppedByBase(stored)).isEmpty();
+    assertThat(droppedByBase(former)).containsExactly("Base.size");
+    assertThat(codecOf(Base.class).decode(former))
+        .as("for a migration")
+        .extracting("id")
+        .isEqualTo("a");
+  }
+
+  private static List<String> droppedByBase(ByteString stored) {
+    List<String> dropped = new ArrayList<>();
+    codecOf(Base.class).decodeKnownMembers(stored, dropped::add);
+    return dropped;
+  }
+
   /** See journal/bugs/builders-default-is-read-as-zero.md. The right answer is 7. */
-  @ParameterizedTest
-  @ValueSource(classes = {SetByBuilder.class, PresetInBuilder.class})
-  void defaultIsSetOutsideAnyConstructor_aStoredValueGetsIt_expectedToFail(Class<?> type) {
-    assertThat(readAs(type)).extracting("size").isEqualTo(0);
+  @Test
+  void defaultIsSetOutsideAnyConstructor_aStoredValueGetsIt_expectedToFail() {
+    assertThat(readAs(PresetInBuilder.class)).extracting("size").isEqualTo(0);
   }
 
   /** See journal/bugs/added-members-are-made-from-the-wrong-inputs.md. */

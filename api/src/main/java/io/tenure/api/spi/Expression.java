@@ -29,6 +29,15 @@ public record Expression(Class<?> author, ConstantDesc operation, List<Expressio
     }
   }
 
+  boolean isZeroFor(Field field) {
+    return equals(ZERO)
+        || (field.getType().isPrimitive()
+            && operation instanceof DirectMethodHandleDesc call
+            && call.methodName().equals("valueOf")
+            && call.owner().packageName().equals("java.lang")
+            && operands.equals(List.of(ZERO)));
+  }
+
   boolean isLiteral() {
     return !(operation instanceof DirectMethodHandleDesc);
   }

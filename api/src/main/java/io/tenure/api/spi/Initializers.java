@@ -40,6 +40,7 @@ public final class Initializers {
    * @param isCopied whether this is a copy constructor, which takes it from the original
    * @param isDelegated whether it is left to the constructor that this one calls by {@code this}
    * @param isExposed whether code that was not read may change it besides
+   * @param isDrawn whether the time or a random value is seen to have a part in it
    */
   public record Source(
       Expression expression,
@@ -49,7 +50,8 @@ public final class Initializers {
       List<Field> fields,
       boolean isCopied,
       boolean isDelegated,
-      boolean isExposed) {
+      boolean isExposed,
+      boolean isDrawn) {
     public boolean isLiteral() {
       return expression != null && expression.isLiteral();
     }
@@ -138,7 +140,8 @@ public final class Initializers {
             .toList(),
         isCopied(field) && isCopyConstructor(),
         exposure == exposureAtDelegation && !usedSinceDelegation.contains(field),
-        exposure > 1 && (flow.isMutable || !Modifier.isFinal(field.getModifiers())));
+        exposure > 1 && (flow.isMutable || !Modifier.isFinal(field.getModifiers())),
+        origins.stream().anyMatch(Flow::isDrawn));
   }
 
   /** Only for use once all code has been read. */
@@ -161,25 +164,22 @@ public final class Initializers {
   }
 
   /**
-   * What a builder that is nested in the field's class passes for it by default. That is zero if
-   * there is no such builder, and null if it is unknown.
+   * Whether a builder that is nested in the type or a superclass may start its field of the
+   * member's name with something other than null, zero or false.
    */
-  public static Expression defaultArgumentFor(Field field) {
-    Set<Expression> found = new HashSet<>();
-    for (Field own : fieldsOfBuildersIn(field.getDeclaringClass())) {
-      if (own.getName().equals(field.getName())) {
-        Expression given = defaultInBuilder(own);
-        boolean fits = boxed(field.getType()).isAssignableFrom(boxed(own.getType()));
-        found.add(fits || Expression.ZERO.equals(given) ? given : null);
-      }
-    }
-    if (found.isEmpty()) {
-      return Expression.ZERO;
-    }
-    return found.size() == 1 ? found.iterator().next() : null;
+  public static boolean hasDefaultInBuilder(Class<?> type, Field member) {
+    return lineageOf(type).stream()
+        .flatMap(each -> buildersIn(each).stream())
+        .anyMatch(
+            builder ->
+                lineageOf(builder).stream()
+                    .flatMap(each -> Arrays.stream(each.getDeclaredFields()))
+                    .filter(field -> field.getName().equals(member.getName()))
+                    .flatMap(field -> firstValuesOf(field, builder).stream())
+                    .anyMatch(first -> first == null || !first.isZeroFor(member)));
   }
 
-  private static List<Field> fieldsOfBuildersIn(Class<?> type) {
+  private static List<Class<?>> buildersIn(Class<?> type) {
     try {
       return Arrays.stream(type.getDeclaredClasses())
           .filter(Initializers::isBuilder)
@@ -192,7 +192,6 @@ public final class Initializers {
                           made ->
                               made != Object.class
                                   && (made.isAssignableFrom(type) || type.isAssignableFrom(made))))
-          .flatMap(builder -> Arrays.stream(builder.getDeclaredFields()))
           .toList();
     } catch (LinkageError _) {
       // A nested class that is never used may need a library that was not deployed.
@@ -200,24 +199,26 @@ public final class Initializers {
     }
   }
 
-  private static Class<?> boxed(Class<?> type) {
-    return MethodType.methodType(type).wrap().returnType();
-  }
-
   /** What a builder's field holds if the caller says nothing about it. Null if that is unknown. */
   private static Expression defaultInBuilder(Field field) {
+    Set<Expression> found = firstValuesOf(field, field.getDeclaringClass());
+    return found.size() == 1 ? found.iterator().next() : null;
+  }
+
+  /** What the builder's constructors give the field. An element is null if that is unknown. */
+  private static Set<Expression> firstValuesOf(Field field, Class<?> builder) {
     Set<Expression> found = new HashSet<>();
-    for (Constructor<?> constructor : field.getDeclaringClass().getDeclaredConstructors()) {
+    for (Constructor<?> constructor : builder.getDeclaredConstructors()) {
       var code = new Initializers(constructor);
       Flow value = code.lastAssigned.getOrDefault(field, code.zero);
       // A constructor that takes an instance to start from says nothing about the default.
       if (code.parameterTypes.stream()
-          .noneMatch(it -> it == field.getDeclaringClass().getEnclosingClass() || isBuilder(it))) {
+          .noneMatch(it -> it == builder.getEnclosingClass() || isBuilder(it))) {
         boolean isGiven = code.parameters.contains(value) && code.isOnlyIn(field, value);
         found.add(isGiven ? Expression.ZERO : code.sourceOf(field).expression());
       }
     }
-    return found.size() == 1 ? found.iterator().next() : null;
+    return found;
   }
 
   /** Whether the only parameter is another instance, which serves for nothing but to be copied. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -41,18 +42,23 @@ final class AddedMembers {
   /** For each member, whether all constructors start it alike, even if that takes a run. */
   private final List<Boolean> hasDefault;
 
+  /** For each member, whether a builder may have given it a value that no constructor shows. */
+  private final List<Boolean> hasDefaultInBuilder;
+
   AddedMembers(Struct struct) {
     this.struct = struct;
-    List<Expression> arguments =
-        Arrays.stream(struct.members).map(it -> Initializers.defaultArgumentFor(it.field)).toList();
+    this.hasDefaultInBuilder =
+        Arrays.stream(struct.members)
+            .map(it -> Initializers.hasDefaultInBuilder(struct.type, it.field))
+            .toList();
     this.constructors =
         Arrays.stream(struct.type.getDeclaredConstructors())
             .filter(each -> !each.isSynthetic())
-            .map(each -> new Reconstruction(struct, each, arguments))
+            .map(each -> new Reconstruction(struct, each))
             .toList();
     this.primary =
         KotlinClasses.primaryConstructorOf(struct.type)
-            .map(it -> new Reconstruction(struct, (Constructor<?>) it.function(), arguments))
+            .map(it -> new Reconstruction(struct, (Constructor<?>) it.function()))
             .orElse(null);
     this.movedInitializers =
         Arrays.stream(struct.members).map(member -> movedInitializerOf(member.field)).toList();
@@ -61,9 +67,15 @@ final class AddedMembers {
         IntStream.range(0, struct.members.length).mapToObj(this::startsAlike).toList();
   }
 
+  /** Whether the constructors' answer is only the lack of one, where a builder has a default. */
+  boolean isLeftToBuilder(int member, Object answer) {
+    return hasDefaultInBuilder.get(member) && Objects.equals(struct.members[member].zero, answer);
+  }
+
   /** Whether the member comes back as null, zero or false if it is absent. */
   boolean leaveZero(int member) {
     return movedInitializers.get(member).isEmpty()
+        && !hasDefaultInBuilder.get(member)
         && Expression.ZERO.equals(defaults.get(member).orElse(null));
   }
 
@@ -90,6 +102,9 @@ final class AddedMembers {
     for (int i : absentIn(known)) {
       try {
         values[i] = valueOf(i, known, remade);
+        if (isLeftToBuilder(i, values[i])) {
+          throw new UnfitValue("what its builder would have given it cannot be told");
+        }
       } catch (UnfitValue e) {
         throw new UnfitValue("it is not stored, and " + e.getMessage() + "; write a migration", e)
             .within(struct.type, struct.members[i].name);

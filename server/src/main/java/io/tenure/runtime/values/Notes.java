@@ -17,7 +17,8 @@ import java.util.TreeMap;
  *
  * <p>Among the singletons, a number in a Kotlin class has the name of what it stands for, such as a
  * Duration. An empty name at offset 0, where no part starts, says that every other number means
- * itself. Releases up to 0.3.0 named none, and pass over both kinds of entry.
+ * itself. Releases up to 0.3.0 named none, and pass over both kinds of entry. A value with an unset
+ * member has that empty name too, which tells it from one of those releases.
  */
 final class Notes {
   private static final Map<Integer, String> ONLY_PLAIN_NUMBERS = Map.of(0, "");
@@ -81,6 +82,12 @@ final class Notes {
 
   void addUnset(int offset) {
     unset.set(offset);
+    addMeaning(offset, "");
+  }
+
+  /** Whether a release up to 0.3.0 has listed the unset members, if there are any. */
+  boolean areOfFormerRelease() {
+    return !singletons.containsKey(0);
   }
 
   /** Null if the part at this offset was no singleton. */

@@ -33,13 +33,7 @@ final class Reconstruction {
 
   private final List<Source> sources;
 
-  /**
-   * For each member, what a new parameter for it is given. An element is null if that is unknown.
-   */
-  private final List<Expression> defaultArguments;
-
-  Reconstruction(Struct struct, Constructor<?> constructor, List<Expression> defaultArguments) {
-    this.defaultArguments = defaultArguments;
+  Reconstruction(Struct struct, Constructor<?> constructor) {
     this.struct = struct;
     this.constructor = constructor;
     this.kotlin = KotlinParameters.of(constructor).orElse(null);
@@ -101,12 +95,9 @@ final class Reconstruction {
     } else if (parameter < 0) {
       return source.expression();
     }
-    if (storedBehind(parameter, values).findAny().isPresent()) {
-      return null;
-    } else if (hasDefault(parameter)) {
-      return kotlin.defaultsToZero(parameter) ? Expression.ZERO : null;
-    }
-    return refusesNull(parameter) ? null : defaultArguments.get(member);
+    boolean isZero =
+        hasDefault(parameter) ? kotlin.defaultsToZero(parameter) : !refusesNull(parameter);
+    return isZero && storedBehind(parameter, values).findAny().isEmpty() ? Expression.ZERO : null;
   }
 
   Object construct(Object[] values) {
@@ -122,7 +113,7 @@ final class Reconstruction {
         throw new UnfitValue(
             struct.members[member].name + " may not be null, so give it a default");
       } else {
-        arguments[i] = member >= 0 ? newArgument(i, member) : standInFor(i, values);
+        arguments[i] = member >= 0 ? zeroFor(i) : standInFor(i, values);
       }
     }
     try {
@@ -165,9 +156,14 @@ final class Reconstruction {
   /** The stored members that would show that a parameter was given the wrong argument. */
   private IntStream witnessesOf(int parameter, Object[] values) {
     int member = memberFor(parameter, values);
-    return member >= 0 && isStored(member, values)
-        ? IntStream.of(member)
-        : storedBehind(parameter, values);
+    if (member >= 0 && isStored(member, values)) {
+      return IntStream.of(member);
+    }
+    // A variable or a time differs from a new instance's anyway, so it cannot refute the default
+    // that a property states.
+    boolean statesDefault = member >= 0 && hasDefault(parameter) && isNamesake(parameter, member);
+    return storedBehind(parameter, values)
+        .filter(i -> !statesDefault || (isFinal(i) && !sourceOf(i).isDrawn()));
   }
 
   /** Whether the remade input has served the added member as the stored one would have. */
@@ -236,19 +232,6 @@ final class Reconstruction {
     return stored(values)
         .filter(i -> sourceOf(i).parameters().contains(parameter))
         .filter(i -> sourceOf(i).parameter() < 0 || sourceOf(i).parameter() == parameter);
-  }
-
-  private Object newArgument(int parameter, int member) {
-    Expression given = defaultArguments.get(member);
-    if (Expression.ZERO.equals(given)) {
-      return zeroFor(parameter);
-    }
-    Object value = given == null ? null : evaluate(given, member);
-    if (given == null || !fits(parameter, value)) {
-      throw new UnfitValue(
-          "the builder's default for %s cannot be told".formatted(struct.members[member].name));
-    }
-    return value;
   }
 
   Object evaluate(Expression expression, int member) {

@@ -87,6 +87,12 @@ final class Struct implements ClassLayout {
   /** Whether making an instance runs code of the user's, which might fail or change a member. */
   final boolean runsUserCode;
 
+  /**
+   * Whether releases up to 0.3.0 ran no constructor of such a class. They took each null, zero and
+   * false in it for unset, even if that member's default was another.
+   */
+  final boolean hadOnlyZeroDefaults;
+
   /** A record's canonical constructor, or a class's without parameters. Null if it has none. */
   private final Constructor<?> constructor;
 
@@ -134,6 +140,7 @@ final class Struct implements ClassLayout {
             .toArray(Member[]::new);
     this.needsArguments =
         constructor == null || KotlinClasses.primaryConstructorOf(type).isPresent();
+    this.hadOnlyZeroDefaults = constructor == null && KotlinConstruction.of(type, eager) == null;
     this.runsUserCode = !isRecord || !RecordConstructors.onlyAssignsFields(constructor, fields);
   }
 
@@ -236,7 +243,7 @@ final class Struct implements ClassLayout {
       return false;
     } else if (needsArguments) {
       return Objects.equals(member.zero, value) && addedMembers().leaveZero(index);
-    } else if (!addedMembers().haveDefault(index)) {
+    } else if (!addedMembers().haveDefault(index) || addedMembers().isLeftToBuilder(index, value)) {
       return false;
     }
     if (fresh == null) {

@@ -99,7 +99,9 @@ public final class ValueCodec {
    * @param onDropped is then told the name of such a member
    */
   public Object decodeKnownMembers(ByteString stored, Consumer<String> onDropped) {
-    return stored.byteAt(0) == MARKER ? read(stored, onDropped) : decode(stored);
+    return stored.byteAt(0) == MARKER
+        ? read(stored, /* mayBePartial= */ true, onDropped)
+        : decode(stored);
   }
 
   /**
@@ -116,18 +118,18 @@ public final class ValueCodec {
   }
 
   private Object read(ByteString bytes) {
-    return read(bytes, ValueCodec::refuseToDrop);
+    return read(bytes, /* mayBePartial= */ false, ValueCodec::refuseToDrop);
   }
 
   private static void refuseToDrop(String member) {
     throw new UnfitValue(member + ": it is stored, and the class has no such member");
   }
 
-  private Object read(ByteString bytes, Consumer<String> onDropped) {
+  private Object read(ByteString bytes, boolean mayBePartial, Consumer<String> onDropped) {
     var span = new ByteSpan(bytes);
     var in = new ByteSource(span.array(), span.start(), span.end());
     in.seek(2);
-    var reader = new ValueReader(in);
+    var reader = new ValueReader(in, mayBePartial);
     Object value = reader.read(type);
     if (in.hasOverrun()) {
       throw new UnfitValue("the stored value is cut short");

@@ -32,6 +32,7 @@ final class ValueReader {
   };
 
   private final ByteSource in;
+  private final boolean mayBePartial;
 
   /** The values to which later ones refer, by offset. Null until there is one. */
   private Map<Integer, Object> referenced;
@@ -62,6 +63,12 @@ final class ValueReader {
   private boolean isInSkippedPart;
 
   ValueReader(ByteSource in) {
+    this(in, /* mayBePartial= */ false);
+  }
+
+  /** A value may be partial if the caller goes on without a {@link #droppedMember}. */
+  ValueReader(ByteSource in, boolean mayBePartial) {
+    this.mayBePartial = mayBePartial;
     this.in = in;
     this.start = in.position();
   }
@@ -339,6 +346,9 @@ final class ValueReader {
 
   /** Version 0af4bc01 wrote no notes, but a record's null or empty Optional needs none. */
   private boolean isUnset(int offset, Struct owner) {
+    if (mayBePartial && owner.hadOnlyZeroDefaults && notes().areOfFormerRelease()) {
+      return false;
+    }
     return notes().isEmpty()
         ? owner.isRecord && (in.hasAt(offset, NULL) || in.hasAt(offset, EMPTY_OPTIONAL))
         : notes().isUnset(offset);
