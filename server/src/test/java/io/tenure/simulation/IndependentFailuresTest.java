@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A turn's independent charge is rejected. It notes that, and its host dies before the rethrow. */
+/** A turn's independent charge is rejected, and the turn is tried again. */
 class IndependentFailuresTest {
   public static final class Buyer extends DurableObject {
     private final Cell<Long> balance = cell("balance", 0L);
@@ -42,6 +42,7 @@ class IndependentFailuresTest {
     protected void onUndelivered(Undelivered message) {
       if (message.method().equals("nothing")) {
         buy(message.argument("way", String.class));
+        at("finished").send(Buyer::add, 1L);
       }
     }
 
@@ -58,6 +59,51 @@ class IndependentFailuresTest {
             add(1);
           }
         }
+        case "replaced", "replaced by itself" -> {
+          try {
+            buy(way.equals("replaced") ? "callee" : "itself");
+          } catch (Rejected _) {
+            at("log").independently().call(Buyer::add, 1L);
+            throw new Rejected("later");
+          }
+        }
+        case "hidden" -> {
+          if (!at("broker").call(Buyer::tryCard)) {
+            throw new Rejected("later");
+          }
+        }
+        case "hidden from agent" -> at("agent").call(Buyer::buy, "hidden");
+        case "hidden from independent agent" ->
+            at("agent").independently().call(Buyer::buy, "hidden");
+        case "spare" -> at("spare").independently().call(Buyer::add, 1L);
+        case "card or spare" -> {
+          if (!tryCard()) {
+            buy("spare");
+          }
+        }
+        case "own fallback" -> {
+          buy("card or spare");
+          add(-1);
+        }
+        case "callee's fallback" -> {
+          at("broker").call(Buyer::buy, "card or spare");
+          add(-1);
+        }
+        case "another callee's fallback" -> {
+          if (!at("broker").call(Buyer::tryCard)) {
+            at("agent").call(Buyer::buy, "spare");
+          }
+          add(-1);
+        }
+        case "fallback before a failing call" -> {
+          try {
+            buy("callee");
+          } catch (Rejected _) {
+            buy("spare");
+          }
+          at("stock").call(Buyer::add, -1L);
+          add(-1);
+        }
         default -> {
           try {
             at("card").independently().call(Buyer::add, -1L);
@@ -66,6 +112,15 @@ class IndependentFailuresTest {
             throw declined;
           }
         }
+      }
+    }
+
+    public boolean tryCard() {
+      try {
+        at("card").independently().call(Buyer::add, -1L);
+        return true;
+      } catch (Rejected _) {
+        return false;
       }
     }
 
@@ -116,6 +171,51 @@ class IndependentFailuresTest {
 
     assertThat(balanceOf("card")).isOne();
     assertThat(balanceOf("x")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"replaced", "hidden", "hidden from agent", "hidden from independent agent"})
+  void hookThrowsAnExceptionOfItsOwn_itGetsPastTheRejection(String way) {
+    letTheHookThrowAndTopUp(way);
+
+    assertThat(balanceOf("card")).isOne();
+    assertThat(balanceOf("finished")).isOne();
+  }
+
+  /** The wanted outcome is a charge. The host cannot tell the hook's note from a fallback. */
+  @Test
+  void hookNotesItsOwnCallsRejectionAndThrowsAnother_itGetsPastThat_expectedToFail() {
+    letTheHookThrowAndTopUp("replaced by itself");
+
+    assertThat(balanceOf("card")).isEqualTo(2);
+    assertThat(balanceOf("finished")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "own fallback",
+        "callee's fallback",
+        "another callee's fallback",
+        "fallback before a failing call"
+      })
+  void hookThrowsAfterAFallbackWasPaid_theCardIsNotChargedToo(String way) {
+    letTheHookThrowAndTopUp(way);
+    bench.call("buyer/x", "add", Map.of("amount", 1));
+    bench.call("buyer/stock", "add", Map.of("amount", 1));
+    bench.world.runFor(200_000);
+
+    assertThat(balanceOf("card")).isEqualTo(2);
+    assertThat(balanceOf("spare")).isOne();
+    assertThat(balanceOf("finished")).isOne();
+  }
+
+  private void letTheHookThrowAndTopUp(String way) {
+    bench.call("buyer/x", "begin", Map.of("turn", "hook", "way", way));
+    bench.world.runFor(3000);
+    bench.call("buyer/card", "add", Map.of("amount", 2));
+    bench.world.runFor(60_000);
   }
 
   private void failOverAndTopUp(String turn, String way) {
