@@ -24,9 +24,11 @@ The tester of the keys of independent calls found that `clearAlarm` removed the 
 
 A turn that commits without the alarm has cancelled it, and a later one of that name and time is another. Remembering its key would be wrong: programs set alarms for `Instant.EPOCH` to mean "at once", and the next job's call would be taken for a repeat.
 
-## What is open
+## In two calls
 
-If one call of a transaction clears the alarm and another sets it, it counts as another. The tester of the clock of retries found that. No fix was tried, and `TurnOutputTest` has the expected failure.
+If one call of a transaction cleared the alarm and another set it, it counted as another, since the second call saw only what the first had left. The tester of the clock of retries found that.
+
+A step that follows another now reads the stored alarms, and gives back their keys (`StepAlarms`), unless the transaction has deleted the object. That costs a load if they are not in the cache. `TurnOutputTest.twoCallsClearAndSetAHalfDoneAlarm_…` fails without it.
 
 ## Tests
 

@@ -385,13 +385,28 @@ class TurnOutputTest {
     assertThat(notes()).hasSize(1);
   }
 
-  /** The wanted outcome is one note. Each call remembers only the alarms that it began with. */
   @Test
-  void twoCallsClearAndSetAHalfDoneAlarm_itsIndependentCallAppliesOnce_expectedToFail() {
+  void twoCallsClearAndSetAHalfDoneAlarm_itsIndependentCallAppliesOnce() {
     holdCallsTo("gate");
     play("root", deed("alarm", TICKET, GATE), deed("arm"));
     bench.world.runFor(2000);
     play("older", call("root", deed("disarm")), call("root", deed("arm")));
+    holdCallsTo("nobody");
+    bench.world.runFor(30_000);
+
+    assertThat(play("gate", TOTAL)).isEqualTo("1");
+    assertThat(notes()).hasSize(1);
+  }
+
+  @Test
+  void oneCallDeletesTheObjectAndAnotherSetsItsHalfDoneAlarm_thatIsAnotherAlarm() {
+    holdCallsTo("gate");
+    play("root", deed("alarm", TICKET, GATE), deed("arm"));
+    bench.world.runFor(2000);
+    play(
+        "older",
+        call("root", deed("delete")),
+        call("root", deed("alarm", TICKET, GATE), deed("arm")));
     holdCallsTo("nobody");
     bench.world.runFor(30_000);
 

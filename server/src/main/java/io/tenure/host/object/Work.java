@@ -3,6 +3,7 @@ package io.tenure.host.object;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.alarms.StepAlarms;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.idempotency.UsualSpelling;
 import io.tenure.host.outbox.DeadLetterWork;
@@ -245,7 +246,11 @@ public sealed interface Work {
   }
 
   /** A call in another object's transaction. Its changes are not committed, but kept as a step. */
-  record Step() implements Work {
+  record Step(StepAlarms alarms) implements Work {
+    public Step() {
+      this(new StepAlarms());
+    }
+
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       Transaction transaction = request.call.getOrigin().getTransaction();
@@ -253,9 +258,17 @@ public sealed interface Work {
         return Start.answer(request.mistake());
       } else if (activation.participant().hasLostStepOf(transaction)) {
         return Start.answer(Replies.aborted());
+      } else if (activation.isLocked() && !request.isReadOnly()) {
+        alarms.readStored(turn);
       }
       activation.participant().beginCall(transaction, turn, /* mayWrite= */ !request.isReadOnly());
       return runUnlessQuarantined(request, activation);
+    }
+
+    @Override
+    public void record(
+        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
+      alarms.restoreKeysIn(turn);
     }
 
     @Override
