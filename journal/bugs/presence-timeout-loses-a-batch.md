@@ -25,7 +25,7 @@ The parts of a batch continue one series of keys (`CallHistory`). Giving each pa
 
 - An id for which the hook throws alone, or is stopped alone, is still lost. One that stops it earns two strikes instead of one.
 - After a throw, the parts draw other random ids, and read other times. An independent call that passes one is new, as it is for an alarm.
-- A call that always times out after an independent one holds up all later changes. In the `first` change it holds up the object's calls too.
+- A call that always times out after an independent one holds up all later changes. In the `first` change it holds up the object's calls too. Only the very same change is sure to repeat its calls, and a change that passed it would alter its `count`. A call that passed `first` could have its write erased. `PresenceFailuresTest` has an expected failure for each.
 
 ## Tests
 

@@ -10,6 +10,7 @@ import io.tenure.api.ObjectRef;
 import io.tenure.api.Presence;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.edge.Code;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
@@ -37,6 +38,9 @@ class PresenceFailuresTest {
         note("first");
       }
       for (String id : change.left()) {
+        if (name().equals("both-ways")) {
+          register(id + " left");
+        }
         at("gate").call(Foyer::lookUp, id);
         here.remove(id);
       }
@@ -54,6 +58,7 @@ class PresenceFailuresTest {
       switch (name()) {
         case "note" -> book.call(Foyer::note, id + " " + now() + " " + randomId());
         case "throw-after-time" -> book.call(Foyer::note, id + " " + now());
+        case "both-ways" -> register(id);
         case "throw-after-id" -> book.call(Foyer::note, id);
         case "throw-after-ticket" -> book.call(Foyer::note, "ticket");
         case "full" -> {
@@ -66,6 +71,11 @@ class PresenceFailuresTest {
       }
       at("gate").call(Foyer::lookUp, id);
       return randomId();
+    }
+
+    private void register(String text) {
+      at("book").independently().call(Foyer::note, text + " " + randomId());
+      IntStream.range(0, 11).forEach(_ -> at("gate").call(Foyer::lookUp, text));
     }
 
     @ReadOnly
@@ -184,6 +194,53 @@ class PresenceFailuresTest {
 
     assertThatItKnowsWhoIsHere();
     assertThat(ask("booked")).hasSize(130);
+  }
+
+  /** Each id takes 13 calls, so four joins and four leaves are more than a turn may make. */
+  @Test
+  void oneCrowdLeavesAsAnotherJoins_noCallAppliesTwice() {
+    open("both-ways");
+    List<Visitor> crowd = IntStream.range(0, 4).mapToObj(_ -> party.join(0, false)).toList();
+    party.world.runFor(30_000);
+    holdLookUpsOf(_ -> true);
+    party.join(0, false);
+    party.world.runFor(3000);
+
+    crowd.forEach(Visitor::leave);
+    IntStream.range(0, 4).forEach(_ -> party.join(0, false));
+    party.world.runFor(3000);
+    holdLookUpsOf(_ -> false);
+
+    assertThatItKnowsWhoIsHere();
+    assertThat(ask("booked")).hasSize(4 + 1 + 4 + 4);
+  }
+
+  /** The wanted outcome is that the others are told, as they are without the independent call. */
+  @Test
+  void aCallAlwaysTimesOutAfterAnIndependentOne_laterChangesAreTold_expectedToFail() {
+    open("note");
+    holdLookUpsOf(_ -> true);
+    Visitor slow = party.join(0, false);
+    party.world.runFor(3000);
+    holdLookUpsOf(arguments -> arguments.contains(slow.id()));
+    party.join(0, false);
+    party.world.runFor(60_000);
+
+    assertThat(party.here()).hasSize(2);
+    assertThat(ask("booked")).hasSize(1);
+    assertThat(ask("ids")).isEmpty();
+    holdLookUpsOf(_ -> false);
+    assertThatItKnowsWhoIsHere();
+  }
+
+  /** The wanted outcome is an answer. But no code may run before the first change. */
+  @Test
+  void aCallOfTheFirstChangeAlwaysTimesOut_theObjectTakesCalls_expectedToFail() {
+    open("first");
+    holdLookUpsOf(_ -> true);
+    letAllIn();
+
+    assertThat(party.call("count").code()).isEqualTo(Code.OVERLOADED);
   }
 
   /** The wanted outcome is one note for each. A part does not get the readings of its own ids. */

@@ -189,7 +189,10 @@ public final class PresenceHook {
    * cannot be undone.
    */
   public boolean isTooLarge() {
-    return due.getFirst().joined().size() > safeJoins || due.getFirst().left().size() > safeLeaves;
+    // Joins and leaves share one turn's limits, so their fractions of the safe sizes add up.
+    PresenceChange change = due.getFirst();
+    return change.joined().size() * safeLeaves + change.left().size() * safeJoins
+        > safeJoins * safeLeaves;
   }
 
   private void learnSafeSizeFrom(CallingTurn calls) {
@@ -244,7 +247,7 @@ public final class PresenceHook {
       count = change.countAfter(count);
     } else if (outcome.equals(TOO_LARGE)) {
       int leaves = change.left().size();
-      int size = leaves > safeLeaves ? safeLeaves : leaves + safeJoins;
+      int size = leaves > 0 ? Math.min(leaves, safeLeaves) : safeJoins;
       due.addFirst(change.part(size, change.size()));
       due.addFirst(change.part(0, size));
     } else if (change.size() > 1) {
