@@ -22,6 +22,28 @@ The call logs of 0af4bc01 invented results, and refused turns on the strength of
 
 One guess remains, since a host cannot see how a value was computed: a word with a digit is data, and any other word is a decision. If a time has no digit, the call applies again, as it always did. If a decision shows only in digits, such as a late fee, the retry keeps the first attempt's decision, whose call may have been applied.
 
+## No exact rule can replace the test for digits
+
+Take this turn. Its first attempt runs at 11:59 and loses its host after the call, and its retry runs at 12:01.
+
+```java
+book.independently().call(Book::note, now().isBefore(noon) ? "am" : "pm");
+```
+
+One author means the word as a time stamp, and wants one note. For another, noon is a deadline and the word is the verdict, so the retry must say "pm". The documents of 0.3.0 promised the second author just that.
+The code, the readings, the state and the messages are the same for both. Any rule of the host is a function of those, so it gives both the same outcome, and fails one of them. Tracing how a value was computed would not help either.
+
+An exact rule must therefore give up one of the two wishes for all programs. There are three:
+
+| Rule | The sound program that it breaks | Its test |
+|---|---|---|
+| Always go by the present time | One that passes a time stamp pays twice | `RetryClockTest.aCallPassesTheTime_…` |
+| Always go by the saved time | One that tests a deadline takes a late retry for punctual | `RetryClockTest.theTimeIsNotWhatMakesTheCallDiffer_…` |
+| Refuse a repeat whose arguments differ | One that passes a changed total fails for good, and a message or a hook [never takes effect](bugs/independent-call-that-passes-the-time-applies-twice.md#what-was-tried) | `PlainCallsTest.turnIsRetriedByAnotherOwner_…` |
+
+Refusing only if the saved readings would make the call a repeat spares the changed total. But it refuses both authors above, in every further attempt too.
+Only the author can settle it, as by naming a call's key, and that would be a new feature. So the test for digits stays, and so does the entry among the known issues.
+
 ## Details that mattered
 
 - Only the readings up to the matching call are reused. Otherwise an alarm that logs the time, and then tests its deadline before a second call, would never see that deadline.
