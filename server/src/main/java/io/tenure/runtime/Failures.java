@@ -47,7 +47,7 @@ public final class Failures {
     return switch (cause) {
       case TurnState.NotLoaded _ -> NOT_LOADED;
       case TurnState.OutboxFull full -> new Outcome.Unavailable(full.getMessage(), false);
-      case LargeArrays.NoRoom full -> new Outcome.Unavailable(full.getMessage(), false);
+      case LargeArrays.NoRoom full -> Outcome.notRun(full.getMessage());
       case HostFault fault ->
           Outcome.notRun(fail(" did not run: " + fault.getMessage(), thrown, objectName).detail());
       case CallFailed call when CallAnswer.TIMEOUT.equals(call.code()) ->
