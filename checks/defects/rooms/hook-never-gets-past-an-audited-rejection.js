@@ -7,7 +7,7 @@ scenario(module, async ({ a }, control) => {
     await must(write(a, `shop/${way}-buyer/begin`, { way }));
     await sleep(5000);
     await must(write(a, `shop/${way}-card/topUp`, { amount: 1000 }));
-    const bought = await until(40, async () => { await sleep(900); return (await must(read(a, `shop/${way}-buyer/lines`))).length; }) ?? 0;
+    const bought = await until(40, async () => { await sleep(900); return (await must(read(a, `shop/${way}-buyer/lines`))).filter(line => line === 'bought').length; }) ?? 0;
     return { way, bought, charges: (await must(read(a, `shop/${way}-card/lines`))).length };
   }));
   return [seen.some(it => it.bought !== 1 || it.charges !== 1), JSON.stringify(seen)];
