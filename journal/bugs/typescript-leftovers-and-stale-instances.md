@@ -18,7 +18,7 @@ Every timer of a turn was cancelled at its end, also those that a package had se
   A process that has cancelled a timer now ends when a turn is stuck, so the call can be repeated in another.
 
 Replacing the process after each cancelled timer would be simpler, and was not tried: a `Promise.race` with a timeout that nobody clears would then cost a process for each call.
-A package that needs a cancelled timer, and does not wait for it, is still misled. The log warns of the timer.
+A package that needs a cancelled timer, and does not wait for it, is still misled. The log warns of the timer, and `objects.test.ts` has the expected failure.
 
 ## A loop after `crypto` failed another object
 

@@ -408,6 +408,15 @@ describe("mistakes", () => {
     expect(await rogue.call("saveClock")).toBe(false);
   });
 
+  // The wanted answer is false. The timer was cancelled at the end of its turn.
+  test("a package's timer without unref() expires its cache_expectedToFail", async () => {
+    await tenure.runsPerTurn(1);
+    await rogue.call("cacheBriefly");
+    await sleep(50);
+
+    expect(await rogue.call("cacheBriefly")).toBe(true);
+  });
+
   test("a promise of an earlier turn cannot write in a later one of the same instance", async () => {
     await tenure.runsPerTurn(1);
     await rogue.call("leaveSleeper");

@@ -32,6 +32,7 @@ let wakeSleeper = () => {};
 
 /** A package such as lru-cache saves a reading of the clock, and has a timer forget it. */
 let hasSavedClock = false;
+let isCached = false;
 
 /** A package such as p-limit starts each task once the one before has ended. */
 let lastTask = Promise.resolve();
@@ -79,6 +80,14 @@ export class Rogue extends DurableObject {
     hasSavedClock = true;
     setTimeout(() => (hasSavedClock = false), 20).unref();
     return wasSaved;
+  }
+
+  /** As `saveClock`, for a package that does not mark its timer. */
+  cacheBriefly() {
+    const wasCached = isCached;
+    isCached = true;
+    setTimeout(() => (isCached = false), 20);
+    return wasCached;
   }
 
   async queueTask({ fails }: { fails: boolean }) {
