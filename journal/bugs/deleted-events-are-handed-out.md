@@ -16,7 +16,7 @@ including one that has not applied the deletion.
 When a socket joins, the owner names the last deleted event along with the last event. That answer is as fresh as any read. The edge
 sends a socket that asks for earlier ones a `reset`, and starts it after them, so it never asks its cache or a replica for them.
 
-A socket that joined before the deletion may still get the events that it was owed then.
+A socket that joined before the deletion may still get the events that it was owed then, until [its edge hears of the deletion](restored-object-sends-a-null-event.md).
 
 ## Cost
 

@@ -2,16 +2,23 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
+import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Event;
+import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
 import io.tenure.edge.ObjectLister;
 import io.tenure.edge.ObjectLister.Page;
 import io.tenure.edge.Result;
 import io.tenure.edge.Subscriber;
+import io.tenure.wire.Batch;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
+import io.tenure.wire.RestorePieces;
+import io.tenure.wire.RestoreRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +143,57 @@ class StaleAnswersTest {
     } while (deletion.code() != Code.OK);
 
     assertThat(heardAfter(0)).as("the deletion took number 3").containsExactly("reset 3");
+  }
+
+  /** Hosts of 0.3.0 stored an event of no meaning, which the restore's next commit deleted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAReplicaWithHalfOfARestoreIsInReach_anOpenSocketIsReset(boolean hasOldHostsEvent) {
+    bench.call(X, "put", Map.of("id", "a"));
+    var listener = new Listener(/* isReady= */ true);
+    lane.join(X, "a", OptionalLong.of(1), listener);
+    bench.world.runFor(3000);
+    SimNode lagging = bench.cluster.stores.getLast();
+    bench.cluster.network.forger =
+        (_, _, message) ->
+            hasOldHostsEvent && message instanceof Batch batch ? withEvent(batch) : message;
+    bench.cluster.network.loses =
+        message ->
+            message instanceof Batch batch
+                && batch.getOperationsList().stream()
+                    .anyMatch(it -> it.getCommit().getDeletesObject());
+
+    restore(RestoreRequest.newBuilder().setFormat(Formats.NEWEST).setNumber(1).setPieces(1));
+    restore(RestoreRequest.newBuilder());
+    List<SimNode> others = bench.cluster.stores.subList(0, 2);
+    for (SimNode other : others) {
+      bench.cluster.network.cut(other, lagging);
+      bench.cluster.network.cut(other, bench.cluster.edges.getFirst());
+    }
+    bench.cluster.network.loses = _ -> false;
+    bench.world.runFor(10_000);
+    others.forEach(it -> bench.cluster.network.mend(it, bench.cluster.edges.getFirst()));
+    bench.world.runFor(10_000);
+
+    assertThat(listener.heard).containsExactly("reset 2");
+  }
+
+  private void restore(RestoreRequest.Builder request) {
+    ByteString arguments = request.build().toByteString();
+    lane.call(
+        new Client(), new Invocation(X, Methods.RESTORE, arguments, false, "", "", false), _ -> {});
+    bench.world.runFor(600);
+  }
+
+  private static Batch withEvent(Batch batch) {
+    Batch.Builder forged = batch.toBuilder();
+    forged.getOperationsBuilderList().stream()
+        .filter(
+            it ->
+                it.getCommit().getWritesList().stream()
+                    .anyMatch(row -> row.hasValue() && row.getKey().equals(RestorePieces.keyOf(0))))
+        .forEach(it -> it.getCommitBuilder().addEvents(ByteString.copyFromUtf8("null")));
+    return forged.build();
   }
 
   private List<String> heardAfter(long number) {

@@ -318,9 +318,12 @@ final class EventFeed {
   private void offerMissed(RoomMember seat) {
     Page page = pass.page;
     if (page != null && seat.subscriber.isReady()) {
-      if (page.first() > page.firstWanted() && seat.next < page.first()) {
-        seat.next = page.first();
-        seat.subscriber.reset(seat.next - 1);
+      // The page may be from a replica that has not applied the last deletion yet.
+      long lastGone =
+          Math.max(lastDeleted, page.first() > page.firstWanted() ? page.first() - 1 : 0);
+      if (seat.next <= lastGone) {
+        seat.next = lastGone + 1;
+        seat.subscriber.reset(lastGone);
       }
       page.events().forEach(event -> offer(seat, event));
     }

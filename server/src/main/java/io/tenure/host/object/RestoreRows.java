@@ -42,8 +42,6 @@ import java.util.stream.Stream;
  * <p>Every method may throw {@link TurnState.NotLoaded} or {@link Damaged}.
  */
 record RestoreRows(Turn turn) {
-  private static final ByteString NO_EVENT = ByteString.copyFromUtf8("null");
-
   /** It is retryable, so that messages and verdicts wait and are not lost. */
   static final Reply REFUSAL =
       Replies.error(
@@ -164,21 +162,15 @@ record RestoreRows(Turn turn) {
 
   /** Takes the next step of a restore that is decided. */
   void copyOn() {
-    RestoreHead.Builder head = head().toBuilder();
-    if (head.getStage() == Stage.DECIDED) {
-      // The next step deletes this event before any edge has heard of it. So every socket lacks an
-      // event that is no longer kept, however late it comes back, and is told to reload.
-      var _ = turn.emit(NO_EVENT);
-      put(head.setStage(Stage.COPYING));
-      return;
-    }
+    RestoreHead.Builder head = head().toBuilder().setStage(Stage.COPYING);
     int index = head.getCopied();
     RestorePiece piece =
         parse(RestorePiece.parser(), turn.get(RestorePieces.keyOf(index)))
             .orElseThrow(Damaged::new);
     if (index == 0) {
+      // Every socket lacks the skipped number, however late it comes back, and is told to reload.
       // The backup is ahead of this cluster if that has been restored from an older one.
-      turn.deleteObjectAndSkipEventsThrough(head.getLastEvent() + 1);
+      turn.deleteObjectAndSkipEventsThrough(Math.max(turn.lastEvent(), head.getLastEvent()) + 1);
     }
     for (Entry row : piece.getRowsList()) {
       ByteString begun = piece.getContinuesValue() ? turn.get(row.getKey()) : null;

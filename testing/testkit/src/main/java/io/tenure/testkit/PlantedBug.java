@@ -156,7 +156,7 @@ public enum PlantedBug {
   NO_STANDBY_HOSTS("cluster/Crew.java", "place < rings.size()", "place < 1"),
 
   /** A subscriber that is owed events which are gone is not told so. */
-  NO_RESET("edge/rooms/EventFeed.java", "seat.subscriber.reset(seat.next - 1);", ""),
+  NO_RESET("edge/rooms/EventFeed.java", "seat.subscriber.reset(lastGone);", ""),
 
   /** Any host can win a lease that another has inherited with its share. */
   SHARE_NOT_EXCLUSIVE(
