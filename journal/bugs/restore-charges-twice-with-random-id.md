@@ -16,15 +16,11 @@ The manifest has the secret, and a cluster that awaits its restore takes it over
 
 The secret of an older backup cannot be recovered. But a callee keeps its answer until the calling alarm, hook or message has finished, so `UnfinishedCalls` finds those callees. `restore` names them, and lets no pending work run before `--release`.
 
-A client's call leaves no kept answer. So the map notes that the secret was lost, and a host knows the backup's half-done records by their lack of chained keys. It fails a retry of one that has drawn an id and comes to an independent call.
+A client's call leaves no kept answer. So the map notes that the secret was lost, and a host knows the backup's half-done records by their lack of chained keys. It fails a retry of one that has drawn an id and comes to an independent call. Later backups [pass that note on](second-restore-forgets-the-lost-ids.md).
 
 ## Cost
 
 Whoever can read a backup can predict the ids of the cluster and of its successors. A backup of 0.3.0 is read once more, and is held even if its unfinished calls passed no id, which the backup does not show. A client's retry fails even if its call does not pass the id that it has drawn.
-
-## What is open
-
-A backup of the restored cluster does not say that ids were lost. If that is restored too before the client retries, the call applies again (`retries/second-restore-forgets-the-lost-ids`). The tester of the clock of retries found that, and no fix was tried.
 
 ## Test
 

@@ -94,6 +94,7 @@ final class BackupWriter {
             layout.map().getCluster(),
             layout.map().getGeneration(),
             idSecret,
+            layout.map().getRestore().getHasLostIdSecret(),
             layout.map().getRestore().getAncestorsList(),
             Manifest.retiredTermsIn(layout.map()),
             sources);

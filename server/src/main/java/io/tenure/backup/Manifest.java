@@ -34,6 +34,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param id the folder that holds the files, so that those of two attempts never mix
  * @param takenAt every write that was acknowledged before this time is in the backup
  * @param idSecret the secret behind {@code randomId()}, in hex. Empty if the backup lacks it
+ * @param inheritsLostIds the cluster stems from a backup that lacked its secret, however many
+ *     restores ago
  * @param ancestors the clusters from which this one was restored, or none if it did not know them
  *     all
  * @param retiredTerms the last rounded term of each shard that had retired, by its id
@@ -45,6 +47,7 @@ public record Manifest(
     String cluster,
     long generation,
     String idSecret,
+    boolean inheritsLostIds,
     List<String> ancestors,
     Map<Integer, Long> retiredTerms,
     List<Source> sources) {
@@ -123,6 +126,11 @@ public record Manifest(
   /** Whether its cluster had a secret behind {@code randomId()} that it has not saved. */
   boolean hasLostIdSecret() {
     return idSecret.isEmpty() && format >= Formats.THIRD;
+  }
+
+  /** Whether a client's half-done call in it may have drawn ids that cannot be drawn again. */
+  boolean mayHaveLostIds() {
+    return hasLostIdSecret() || inheritsLostIds;
   }
 
   List<String> ancestorsOfItsRestore() {
@@ -230,6 +238,7 @@ public record Manifest(
     try {
       if (JsonMapper.shared().readTree(json) instanceof ObjectNode members) {
         members.putIfAbsent("idSecret", members.stringNode(""));
+        members.putIfAbsent("inheritsLostIds", members.booleanNode(false));
         members.putIfAbsent("ancestors", members.arrayNode());
         members.putIfAbsent("retiredTerms", members.objectNode());
         for (JsonNode source : members.path("sources")) {

@@ -70,7 +70,7 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
           request(
               withHoldFor(purpose, wanted)
                   .setIdSecret(ByteString.fromHex(manifest.idSecret()))
-                  .setHasLostIdSecret(manifest.hasLostIdSecret())
+                  .setHasLostIdSecret(manifest.mayHaveLostIds())
                   .setSourceCluster(manifest.cluster())
                   .addAllAncestors(manifest.ancestorsOfItsRestore())
                   .addAllSourcePositions(manifest.positions())

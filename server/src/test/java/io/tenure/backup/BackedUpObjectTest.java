@@ -194,6 +194,7 @@ class BackedUpObjectTest {
                 "",
                 0,
                 idSecret,
+                /* inheritsLostIds= */ false,
                 List.of(),
                 Map.of(),
                 shards)

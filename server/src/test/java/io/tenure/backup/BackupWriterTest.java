@@ -15,6 +15,7 @@ import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
 import io.tenure.wire.RelayRequest;
+import io.tenure.wire.Restore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,6 +41,7 @@ class BackupWriterTest {
       ClusterMap.newBuilder()
           .setVersion(1)
           .setIdSecret(ByteString.fromHex("c0ffee"))
+          .setRestore(Restore.newBuilder().setIsComplete(true).setHasLostIdSecret(true))
           .addGroups(Group.newBuilder().addAllMembers(List.of("a", "b", "c")))
           .addGroups(
               Group.newBuilder()
@@ -74,6 +76,14 @@ class BackupWriterTest {
   @Test
   void theClusterHasASecretForIds_theManifestKeepsIt() throws Exception {
     assertThat(Manifest.decode(backUp().encode()).idSecret()).isEqualTo("c0ffee");
+  }
+
+  @Test
+  void theClusterWasRestoredWithoutItsIds_theNextRestoreKnowsThatTheyAreLost() throws Exception {
+    Manifest manifest = Manifest.decode(backUp().encode());
+
+    assertThat(manifest.mayHaveLostIds()).isTrue();
+    assertThat(manifest.hasLostIdSecret()).as("that would refuse --replace for good").isFalse();
   }
 
   private Manifest backUp() throws Exception {

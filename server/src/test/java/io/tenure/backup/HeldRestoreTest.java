@@ -107,7 +107,16 @@ class HeldRestoreTest {
     storage.write(
         Manifest.FILE,
         new Manifest(
-                Formats.THIRD, "id", time, "", 0, idSecret, List.of(), Map.of(), List.of(shard))
+                Formats.THIRD,
+                "id",
+                time,
+                "",
+                0,
+                idSecret,
+                /* inheritsLostIds= */ false,
+                List.of(),
+                Map.of(),
+                List.of(shard))
             .encode());
     return new BackupReader(storage);
   }

@@ -87,6 +87,7 @@ class ManifestTest {
             "own",
             0,
             "",
+            /* inheritsLostIds= */ false,
             List.of(),
             retired,
             before.sources());
@@ -113,9 +114,28 @@ class ManifestTest {
     String time = "2026-01-01T00:00:00Z";
     var knowing =
         new Manifest(
-            Formats.NEWEST, "id", time, "second", 1, "", List.of("first"), Map.of(), List.of());
+            Formats.NEWEST,
+            "id",
+            time,
+            "second",
+            1,
+            "",
+            /* inheritsLostIds= */ false,
+            List.of("first"),
+            Map.of(),
+            List.of());
     var unknowing =
-        new Manifest(Formats.NEWEST, "id", time, "second", 1, "", List.of(), Map.of(), List.of());
+        new Manifest(
+            Formats.NEWEST,
+            "id",
+            time,
+            "second",
+            1,
+            "",
+            /* inheritsLostIds= */ false,
+            List.of(),
+            Map.of(),
+            List.of());
 
     assertThat(backup("id", "first", 1).ancestorsOfItsRestore()).containsExactly("first");
     assertThat(knowing.ancestorsOfItsRestore()).containsExactly("first", "second");
@@ -135,6 +155,7 @@ class ManifestTest {
         cluster,
         0,
         "",
+        /* inheritsLostIds= */ false,
         List.of(),
         Map.of(),
         List.of(shard));

@@ -145,6 +145,7 @@ class StartingClusterTest {
             "old",
             1,
             "",
+            /* inheritsLostIds= */ false,
             List.of(),
             Map.of(),
             List.of());
