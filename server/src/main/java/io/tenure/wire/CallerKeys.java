@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -32,7 +33,9 @@ import java.util.UUID;
  * <p>An edge that lacks a token's signing key may take it for another system's, and its holder for
  * a stranger. So a request without a scope also looks up its <em>twin</em>, the key that it would
  * have had if its token had been judged the other way. A stranger's record counts only for the very
- * same token, so nobody can use up another's key by claiming to be that subject.
+ * same token, so nobody can use up another's key by claiming to be that subject. An opaque key
+ * outlasts its record, so such a request also leaves a marker that only its token's holder can
+ * name. A twin whose record has gone counts only with that marker.
  *
  * <p>Results are stored under these keys, so every edge and every version must agree on them.
  */
@@ -41,6 +44,8 @@ public final class CallerKeys {
   private static final String OPERATOR = "operator".repeat(33);
 
   private static final String STRANGER = "stranger".repeat(33);
+
+  private static final String TOKEN = "token".repeat(53);
 
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(CallerKeys::newDigest);
@@ -106,14 +111,37 @@ public final class CallerKeys {
     }
   }
 
-  /** The record that uses up the marker which this record names. It has no result. */
-  public static KeyRecord markerOf(KeyRecord record) {
+  /** The records that use up the markers which this record names. They have no result. */
+  public static List<KeyRecord> markersOf(KeyRecord record) {
+    if (record.getMarkerKey().isEmpty()) {
+      return List.of();
+    }
+    KeyRecord shared = markerOf(record, record.getMarkerKey());
+    return record.getTokenMarkerKey().isEmpty()
+        ? List.of(shared)
+        : List.of(shared, markerOf(record, record.getTokenMarkerKey()));
+  }
+
+  private static KeyRecord markerOf(KeyRecord record, String marker) {
     return record.toBuilder()
-        .setKey(record.getMarkerKey())
+        .setKey(marker)
         .clearMarkerKey()
+        .clearTokenMarkerKey()
         .setStatus(Status.OK)
         .clearValue()
         .build();
+  }
+
+  /**
+   * Says that the call's token has used this key, which is the call's own or its twin. It is empty
+   * for a call without a twin, and for a UUIDv7.
+   */
+  public static String tokenMarker(Call call, String key) {
+    if (call.getTwinKey().isEmpty() || Keys.timeOf(key) != Keys.NO_TIME) {
+      return "";
+    }
+    // One of the two hashes is zero.
+    return scoped(TOKEN + (call.getUnknownTokenHash() | call.getAcceptedTokenHash()), key);
   }
 
   /** Empty for a UUIDv7, which is refused to everybody once its time has passed. */

@@ -65,9 +65,11 @@ public final class KeyCheck {
     if (twin == null) {
       return null;
     }
-    return twin.hasRecord() && StrangersKeys.isOfEarlierAttempt(twin.getRecord(), request.call)
-        ? RIVAL_WAS_USED
-        : own;
+    boolean wasUsed =
+        twin.hasRecord()
+            ? StrangersKeys.isOfEarlierAttempt(twin.getRecord(), request.call)
+            : twin.getExpired() && request.keyMillis() == Keys.NO_TIME;
+    return wasUsed ? RIVAL_WAS_USED : own;
   }
 
   private FoundKey checkSpellings(KeyedRequest request, RecentKeys recent, long horizonMillis) {

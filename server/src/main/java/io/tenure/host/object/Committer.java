@@ -136,11 +136,17 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
         || status == Status.KEY_EXPIRED) {
       return record;
     }
-    KeyRecord marked = record.toBuilder().setMarkerKey(marker).build();
+    KeyRecord marked =
+        record.toBuilder()
+            .setMarkerKey(marker)
+            .setTokenMarkerKey(CallerKeys.tokenMarker(request.call, request.call.getKey()))
+            .build();
     if (tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
       return marked;
     }
-    var _ = append(request, live.nextCommit().setKey(CallerKeys.markerOf(marked)).build(), null);
+    for (KeyRecord each : CallerKeys.markersOf(marked)) {
+      var _ = append(request, live.nextCommit().setKey(each).build(), null);
+    }
     return record;
   }
 
@@ -151,8 +157,8 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     activation.committing(request, commit, batch);
     live.committed(commit, batch, staged);
     if (commit.hasKey()) {
-      if (!commit.getKey().getMarkerKey().isEmpty()) {
-        remember(request, CallerKeys.markerOf(commit.getKey()), batch);
+      for (KeyRecord marker : CallerKeys.markersOf(commit.getKey())) {
+        remember(request, marker, batch);
       }
       remember(request, commit.getKey(), batch);
     }

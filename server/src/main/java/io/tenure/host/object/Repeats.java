@@ -144,7 +144,7 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           request,
           request.call.getTwinKey(),
           isWanted,
-          found -> request.storedKeys().twin = KeyLookup.withoutResult(found));
+          found -> noteTwin(request, isWanted, found));
     }
     if (request.usualSpelling != null) {
       request.usualSpelling.lookUp((key, note) -> find(request, key, isWanted, note));
@@ -163,9 +163,28 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
           marker,
           isWanted,
           found ->
-              request.storedKeys().rival =
-                  found.hasRecord() || found.getExpired() ? FoundKey.getDefaultInstance() : rival);
+              request.storedKeys().rival = isUsed(found) ? FoundKey.getDefaultInstance() : rival);
     }
+  }
+
+  /** A twin whose record has expired counts only if the request's own token has used it. */
+  private void noteTwin(Request request, BooleanSupplier isWanted, FoundKey twin) {
+    String marker =
+        twin.getExpired() ? CallerKeys.tokenMarker(request.call, request.call.getTwinKey()) : "";
+    if (marker.isEmpty()) {
+      request.storedKeys().twin = KeyLookup.withoutResult(twin);
+    } else {
+      find(
+          request,
+          marker,
+          isWanted,
+          found ->
+              request.storedKeys().twin = isUsed(found) ? twin : FoundKey.getDefaultInstance());
+    }
+  }
+
+  private static boolean isUsed(FoundKey marker) {
+    return marker.hasRecord() || marker.getExpired();
   }
 
   private void find(

@@ -161,6 +161,7 @@ final class BatchCheck {
   private static boolean mayBeLogged(KeyRecord record) {
     return Lengths.fits(record.getKey())
         && Lengths.fits(record.getMarkerKey())
+        && Lengths.fits(record.getTokenMarkerKey())
         && isKnown(record.getStatus())
         && record.getRecordedMillis() >= 0
         && record.getRecordedMillis() < LATEST_MILLIS

@@ -108,7 +108,8 @@ final class HashedKeys {
     if (periodsMillis.add(periodMillis)) {
       savePeriods();
     }
-    KeyRecord.Builder stored = result.toBuilder().clearKey().clearMarkerKey().clearRecordedMillis();
+    KeyRecord.Builder stored =
+        result.toBuilder().clearKey().clearMarkerKey().clearTokenMarkerKey().clearRecordedMillis();
     put.accept(
         Rows.hashedResult(periodMillis, object, hash),
         stored.setEarlierMillis(periodMillis - filedMillis).build().toByteArray());

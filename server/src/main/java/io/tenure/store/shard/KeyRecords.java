@@ -79,8 +79,8 @@ final class KeyRecords {
 
   /** Stores the record, and notes on the lease what a host needs in order to skip lookups. */
   void add(String object, KeyRecord record, Lease.Builder lease) {
-    if (!record.getMarkerKey().isEmpty()) {
-      add(object, CallerKeys.markerOf(record), lease);
+    for (KeyRecord marker : CallerKeys.markersOf(record)) {
+      add(object, marker, lease);
     }
     noteDoubtfulKeys(lease);
     String key = record.getKey();
@@ -202,6 +202,7 @@ final class KeyRecords {
               .mergeFrom(record)
               .clearKey()
               .clearMarkerKey()
+              .clearTokenMarkerKey()
               .clearRecordedMillis()
               .build()
               .toByteArray());

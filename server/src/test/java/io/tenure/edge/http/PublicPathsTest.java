@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys, tokens and bodies of requests to the public paths of a {@link Till}. */
@@ -261,15 +262,45 @@ class PublicPathsTest {
     assertThat(cents("x")).isEqualTo("101");
   }
 
-  /** The wanted outcome is key_expired. */
   @Test
-  void suchARetryComesAfterTheKeyWindow_itIsNotApplied_expectedToFail() throws Exception {
+  void suchARetryComesAfterTheKeyWindow_itIsNotApplied() throws Exception {
     String token = bearerWithoutScope("s", 9_999_999_999L);
     assertThat(till.post(TIP, "", KEY, token)).endsWith("\r\n101");
     till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
 
     assertThat(till.post(TIP, "", KEY, token)).contains("key_expired");
-    assertThat(tipAtEdgeWithoutKeys(token)).endsWith("\r\n102");
+    assertThat(tipAtEdgeWithoutKeys(token)).contains("key_expired");
+    assertThat(cents("x")).isEqualTo("101");
+  }
+
+  @Test
+  void onlyALateRetrysEdgeKnowsTheTokensKey_itIsNotApplied() throws Exception {
+    String token = bearerWithoutScope("s", 9_999_999_999L);
+    assertThat(tipAtEdgeWithoutKeys(token)).endsWith("\r\n101");
+    till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
+
+    assertThat(till.post(TIP, "", KEY, token)).contains("key_expired");
+    assertThat(cents("x")).isEqualTo("101");
+  }
+
+  /** The wanted outcome is key_expired. To that edge, the new token looks like a forged one. */
+  @Test
+  void suchALateRetryHasARenewedToken_itIsNotApplied_expectedToFail() throws Exception {
+    till.post(TIP, "", KEY, bearerWithoutScope("s", 9_999_999_998L));
+    till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
+
+    assertThat(tipAtEdgeWithoutKeys(bearerWithoutScope("s", 9_999_999_999L))).endsWith("\r\n102");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s,t", "t,s"})
+  void subjectAndImpostorUseOneKeyAWindowApart_neitherNoticesTheOther(String first, String second)
+      throws Exception {
+    till.post(TIP, "", KEY, bearerWithoutScope(first, 9_999_999_999L));
+    till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
+
+    assertThat(till.post(TIP, "", KEY, bearerWithoutScope(second, 9_999_999_999L)))
+        .endsWith("\r\n102");
   }
 
   @Test
@@ -309,6 +340,18 @@ class PublicPathsTest {
 
     assertThat(till.post(HTTP + path, PAYMENT, KEY)).contains("/receipt/").isEqualTo(first);
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "1");
+  }
+
+  /**
+   * The wanted outcome is a 200. To the host, that call looks like the record of a failed login.
+   */
+  @Test
+  void handlerCallsIndependentlyOnlyForARepeat_itsSenderIsAnswered_expectedToFail() {
+    String path = HTTP + "/sign-up?count-repeats";
+    assertThat(till.post(path, "", KEY, SIGNED)).endsWith("\r\n101");
+
+    assertThat(till.post(path, "", KEY, SIGNED + ", but later")).contains("key_expired");
+    assertThat(List.of(cents("x"), cents("other"))).containsExactly("101", "0");
   }
 
   @Test

@@ -53,6 +53,9 @@ public final class Till extends DurableObject {
     } else if (request.path().equals("/sign-up")) {
       String ticket = randomId();
       if (cents.get() > 100) {
+        if (request.query().equals("count-repeats")) {
+          countAt("other");
+        }
         return WebResponse.text(
             200, "seen before" + request.header("Echo").map(_ -> ticket).orElse(""));
       }
