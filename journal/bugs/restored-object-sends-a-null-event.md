@@ -28,3 +28,4 @@ None. A restore takes one commit fewer.
 ## Tests
 
 `StaleAnswersTest.onlyAReplicaWithHalfOfARestoreIsInReach_anOpenSocketIsReset`, and `operator/restored-object-sends-a-null-event`. Both fail without the fix.
+The tester of the record found the same cause, and showed it with `record/restored-object-sends-a-null-event`.
