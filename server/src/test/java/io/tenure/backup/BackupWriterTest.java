@@ -16,6 +16,7 @@ import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
 import io.tenure.wire.RelayRequest;
+import io.tenure.wire.Restore;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -48,6 +49,7 @@ class BackupWriterTest {
       ClusterMap.newBuilder()
           .setVersion(1)
           .setIdSecret(ByteString.fromHex("c0ffee"))
+          .setRestore(Restore.newBuilder().setIsComplete(true).setHasLostIdSecret(true))
           .addGroups(Group.newBuilder().addAllMembers(List.of("a", "b", "c")))
           .addGroups(
               Group.newBuilder()
@@ -121,6 +123,14 @@ class BackupWriterTest {
         .setKeyClock(ByteString.copyFrom(noise))
         .setNext(ByteString.copyFromUtf8(from.isEmpty() ? "second" : ""))
         .build();
+  }
+
+  @Test
+  void theClusterWasRestoredWithoutItsIds_theNextRestoreKnowsThatTheyAreLost() throws Exception {
+    Manifest manifest = Manifest.decode(backUp().encode());
+
+    assertThat(manifest.mayHaveLostIds()).isTrue();
+    assertThat(manifest.hasLostIdSecret()).as("that would refuse --replace for good").isFalse();
   }
 
   private Manifest backUp() throws Exception {
