@@ -32,6 +32,7 @@ public final class NodeCredentials {
   final TrustedAuthorities authorities;
 
   private final NodeIdentity identity;
+  private final Instant expiry;
   private final SslContext accepting;
   private final SslContext dialling;
 
@@ -42,6 +43,7 @@ public final class NodeCredentials {
     this.revocations = revocations;
     CertifiedKey own = CertifiedKey.readFrom(folder);
     certificate = own.certificate();
+    expiry = CertifiedKey.expiryOf(own.chain());
     identity = authorities.verify(own.chain());
     accepting =
         SslContextBuilder.forServer(own.key(), own.chain())
@@ -83,7 +85,7 @@ public final class NodeCredentials {
   }
 
   public Instant expiry() {
-    return certificate.getNotAfter().toInstant();
+    return expiry;
   }
 
   SslHandler newHandler(ByteBufAllocator buffers, boolean isDialling) {

@@ -3,13 +3,13 @@ package io.tenure.net;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
+import io.tenure.security.certificates.CertifiedKey;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.security.peers.MessageRules;
 import io.tenure.wire.Hello;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -68,11 +68,7 @@ final class PeerAuthorizer extends ChannelInboundHandlerAdapter {
         Stream.of(tls.engine().getSession().getPeerCertificates())
             .map(X509Certificate.class::cast)
             .toList();
-    expiry =
-        chain.stream()
-            .map(each -> each.getNotAfter().toInstant())
-            .min(Comparator.naturalOrder())
-            .orElseThrow();
+    expiry = CertifiedKey.expiryOf(chain);
     NodeIdentity identity = verifiedIdentity();
     if (!(first.message() instanceof Hello hello) || !MessageRules.permits(identity, hello)) {
       throw new PeerRefusedException(

@@ -31,7 +31,7 @@ public final class ServerCertificate {
   private final Instant expiry;
 
   private ServerCertificate(CertifiedKey own) throws IOException {
-    expiry = own.certificate().getNotAfter().toInstant();
+    expiry = CertifiedKey.expiryOf(own.chain());
     context =
         SslContextBuilder.forServer(own.key(), own.chain())
             .protocols("TLSv1.3", "TLSv1.2")

@@ -74,8 +74,13 @@ public final class TrustedAuthorities {
     for (X509Certificate each : chain) {
       Instant expiry = each.getNotAfter().toInstant();
       if (Instant.now().isAfter(expiry)) {
+        String whose =
+            each.equals(chain.getFirst())
+                ? identity.id()
+                : "%s, an authority above %s,"
+                    .formatted(each.getSubjectX500Principal(), identity.id());
         throw new CertificateException(
-            "the certificate of %s expired at %s".formatted(identity.id(), expiry));
+            "the certificate of %s expired at %s".formatted(whose, expiry));
       }
       if (revocations.include(each)) {
         throw new CertificateException("the certificate of " + identity.id() + " is revoked");

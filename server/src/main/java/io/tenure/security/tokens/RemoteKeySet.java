@@ -37,6 +37,9 @@ public final class RemoteKeySet implements KeySource {
   /** However many tokens name unknown keys, the provider is asked no more often. */
   private static final Duration SHORTEST_INTERVAL = Duration.ofSeconds(2);
 
+  /** For so long a withdrawn key is refused outright. Later the provider may have it again. */
+  static final Duration JUST_WITHDRAWN = SHORTEST_INTERVAL.multipliedBy(2);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int LARGEST_SET_BYTES = 1 << 20;
 
@@ -58,6 +61,8 @@ public final class RemoteKeySet implements KeySource {
 
   /** The set before the present one. A key that has just been withdrawn need not be looked for. */
   private volatile SigningKeys formerKeys = SigningKeys.NONE;
+
+  private volatile long changedNanos;
 
   private final URI address;
   private final HttpClient http = HttpClient.newBuilder().connectTimeout(TIMEOUT).build();
@@ -82,7 +87,9 @@ public final class RemoteKeySet implements KeySource {
   public boolean isLookingFor(String keyId) {
     long decidingFetch = decidingFetches.get(Hashes.of(keyId), _ -> lastBegunFetch.get() + 1);
     isFetchWanted = true;
-    boolean isKnown = keys.hasKeyWithId(keyId) || formerKeys.hasKeyWithId(keyId);
+    boolean hasJustChanged = System.nanoTime() - changedNanos < JUST_WITHDRAWN.toNanos();
+    boolean isKnown =
+        keys.hasKeyWithId(keyId) || (hasJustChanged && formerKeys.hasKeyWithId(keyId));
     // Providers name their keys, so a token that names none is not worth waiting for.
     return !isKnown && !keyId.isEmpty() && lastGoodFetch < decidingFetch;
   }
@@ -97,6 +104,9 @@ public final class RemoteKeySet implements KeySource {
       String text = fetch();
       if (!text.equals(fetchedText)) {
         SigningKeys fetched = keysIn(text);
+        // What was found out about a key before it was published no longer holds.
+        keys.ids().forEach(id -> decidingFetches.invalidate(Hashes.of(id)));
+        changedNanos = System.nanoTime();
         formerKeys = keys;
         keys = fetched;
         fetchedText = text;

@@ -23,7 +23,9 @@ import java.security.GeneralSecurityException;
 import java.security.Key;
 import java.text.ParseException;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The keys with which an edge checks tokens' signatures. */
 public final class SigningKeys {
@@ -143,7 +145,11 @@ public final class SigningKeys {
   }
 
   boolean hasKeyWithId(String id) {
-    return keys.stream().anyMatch(key -> id.equals(key.getKeyID()));
+    return ids().anyMatch(id::equals);
+  }
+
+  Stream<String> ids() {
+    return keys.stream().map(JWK::getKeyID).filter(Objects::nonNull);
   }
 
   private List<JWK> suitableFor(JWSHeader header) {

@@ -149,6 +149,15 @@ class ProvidersTest {
       assertThat(finalVerdictOf(verifier, fresh)).isEqualTo("granted");
       assertThat(verdictOf(verifier, old)).isEqualTo("refused");
       assertThat(finalVerdictOf(verifier, forged)).isEqualTo("refused");
+
+      // The provider replaces that key too, and then takes this back.
+      RSAKey interim = newKey("4");
+      published.set(new JWKSet(interim).toString());
+      assertThat(finalVerdictOf(verifier, signed(interim, "JWT", "'sub':'ann','scope':ALL")))
+          .isEqualTo("granted");
+      Thread.sleep(RemoteKeySet.JUST_WITHDRAWN);
+      published.set(new JWKSet(next).toString());
+      assertThat(finalVerdictOf(verifier, fresh)).isEqualTo("granted");
     } finally {
       provider.stop(0);
     }
