@@ -24,6 +24,8 @@ final class WriteBehind {
    */
   private static final int MOST_SEALED = 300;
 
+  private static final long LEAST_AWAITED_BYTES = 8 << 20;
+
   private record Sealed(WriteBuffer rows, long bytes, CompletableFuture<Void> written) {}
 
   private final Database database;
@@ -107,6 +109,10 @@ final class WriteBehind {
       sealed.addFirst(new Sealed(full, bytes, written));
       filling = spare != null ? spare : new WriteBuffer();
       spare = null;
+    }
+    if (bytes > Math.max(2L * budget.bufferBytes(), LEAST_AWAITED_BYTES)) {
+      // One large entry has overfilled it. Only while that is being applied is there room for it.
+      var _ = written.exceptionally(_ -> null).join();
     }
   }
 

@@ -2,6 +2,7 @@ package io.tenure.host.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tenure.flow.HeapSizes;
 import io.tenure.wire.StateKeys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -18,10 +19,13 @@ import java.util.Map;
  *
  * <p>Rows are only ever appended. When the array is full, the live rows move to a new one. So a
  * value that has been read never changes, and a copy of the range can share the array.
+ *
+ * <p>A large value has a range to itself, and is not copied, since its commit holds it too.
  */
 public final class CachedRange {
   private static final int MOST_ENTRIES = 32;
   private static final int MOST_BYTES = 16 << 10;
+  private static final int MOST_COPIED_BYTES = 256 << 10;
   private static final int OVERHEAD_BYTES = 80;
 
   /** A new array has this share to spare, so a byte that is written moves about so many others. */
@@ -48,6 +52,9 @@ public final class CachedRange {
 
   private byte[] rows = NO_ROWS;
 
+  /** Mostly null. Otherwise it is the value of the only row, which has just the key. */
+  private ByteString largeValue;
+
   /**
    * One for each entry, in the order of the keys. The upper half is the key's hash, so that finding
    * a key reads no other row. The lower half is where its row starts.
@@ -68,7 +75,8 @@ public final class CachedRange {
   }
 
   int bytes() {
-    return OVERHEAD_BYTES + rows.length + Integer.BYTES * slots.length;
+    int largeBytes = largeValue == null ? 0 : HeapSizes.HERE.ofArray(largeValue.size());
+    return OVERHEAD_BYTES + largeBytes + rows.length + Integer.BYTES * slots.length;
   }
 
   /** Reads the start of both arrays, to bring it into the processor's cache. */
@@ -116,10 +124,15 @@ public final class CachedRange {
   /** Returns false if the range has to be {@linkplain #splitFor split} first. */
   boolean tryToPut(byte[] key, ByteString value) {
     int index = indexOf(key);
-    int rowBytes = KEY_START + key.length + value.size();
+    boolean isLarge = value.size() > MOST_COPIED_BYTES;
+    ByteString copied = isLarge ? ByteString.EMPTY : value;
+    int rowBytes = KEY_START + key.length + copied.size();
     int otherBytes = liveBytes - (index < 0 ? 0 : lengthOf(index));
     if (otherBytes > 0
-        && (otherBytes + rowBytes > MOST_BYTES || (index < 0 && slots.length == MOST_ENTRIES))) {
+        && (isLarge
+            || largeValue != null
+            || otherBytes + rowBytes > MOST_BYTES
+            || (index < 0 && slots.length == MOST_ENTRIES))) {
       return false;
     }
     if (index < 0) {
@@ -132,9 +145,10 @@ public final class CachedRange {
       repack(otherBytes + otherBytes / SPARE_PARTS + rowBytes, index);
     }
     CHARS.set(rows, end, (char) key.length);
-    INTS.set(rows, end + VALUE_LENGTH_START, value.size());
+    INTS.set(rows, end + VALUE_LENGTH_START, copied.size());
     System.arraycopy(key, 0, rows, end + KEY_START, key.length);
-    value.copyTo(rows, end + KEY_START + key.length);
+    copied.copyTo(rows, end + KEY_START + key.length);
+    largeValue = isLarge ? value : null;
     assert end <= Character.MAX_VALUE : "a larger array holds a single row, and has no room left";
     slots[index] = hashOf(key) << Character.SIZE | end;
     end += rowBytes;
@@ -147,6 +161,7 @@ public final class CachedRange {
     if (index < 0) {
       return;
     }
+    largeValue = null;
     liveBytes -= lengthOf(index);
     int[] fewer = Arrays.copyOf(slots, slots.length - 1);
     System.arraycopy(slots, index + 1, fewer, index, fewer.length - index);
@@ -193,6 +208,7 @@ public final class CachedRange {
     copy.lastBatch = lastBatch;
     copy.lastUsedTurn = lastUsedTurn;
     copy.rows = rows;
+    copy.largeValue = largeValue;
     copy.slots = slots;
     copy.end = rows.length;
     copy.liveBytes = liveBytes;
@@ -205,6 +221,7 @@ public final class CachedRange {
     boolean keepsAll = endIndex - firstIndex == slots.length;
     slots = Arrays.copyOfRange(slots, firstIndex, endIndex);
     if (!keepsAll) {
+      largeValue = null;
       liveBytes = 0;
       for (int i = 0; i < slots.length; i++) {
         liveBytes += lengthOf(i);
@@ -261,7 +278,9 @@ public final class CachedRange {
   }
 
   private ByteString valueAt(int start) {
-    return UnsafeByteOperations.unsafeWrap(rows, keyEnd(start), valueLength(start));
+    return largeValue != null
+        ? largeValue
+        : UnsafeByteOperations.unsafeWrap(rows, keyEnd(start), valueLength(start));
   }
 
   private int keyEnd(int start) {

@@ -12,14 +12,17 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateCacheTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   private record Modelled(StateCache cache, TreeMap<ByteString, ByteString> model) {}
 
-  @Test
-  void copiesThatShareRows_eachBehaveAsTheirOwnSortedMap() {
+  @ParameterizedTest
+  @ValueSource(ints = {40_000, 400_000})
+  void copiesThatShareRows_eachBehaveAsTheirOwnSortedMap(int mostBytes) {
     List<Modelled> all = new ArrayList<>();
     all.add(
         new Modelled(
@@ -31,7 +34,7 @@ class StateCacheTest {
       ByteString key = key();
       int kind = random.nextInt(200);
       if (kind < 120) {
-        ByteString value = bytes(random.nextInt(50) == 0 ? 40_000 : 200);
+        ByteString value = bytes(random.nextInt(50) == 0 ? mostBytes : 200);
         one.cache.write(Entry.newBuilder().setKey(key).setValue(value).build(), step);
         one.model.put(key, value);
       } else if (kind < 150) {
@@ -60,6 +63,20 @@ class StateCacheTest {
           .isNull();
       assertThat(up).isEqualTo(List.copyOf(one.model.entrySet())).isEqualTo(down.reversed());
     }
+  }
+
+  @Test
+  void aLargeValue_isCountedButNotCopied() {
+    StateCache cache = StateCache.knownToBeEmpty();
+    ByteString key = key();
+    ByteString value = ByteString.copyFrom(new byte[1_100_000]);
+
+    cache.write(Entry.newBuilder().setKey(key).setValue(value).build(), 1);
+    assertThat(cache.bytes()).isGreaterThan(value.size());
+    assertThat((Object) cache.stretchAt(key.toByteArray()).get(key.toByteArray())).isSameAs(value);
+
+    cache.write(Entry.newBuilder().setKey(key).build(), 2);
+    assertThat(cache.bytes()).isLessThan(1000);
   }
 
   @Test
