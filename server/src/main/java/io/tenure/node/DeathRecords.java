@@ -50,6 +50,7 @@ final class DeathRecords {
         Math.clamp(System.currentTimeMillis() - saved.getWallMillis(), 0, Integer.MAX_VALUE);
     holds.learn(saved.getKnown(), System.nanoTime() - Duration.ofMillis(downMillis).toNanos());
     will = drawUpWill(tlsFolder);
+    will.noteAlive(System.currentTimeMillis());
     if (wills != null) {
       // In a container the witness ends with the JVM, and only the next process finds the will.
       wills.take(saved.getProcess()).ifPresent(it -> learn(it.death(), saved.getProcess()));
@@ -111,6 +112,13 @@ final class DeathRecords {
     will.revoke();
     if (wills != null) {
       var _ = wills.own.toFile().delete();
+    }
+  }
+
+  /** Otherwise a restart would bring the doubts back. */
+  void saveNewAcquittals() {
+    if (holds.takeNewAcquittals()) {
+      save();
     }
   }
 

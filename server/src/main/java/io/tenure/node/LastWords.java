@@ -75,6 +75,7 @@ final class LastWords {
   private void look() {
     records.will.noteAlive(System.currentTimeMillis());
     running.acquitLongRuns();
+    records.saveNewAcquittals();
     Layout layout = wiring.layout();
     if (layout.map().getVersion() != mapVersion) {
       mapVersion = layout.map().getVersion();

@@ -26,6 +26,7 @@ final class Will {
   private static final int IS_REVOKED_AT = 8;
   private static final int CAUSE_AT = 9;
   private static final int IS_TOLD_AT = 10;
+  private static final int CAUSE_NOTED_AT = 16;
   private static final int HEADER_BYTES = 64;
 
   // A slot starts with the time at which its run began, the negated time at which a greedy run
@@ -120,6 +121,7 @@ final class Will {
 
   /** This closes the will, so it follows all blame. */
   void noteCause(Death.Cause cause) {
+    memory.putLong(CAUSE_NOTED_AT, System.currentTimeMillis());
     VarHandle.fullFence();
     memory.put(CAUSE_AT, (byte) cause.getNumber());
   }
@@ -160,7 +162,7 @@ final class Will {
     return shown.isEmpty() ? effects : shown;
   }
 
-  /** The cause and the suspects, for a host that has ended. */
+  /** For a host that has ended. One that has vanished counts as dead since it last ran. */
   Death.Builder death() {
     Stream<Long> suspects =
         hasCause()
@@ -168,7 +170,9 @@ final class Will {
             : runs().stream()
                 .filter(this::mayHaveMadeItVanish)
                 .map(run -> Suspects.narrowed(run.suspect, run.method));
+    long endedMillis = hasCause() ? memory.getLong(CAUSE_NOTED_AT) : aliveMillis();
     return Death.newBuilder()
+        .setAgeMillis(Math.clamp(System.currentTimeMillis() - endedMillis, 0, Integer.MAX_VALUE))
         .setCauseValue(memory.get(CAUSE_AT))
         .addAllSuspects(suspects.distinct().toList());
   }

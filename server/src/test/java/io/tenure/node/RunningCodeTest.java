@@ -33,6 +33,15 @@ class RunningCodeTest {
   private final RunningCode running = new RunningCode(holds, will, 128 << 20);
 
   @Test
+  void aHostWasFrozenBeforeItVanished_itsDeathDatesFromTheFreeze() {
+    will.noteAlive(System.currentTimeMillis() - 600_000);
+    assertThat(will.death().getAgeMillis()).isGreaterThan(500_000);
+
+    will.noteCause(OUT_OF_MEMORY);
+    assertThat(will.death().getAgeMillis()).isLessThan(500_000);
+  }
+
+  @Test
   void turnsAreHeld_theyAreNoAttempt_andEffectsAndOtherObjectsRun() {
     var death = Death.newBuilder().setNode("b-1").setCause(Death.Cause.CRASH).addSuspects(TURNS);
     holds.learn(Deaths.newBuilder().addDeaths(death).build(), System.nanoTime());

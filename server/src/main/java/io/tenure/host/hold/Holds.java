@@ -78,6 +78,8 @@ public final class Holds {
   /** The oldest comes first. */
   private final List<Known> known = new ArrayList<>();
 
+  private final HarmlessRuns harmless = new HarmlessRuns();
+  private boolean hasNewAcquittals;
   private long changedNanos;
   private volatile Set<Long> doubted = Set.of();
   private volatile Map<Long, Term> terms = Map.of();
@@ -91,21 +93,34 @@ public final class Holds {
       long ageNanos = MILLISECONDS.toNanos(Integer.toUnsignedLong(death.getAgeMillis()));
       var heard = new Known(death, nowNanos - ageNanos);
       if (death.getSerializedSize() <= LARGEST_DEATH_BYTES && !heard.isForgotten(nowNanos)) {
-        add(heard, nowNanos);
+        add(withoutAcquitted(heard), nowNanos);
       }
     }
     return noteChanges(before, nowNanos);
   }
 
+  /** A host that was frozen before it was killed is heard of long after its objects have left. */
+  private Known withoutAcquitted(Known heard) {
+    return heard.hasCause() ? heard : heard.keeping(it -> !harmless.hasRunSince(it, heard.atNanos));
+  }
+
   /** This code has run without ending its host, so it did not make earlier hosts vanish. */
   public void acquit(long suspect, long nowNanos) {
+    harmless.note(suspect, nowNanos);
     if (hasDoubts() && doubted.contains(suspect)) {
       synchronized (this) {
         List<Known> before = List.copyOf(known);
         known.replaceAll(it -> it.hasCause() ? it : it.keeping(other -> other != suspect));
-        noteChanges(before, nowNanos);
+        hasNewAcquittals |= noteChanges(before, nowNanos);
       }
     }
+  }
+
+  /** Returns whether {@link #acquit} has changed the deaths since this was last asked. */
+  public synchronized boolean takeNewAcquittals() {
+    boolean hadAny = hasNewAcquittals;
+    hasNewAcquittals = false;
+    return hadAny;
   }
 
   /** Whether there is anything to {@link #acquit}. */
@@ -134,6 +149,10 @@ public final class Holds {
       if (same.death.getProcess() == death.death.getProcess()) {
         // The sender may have acquitted some suspects, or may have heard the host's last words.
         if (!same.hasCause()) {
+          if (death.death.getSuspectsCount() > same.death.getSuspectsCount()) {
+            // The sender has missed an acquittal, so that is passed on again.
+            changedNanos = nowNanos;
+          }
           known.set(
               i,
               death.hasCause()

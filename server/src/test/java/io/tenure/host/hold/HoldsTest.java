@@ -62,6 +62,16 @@ class HoldsTest {
   }
 
   @Test
+  void onlyARunThatEndsADoubt_isToBeSaved() {
+    die(UNKNOWN, BAD);
+    holds.acquit(BAD, nowNanos);
+    assertThat(holds.takeNewAcquittals()).isTrue();
+
+    holds.acquit(BAD, nowNanos);
+    assertThat(holds.takeNewAcquittals()).isFalse();
+  }
+
+  @Test
   void newsGoesRoundAndRound_itCountsOnceAndKeepsItsAge() {
     die(CRASH, BAD);
     pass(Duration.ofSeconds(20));
@@ -97,12 +107,31 @@ class HoldsTest {
   }
 
   @Test
-  void aDeathIsHeardOfOnlyAfterTheCodeHasRunElsewhere_itIsAcquitted_expectedToFail() {
+  void aDeathIsHeardOfOnlyAfterTheCodeHasRunElsewhere_itIsAcquitted() {
     holds.acquit(BAD, nowNanos);
-    die(UNKNOWN, BAD);
-    die(UNKNOWN, BAD);
+    pass(Duration.ofSeconds(2));
+    var frozen = Death.newBuilder().setProcess(++process).addSuspects(BAD).setAgeMillis(3000);
+    holds.learn(Deaths.newBuilder().addDeaths(frozen).build(), nowNanos);
 
+    die(UNKNOWN, BAD);
+    assertThat(secondsLeftIn(holds)).isZero();
+
+    die(UNKNOWN, BAD);
     assertThat(secondsLeftIn(holds)).isEqualTo(60);
+  }
+
+  @Test
+  void aHostWasDownDuringAnAcquittal_itIsToldWhenItBringsTheDoubtBack() {
+    die(UNKNOWN, BAD);
+    Deaths stale = holds.deaths(nowNanos);
+    holds.acquit(BAD, nowNanos);
+    pass(Duration.ofMinutes(2));
+    holds.learn(holds.deaths(nowNanos), nowNanos);
+    assertThat(holds.areTopical(nowNanos)).isFalse();
+
+    holds.learn(stale, nowNanos);
+
+    assertThat(holds.areTopical(nowNanos)).isTrue();
   }
 
   private void die(Death.Cause cause, long suspect) {
