@@ -27,6 +27,11 @@ public final class TurnDelays {
     firstLateNanos = lastLateNanos;
   }
 
+  /** Whether an object that came so long ago may still be slow because of its move. */
+  public static boolean mayBeWarmingUp(long ownedNanos) {
+    return ownedNanos < LONGEST_SPELL_NANOS;
+  }
+
   /** Takes how long a call has waited for a thread, and for its object's earlier turns. */
   public void turnEnded(long delayNanos, long nowNanos) {
     if (delayNanos > TOLERATED_NANOS) {

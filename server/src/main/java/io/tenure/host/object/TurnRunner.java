@@ -8,6 +8,7 @@ import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
 import io.tenure.host.commit.OutputGate;
 import io.tenure.host.idempotency.CallRecords;
+import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.EventRateLimiter;
 import io.tenure.host.rooms.PresenceHook;
@@ -427,10 +428,16 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     turns.run(request.kind(), ticket, guarded, finished, abandoned);
   }
 
-  /** Waits for a claim, a load or a lock are left out, since they would be as long on any host. */
+  /**
+   * Waits for a claim, a load or a lock are left out, since they would be as long on any host. So
+   * are waits for the object's own code, unless it has come lately, and that code may be cold here.
+   */
   private void noteDelayOf(Request request) {
-    allTurnsNanos += turnNanos;
-    long delayNanos = Math.min(endedNanos - request.queuedNanos(), allTurnsNanos) - codeNanos;
+    allTurnsNanos += turnNanos - codeNanos;
+    long delayNanos = Math.min(endedNanos - request.queuedNanos() - codeNanos, allTurnsNanos);
+    if (TurnDelays.mayBeWarmingUp(endedNanos - activation.claimedNanos)) {
+      allTurnsNanos += codeNanos;
+    }
     tenancy.shared.turnDelays().turnEnded(delayNanos, endedNanos);
   }
 

@@ -26,11 +26,13 @@ class ColdReceiverTest {
 
   private final ManualLoop loop = new ManualLoop();
   private Duration waitForThread = Duration.ZERO;
+  private long codeMillis;
   private final StubbedHost host =
       new StubbedHost(
           loop,
           (_, code, finished, _) ->
-              loop.after(waitForThread.toNanos(), () -> finished.accept(code.get())),
+              loop.after(
+                  waitForThread.toNanos(), () -> finished.accept(loop.taking(codeMillis, code))),
           IdleRelease.after(ofMinutes(10)),
           1L << 30,
           _ -> {});
@@ -129,6 +131,24 @@ class ColdReceiverTest {
 
     callFor(10, FEW.subList(0, 1));
     assertThat(host.saidItIsFull).isFalse();
+  }
+
+  @Test
+  void callsWaitOnlyForTheirObjectsOwnCode_thatStopsMovesOnlyWhileTheObjectIsNew() {
+    assertThat(doesAJobStopMoves()).isTrue();
+
+    callFor(30, FEW);
+
+    assertThat(doesAJobStopMoves()).isFalse();
+  }
+
+  private boolean doesAJobStopMoves() {
+    host.batches.clear();
+    codeMillis = 150;
+    Collections.nCopies(5, FEW.getFirst()).forEach(this::call);
+    loop.runFor(2000);
+    codeMillis = 0;
+    return host.batches.stream().anyMatch(Batch::getHostIsFull);
   }
 
   @Test
