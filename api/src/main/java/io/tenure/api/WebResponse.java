@@ -30,17 +30,21 @@ public final class WebResponse {
 
   /** Plain text, in UTF-8. */
   public static WebResponse text(int status, String text) {
-    return bytes(status, "text/plain; charset=utf-8", text.getBytes(UTF_8));
+    return owning(status, "text/plain; charset=utf-8", text.getBytes(UTF_8));
   }
 
   /** The JSON that a caller would get for this value. */
   public static WebResponse json(int status, Object value) {
-    return bytes(status, "application/json", JsonMapping.VALUES.writeValueAsBytes(value));
+    return owning(status, "application/json", JsonMapping.VALUES.writeValueAsBytes(value));
   }
 
   /** Any body of up to 16 MiB. */
   public static WebResponse bytes(int status, String contentType, byte[] body) {
-    return new WebResponse(status, List.of(Map.entry("content-type", contentType)), body.clone());
+    return owning(status, contentType, body.clone());
+  }
+
+  private static WebResponse owning(int status, String contentType, byte[] body) {
+    return new WebResponse(status, List.of(Map.entry("content-type", contentType)), body);
   }
 
   /** Status 303. Spaces, control characters and all beyond ASCII are percent-encoded. */

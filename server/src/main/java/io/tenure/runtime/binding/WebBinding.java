@@ -29,6 +29,15 @@ final class WebBinding {
     if (response == null) {
       throw new Violation("it returned null instead of a response");
     }
+    TurnThread.beginExcuse();
+    try {
+      return encode(response);
+    } finally {
+      TurnThread.endExcuse();
+    }
+  }
+
+  private static ByteString encode(WebResponse response) {
     WebAnswer.Builder answer =
         WebAnswer.newBuilder()
             .setStatus(response.status())

@@ -84,8 +84,8 @@ public final class TurnThread extends Thread {
   }
 
   /**
-   * Until {@link #endExcuse}, this thread allocates only copies for which the host has taken room.
-   * They are not held against the running turn.
+   * Until {@link #endExcuse}, this thread allocates only the host's own copies of what passes to or
+   * from object code. They are not held against the running turn.
    */
   public static void beginExcuse() {
     if (Thread.currentThread() instanceof TurnThread thread) {
@@ -98,6 +98,13 @@ public final class TurnThread extends Thread {
     if (Thread.currentThread() instanceof TurnThread thread
         && thread.chargedBeforeExcuseBytes != NO_EXCUSE) {
       thread.excusedBytes = thread.allocatedBytes() - thread.chargedBeforeExcuseBytes;
+      thread.chargedBeforeExcuseBytes = NO_EXCUSE;
+    }
+  }
+
+  /** Ends an excuse, and charges what was allocated under it after all. */
+  public static void withdrawExcuse() {
+    if (Thread.currentThread() instanceof TurnThread thread) {
       thread.chargedBeforeExcuseBytes = NO_EXCUSE;
     }
   }

@@ -47,11 +47,10 @@ final class ScriptRun {
     this.state = object.state();
   }
 
-  /** The host copies what passes to or from a script several times, and that is not its fault. */
+  /** The copies of a small frame need no room, since they are garbage before the next comes. */
   private void prepareToCopy(long bytes) {
     if (bytes > NodeBudget.UNCOUNTED_BYTES) {
       state.takeRoomAside(bytes);
-      TurnThread.beginExcuse();
     }
   }
 
@@ -110,16 +109,20 @@ final class ScriptRun {
     return limited(json, "the result", Limits.RESULT_BYTES);
   }
 
-  /** Returns the worker's last frame, at the fields that say how the run has ended. */
+  /**
+   * Returns the worker's last frame, at the fields that say how the run has ended. The host copies
+   * what passes to or from a script several times, and that is not the script's fault.
+   */
   private Frame exchange(Worker worker, Frame.Builder start) throws IOException {
     worker.send(start);
     while (true) {
+      TurnThread.beginExcuse();
       Frame end = serveAll(worker.receive(this::prepareToCopy));
       if (end != null) {
         return end;
       }
-      TurnThread.endExcuse();
       worker.send(state.fault() == null ? nextAnswer : new Frame.Builder("over"));
+      TurnThread.endExcuse();
     }
   }
 
@@ -147,6 +150,8 @@ final class ScriptRun {
     } catch (RuntimeException e) {
       Frame.Builder thrown = name.equals("call") || name.equals("sql") ? asCatchable(e) : null;
       if (thrown != null) {
+        // Unlike all else that the host keeps for a script, these have no limit of their own.
+        TurnThread.withdrawExcuse();
         catchable.add(e);
         return thrown;
       }

@@ -12,6 +12,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Outgoing;
+import io.tenure.runtime.scheduling.Charges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,8 +92,11 @@ class ScriptOutcomesTest {
   }
 
   @Test
-  void aTurnSendsMegabytesInManyStatements_itNeedsRoomToo_expectedToFail() {
-    assertThat(runWithBuffered(64 << 20, 0, "sendManyTexts")).isEqualTo("\"sent\"");
+  void aTurnSendsMegabytesInManyStatements_itIsNotChargedForTheHostsCopies() {
+    Runnable turn = () -> assertThat(runWithBuffered(0, 0, "sendManyTexts")).isEqualTo("\"sent\"");
+    turn.run();
+
+    assertThat(Charges.bytesFor(turn)).isLessThan(3_000_000);
   }
 
   private String runWithBuffered(long bytes, int notes, String method) {
