@@ -39,13 +39,15 @@ public final class Holding extends ChannelDuplexHandler
   /** No decoder gathers more. Beyond it, a body that is too large is being skipped. */
   private static final int MOST_GATHERED_BYTES = 8 << 20;
 
+  private static final double LEAST_UPLOAD_BYTES_PER_SECOND = 128 << 10;
+
   /** It comes just before this handler. */
   public final ReadThrottle throttle;
 
   private final DecoderMeter decoderMeter = new DecoderMeter();
   private final int baseBytes;
   private Holdings holdings;
-  private Holdings.Holder job = this;
+  private Holdings.Job job = Holdings.Job.NONE;
   private Channel channel;
   private DirectSocket direct = DirectSocket.NONE;
   private long undecodedBytes;
@@ -54,6 +56,7 @@ public final class Holding extends ChannelDuplexHandler
   private long unsentBytes;
   private int unsentWrites;
   private int borrowedValues;
+  private long smallInputNanos;
   private boolean isReading;
   private boolean isHolding;
   private boolean isShed;
@@ -121,6 +124,9 @@ public final class Holding extends ChannelDuplexHandler
       ReferenceCountUtil.release(message);
       return;
     }
+    if (!job.equals(Holdings.Job.NONE) && inputBytes() <= Holdings.SMALL_BYTES) {
+      smallInputNanos = holdings.nanoTime();
+    }
     if (message instanceof ByteBuf bytes) {
       isReading |= bytes.isReadable();
     } else {
@@ -169,14 +175,25 @@ public final class Holding extends ChannelDuplexHandler
     reportLess();
   }
 
-  /** The connection is spared together with this job, which sends through it. */
-  public void serve(Holdings.Holder job) {
+  /** The connection is spared together with this job, which uses it. */
+  public void serve(Holdings.Job job) {
     this.job = job;
   }
 
   @Override
-  public Holdings.Holder job() {
+  public Holdings.Job job() {
     return job;
+  }
+
+  /** Whether a large message is arriving, and has so far come fast enough. */
+  public boolean isReceivingSteadily() {
+    double seconds = (holdings.nanoTime() - smallInputNanos) / 1e9;
+    return isHolding
+        && inputBytes() > Math.max(Holdings.SMALL_BYTES, seconds * LEAST_UPLOAD_BYTES_PER_SECOND);
+  }
+
+  private long inputBytes() {
+    return undecodedBytes + gatheredBytes;
   }
 
   /** Whether bytes have come since the last request was taken. */
@@ -226,7 +243,7 @@ public final class Holding extends ChannelDuplexHandler
   public boolean hasRoomToSend(int bytes) {
     long allBytes = unsentBytes + bytes;
     return !isShed
-        && (allBytes <= Holdings.SMALL_BYTES || holdings.makeRoomFor(allBytes))
+        && (allBytes <= Holdings.SMALL_BYTES || holdings.makeRoomFor(this, allBytes))
         && !isShed;
   }
 

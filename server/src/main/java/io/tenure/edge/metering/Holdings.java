@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 
@@ -22,6 +23,17 @@ public final class Holdings {
   static final int SMALL_BYTES = 8 << 10;
 
   private static final long DAWDLING_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Time for the largest upload at the slowest pace that counts as on schedule. */
+  private static final long LONGEST_FAVOUR_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** Large work that is lost if any of its holders is shed. */
+  public interface Job {
+    Job NONE = () -> false;
+
+    /** Whether it is under way and, at its pace so far, ends in good time. */
+    boolean isOnSchedule();
+  }
 
   public interface Holder {
     /** Lets go of all that it holds. */
@@ -37,14 +49,8 @@ public final class Holdings {
       return false;
     }
 
-    /** Whether it is a large job that, at its pace so far, ends in good time. */
-    default boolean isOnSchedule() {
-      return false;
-    }
-
-    /** The holder whose work would be lost with this one. */
-    default Holder job() {
-      return this;
+    default Job job() {
+      return Job.NONE;
     }
   }
 
@@ -71,10 +77,12 @@ public final class Holdings {
   private long shedCount;
 
   /**
-   * The one large job that may take its time, or null. Without one, two such jobs could evict each
-   * other for ever. With more, one client could keep all the room.
+   * The one large job that may take its time. Without one, two such jobs could evict each other for
+   * ever. With more, one client could keep all the room.
    */
-  private Holder favoured;
+  private Job favoured = Job.NONE;
+
+  private long favouredSinceNanos;
 
   /** Closing one connection runs callbacks, which must not go on to shed the next. */
   private boolean isShedding;
@@ -108,7 +116,7 @@ public final class Holdings {
   /** Counts all that the holder has now, and sheds it or others if that is too much. */
   public void hold(Holder holder, long heldBytes) {
     count(holder, heldBytes);
-    if (!makeRoomFor(0) && !isSmall(holder) && !isShedding) {
+    if (!makeRoomFor(holder, 0) && !isSmall(holder) && !isShedding) {
       shed(holder);
     }
   }
@@ -133,14 +141,43 @@ public final class Holdings {
     }
   }
 
-  /**
-   * Whether the job may take its time. The first to ask while it is on schedule keeps that right.
-   */
-  public boolean spares(Holder job) {
-    if ((favoured == null || !favoured.isOnSchedule()) && holders.containsKey(job)) {
+  long nanoTime() {
+    return nanoTime.getAsLong();
+  }
+
+  /** Whether its job may take its time. The first to ask while on schedule keeps that right. */
+  public boolean spares(Holder holder) {
+    Job job = holder.job();
+    if (!job.equals(favoured) && !isSpared(favoured) && holders.containsKey(holder)) {
       favoured = job;
+      favouredSinceNanos = nanoTime();
     }
-    return job.equals(favoured) && job.isOnSchedule();
+    return isSpared(job);
+  }
+
+  private boolean isSpared(Job job) {
+    return job.equals(favoured)
+        && job.isOnSchedule()
+        && nanoTime() - favouredSinceNanos < LONGEST_FAVOUR_NANOS;
+  }
+
+  /** After the dawdlers, other large jobs give way to the spared one, the youngest first. */
+  boolean makeRoomFor(Holder holder, long itemBytes) {
+    while (!makeRoomFor(itemBytes)) {
+      Optional<Holder> rival =
+          isShedding || !isSpared(holder.job())
+              ? Optional.empty()
+              : holders.reversed().keySet().stream().filter(this::isRival).findFirst();
+      if (rival.isEmpty()) {
+        return false;
+      }
+      shed(rival.get());
+    }
+    return true;
+  }
+
+  private boolean isRival(Holder holder) {
+    return !holder.job().equals(favoured) && holder.job().isOnSchedule() && !isSmall(holder);
   }
 
   /** Sheds as many dawdlers as it takes. Returns false if there is still no room. */
@@ -150,7 +187,7 @@ public final class Holdings {
         && !holders.isEmpty()
         && isDawdling(holders.firstEntry())) {
       Holder oldest = holders.firstEntry().getKey();
-      if ((isSmall(oldest) && oldest.awaitsAnswer()) || spares(oldest.job())) {
+      if ((isSmall(oldest) && oldest.awaitsAnswer()) || spares(oldest)) {
         renew(oldest);
       } else {
         shed(oldest);
@@ -189,9 +226,6 @@ public final class Holdings {
   }
 
   public void release(Holder holder) {
-    if (holder.equals(favoured)) {
-      favoured = null;
-    }
     Held held = holders.remove(holder);
     limiter.addBytes(held == null ? 0 : -held.bytes());
   }

@@ -89,8 +89,7 @@ final class YjsDownload {
     this.loop = loop;
     this.queue = queue;
     this.memory =
-        new YjsMemory(
-            queue.holdings, this::isOnSchedule, () -> fail("this edge is short of memory"));
+        new YjsMemory(queue.holdings, socket.job, () -> fail("this edge is short of memory"));
   }
 
   boolean isLive() {
@@ -145,7 +144,7 @@ final class YjsDownload {
     dropHeldEvents();
   }
 
-  private boolean isOnSchedule() {
+  boolean isOnSchedule() {
     double due = (loop.ticker().nanoTime() - sendingSinceNanos) / MOST_SENDING_NANOS;
     return phase == Phase.JOINING || (phase == Phase.SENDING && sentBytes >= due * message.size());
   }

@@ -1,16 +1,15 @@
 package io.tenure.edge.yjs;
 
 import io.tenure.edge.metering.Holdings;
-import java.util.function.BooleanSupplier;
 
 /** What one direction of a Yjs socket holds on the heap, as a part of the loop's holdings. */
 final class YjsMemory implements Holdings.Holder {
   private final Holdings holdings;
-  private final BooleanSupplier isOnSchedule;
+  private final Holdings.Job job;
   private final Runnable onShed;
 
-  YjsMemory(Holdings holdings, BooleanSupplier isOnSchedule, Runnable onShed) {
-    this.isOnSchedule = isOnSchedule;
+  YjsMemory(Holdings holdings, Holdings.Job job, Runnable onShed) {
+    this.job = job;
     this.holdings = holdings;
     this.onShed = onShed;
   }
@@ -25,8 +24,8 @@ final class YjsMemory implements Holdings.Holder {
   }
 
   @Override
-  public boolean isOnSchedule() {
-    return isOnSchedule.getAsBoolean();
+  public Holdings.Job job() {
+    return job;
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.tenure.edge.http.Responses;
 import io.tenure.edge.http.Socket;
 import io.tenure.edge.http.SocketWriter;
 import io.tenure.edge.metering.Holding;
+import io.tenure.edge.metering.Holdings;
 import io.tenure.wire.CallerInfo;
 import io.tenure.yjs.Awareness;
 import io.tenure.yjs.MalformedException;
@@ -87,6 +88,9 @@ final class YjsSocket extends Socket {
   private int unansweredKeepAlives;
   private long openedNanos;
 
+  /** The connection and both directions are spared together. */
+  final Holdings.Job job = this::isOnSchedule;
+
   /** It has been refused for good, and is told so after a pause. */
   private boolean isRefused;
 
@@ -97,7 +101,11 @@ final class YjsSocket extends Socket {
     this.holding = connection.holding;
     this.upload = new YjsUpload(this, channel.eventLoop(), loads.holdings);
     this.download = new YjsDownload(this, channel.eventLoop(), loads);
-    holding.serve(download.memory);
+    holding.serve(job);
+  }
+
+  private boolean isOnSchedule() {
+    return holding.isReceivingSteadily() || upload.isSavingLargeUpdate() || download.isOnSchedule();
   }
 
   @Override

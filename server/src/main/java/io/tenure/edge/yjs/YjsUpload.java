@@ -84,8 +84,12 @@ final class YjsUpload {
     this.memory =
         new YjsMemory(
             holdings,
-            /* isOnSchedule= */ () -> !unsaved.isEmpty() && unsaved.element().needsParts,
+            socket.job,
             () -> fail(Result.refusal(Code.OVERLOADED, "this edge is short of memory")));
+  }
+
+  boolean isSavingLargeUpdate() {
+    return !unsaved.isEmpty() && unsaved.element().needsParts;
   }
 
   /** Throws {@link MalformedException}. */

@@ -16,6 +16,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.Event;
 import io.tenure.edge.admission.Budgets;
+import io.tenure.edge.metering.Holding;
 import io.tenure.flow.ByteBudget;
 import io.tenure.fuzz.Wire;
 import io.tenure.security.tokens.SigningKeys;
@@ -87,15 +88,7 @@ class YjsSocketTest {
   void clientReadsSlowly_nothingComesBetweenTheFragmentsAndNoEditIsMissed() {
     YjsClient author = writeLargeDocument();
     YjsClient visitor = connect();
-    var stall =
-        new ChannelOutboundHandlerAdapter() {
-          @Override
-          public void flush(ChannelHandlerContext context) {}
-        };
-    visitor.wire.channel.pipeline().addFirst(stall);
-    visitor.send(STATE, NO_STATE);
-    visitor.send(MISSING_UPDATES, NOTHING);
-    pass(100);
+    var stall = stallDownloadOf(visitor);
 
     author.send(UPDATE, typing(3, 0, 1, 0));
     author.send(AWARENESS, bytes("010301027b7d"));
@@ -106,6 +99,21 @@ class YjsSocketTest {
     pass(100);
 
     assertThat(visitor.heard()).containsExactly("synced 2:0-700000 1:0-700000 -1:0-5", "3:0-1");
+  }
+
+  @Test
+  void clientReadsTooSlowlyToFinishIn30Seconds_itIsNoLongerOnSchedule() {
+    writeLargeDocument();
+    YjsClient visitor = connect();
+    visitor.wire.channel.freezeTime();
+    var _ = stallDownloadOf(visitor);
+    var job = visitor.wire.channel.pipeline().get(Holding.class).job();
+
+    // About a fifth of the document has been written.
+    visitor.wire.channel.advanceTimeBy(1, SECONDS);
+    assertThat(job.isOnSchedule()).isTrue();
+    visitor.wire.channel.advanceTimeBy(8, SECONDS);
+    assertThat(job.isOnSchedule()).isFalse();
   }
 
   @Test
@@ -881,5 +889,18 @@ class YjsSocketTest {
 
   private static ByteString bytes(String hex) {
     return ByteString.copyFrom(HexFormat.of().parseHex(hex));
+  }
+
+  private ChannelOutboundHandlerAdapter stallDownloadOf(YjsClient visitor) {
+    var stall =
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void flush(ChannelHandlerContext context) {}
+        };
+    visitor.wire.channel.pipeline().addFirst(stall);
+    visitor.send(STATE, NO_STATE);
+    visitor.send(MISSING_UPDATES, NOTHING);
+    pass(100);
+    return stall;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.tenure.flow.ByteBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ class HoldingsTest {
   void theSparedJobsConnectionHasUnsentBytes_itIsSparedToo() {
     Holdings.Holder job = onSchedule("job");
     var connection = new Holding(holdings);
-    connection.serve(job);
+    connection.serve(job.job());
     holdings.hold(connection, 10_000);
     holdings.hold(job, 80_000);
     nowNanos += SECONDS.toNanos(3);
@@ -66,13 +67,59 @@ class HoldingsTest {
   }
 
   @Test
-  void aLargeUploadHasNearlyArrived_itsConnectionIsSpared_expectedToFail() {
+  void aLargeUploadIsArriving_itsConnectionIsSparedWhileItKeepsPace() {
     var connection = new Holding(holdings);
-    connection.gatherFragment(8 << 20);
-    holdings.count(connection, 8 << 20);
-    nowNanos += SECONDS.toNanos(3);
+    var channel = new EmbeddedChannel(connection);
+    connection.serve(connection::isReceivingSteadily);
+    connection.gatherFragment(1);
+    connection.report();
+    connection.gatherFragment(1 << 20);
 
-    assertThat(holdings.spares(connection.job())).isFalse();
+    nowNanos += SECONDS.toNanos(7);
+    assertThat(holdings.spares(connection)).isTrue();
+    nowNanos += SECONDS.toNanos(2);
+    assertThat(holdings.spares(connection)).isFalse();
+    channel.finishAndReleaseAll();
+  }
+
+  @Test
+  void theSparedJobGrows_otherLargeJobsGiveWay_butNoRequestDoes() {
+    Holdings.Holder first = onSchedule("first");
+    holdings.hold(first, 30_000);
+    nowNanos += SECONDS.toNanos(3);
+    holdings.hold(onSchedule("second"), 20_000);
+    holdings.hold(onSchedule("third"), 20_000);
+    holdings.hold(named("request"), 20_000);
+
+    holdings.hold(first, 50_000);
+    assertThat(shed).containsExactly("third");
+    holdings.hold(first, 90_000);
+    assertThat(shed).containsExactly("third", "second", "first");
+  }
+
+  @Test
+  void theSparedJobHasMoreToSend_anotherGivesWay() {
+    Holdings.Holder first = onSchedule("first");
+    var connection = new Holding(holdings);
+    connection.serve(first.job());
+    holdings.hold(first, 45_000);
+    nowNanos += SECONDS.toNanos(3);
+    holdings.hold(onSchedule("second"), 45_000);
+
+    assertThat(connection.hasRoomToSend(40_000)).isTrue();
+    assertThat(shed).containsExactly("second");
+  }
+
+  @Test
+  void aJobIsAlwaysOnSchedule_itIsSparedOnlyForFiveMinutes() {
+    Holdings.Holder endless = onSchedule("endless");
+    holdings.hold(endless, 60_000);
+    assertThat(holdings.spares(endless)).isTrue();
+    nowNanos += SECONDS.toNanos(300);
+
+    holdings.hold(onSchedule("next"), 60_000);
+
+    assertThat(shed).containsExactly("endless");
   }
 
   @Test
@@ -130,14 +177,16 @@ class HoldingsTest {
 
   private Holdings.Holder onSchedule(String name) {
     return new Holdings.Holder() {
+      private final Holdings.Job job = () -> holdings.bytesOf(this) > 0;
+
       @Override
       public void shed() {
         shed.add(name);
       }
 
       @Override
-      public boolean isOnSchedule() {
-        return true;
+      public Holdings.Job job() {
+        return job;
       }
     };
   }
