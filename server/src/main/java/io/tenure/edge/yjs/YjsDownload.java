@@ -51,9 +51,6 @@ final class YjsDownload {
   /** Writers can append chunks as fast as they are read, and others wait in the queue. */
   private static final long MOST_JOINING_NANOS = SECONDS.toNanos(60);
 
-  /** y-websocket gives up on a message that takes longer, so such a download is not spared. */
-  private static final double MOST_SENDING_NANOS = 30e9;
-
   /** No larger event is a {@link Messages#notice}. */
   private static final int MOST_NOTICE_JSON_BYTES = 18;
 
@@ -76,7 +73,7 @@ final class YjsDownload {
 
   private long firstChunk;
   private long joiningSinceNanos;
-  private long sendingSinceNanos;
+  private ReadingPace pace;
   private JoinedPages pages;
   private ByteString message = ByteString.EMPTY;
   private int sentBytes;
@@ -123,6 +120,7 @@ final class YjsDownload {
       queue.hasRead(memory, socket.object());
       int from = sentBytes;
       sentBytes = Math.min(from + FRAGMENT_BYTES, message.size());
+      pace.sent(sentBytes, loop.ticker().nanoTime());
       boolean isLast = sentBytes == message.size();
       writer.writeAnySize(
           SocketWriter.binaryFragment(message.substring(from, sentBytes), from == 0, isLast));
@@ -145,8 +143,8 @@ final class YjsDownload {
   }
 
   boolean isOnSchedule() {
-    double due = (loop.ticker().nanoTime() - sendingSinceNanos) / MOST_SENDING_NANOS;
-    return phase == Phase.JOINING || (phase == Phase.SENDING && sentBytes >= due * message.size());
+    return phase == Phase.JOINING
+        || (phase == Phase.SENDING && pace.isOnSchedule(loop.ticker().nanoTime()));
   }
 
   private void passOn(Event event) {
@@ -245,7 +243,7 @@ final class YjsDownload {
     socket.send(isHandshake && lateQuestion == null ? question : Messages.KEEP_ALIVE);
     if (phase != Phase.ENDED) {
       phase = Phase.SENDING;
-      sendingSinceNanos = loop.ticker().nanoTime();
+      pace = new ReadingPace(message.size(), loop.ticker().nanoTime());
       queue.hasRead(memory, socket.object());
       sendMore();
       count();
