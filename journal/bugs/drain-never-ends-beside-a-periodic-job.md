@@ -8,6 +8,9 @@
 
 **Cost.** A very busy object can now go to a host that is behind for much of the time, though only at a moment when it is not.
 
-**What is left.** A wait behind one object's own turns still counts against its whole host, so such a job slows a drain.
+**Several busy objects.** A later tester drained 16, and only two went every 14 s. The job's calls waited behind each other, the host said that it was behind, and the pace blamed the latest move.
+Now a wait for an object's own code counts only in its first 30 s on a host, when that code may be cold. The pace is unchanged. All 16 went in 31 s.
 
-**Tests.** `ColdReceiverTest`, and the script `hosts/drain-never-ends-beside-a-periodic-job`.
+**What is left.** A job still slows a drain if its object is new each time, or if it makes other objects wait for threads.
+
+**Tests.** `ColdReceiverTest`, and the scripts `hosts/drain-never-ends-beside-a-periodic-job` and `hosts/drain-of-several-busy-objects-crawls`.

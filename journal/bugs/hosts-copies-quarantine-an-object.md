@@ -19,9 +19,14 @@ A large frame is built in pieces, and a response's body is decoded without two c
 
 A turn that finds no room runs twice. If it was its result that found none, its Node process is replaced.
 
+## Java handlers
+
+With `--java`, four turns were still stopped, because the body was copied twice before the host knew its size. The host's copies of a response are now excused from their start, and `WebResponse.text` and `json` no longer clone the array that they have just made.
+The script then had 143 answers, and no 500. `WebBindingTest` measures the charge.
+
 ## What is open
 
-A Java handler makes its response, and the API copies it twice, before the host knows the size. With `--java`, one run on busy cores quarantined nobody, but four turns were still stopped for using too much memory.
+A handler's own array, and the copy that `WebResponse.bytes` makes, count until it returns. In a crowded heap of under 512 MiB, that alone can get a handler of 15 MB stopped. This is from reading.
 
 ## Tests
 

@@ -36,13 +36,22 @@ We did not make the buffers refuse by the sum. A commit that waits for the log w
 With 256 MiB, a host runs one turn of that size at a time, and its object loads its state again. With twelve such writers some calls waited for over 20 s. A turn that outgrows its room runs twice.
 A turn that writes 16 MiB may hoard 96 MiB more before it is stopped. With a heap of under 512 MiB, a stalled link is reset sooner.
 
+## Values of just over 1 MiB
+
+With 256 MiB, ZGC gives every array of over 1 MiB a multiple of 2 MiB. Turns of 15 values of 1.1 MB still ran a node out of memory in eight runs of eight.
+A heap dump had 75 such arrays: 42 in objects' caches, 15 in a commit, and 15 in a table's sealed buffer. Changes to the store alone had not helped.
+
+- A cache now shares a value of over 256 KiB with the commit or page that brought it, and counts what it really takes (`HeapSizes`).
+- If one entry fills a table's buffer beyond its whole share, and beyond 8 MiB, it is written before the next large entry is applied.
+
+Three runs of three then saved 53 to 58 turns, and no node ran out of memory. Each cached range takes 8 bytes more, and on a small heap such an entry waits for the disk.
+
 ## What is open
 
-With 256 MiB, ZGC gives every array of over 1 MiB a multiple of 2 MiB. Turns of 15 values of 1.1 MB still ran a node out of memory in all six runs that we made along the way, with only 120 to 160 MiB alive.
-It did not help to drop each staged row as the table copied it, and to wait for an oversized write buffer. Keeping values in pieces of under 1 MiB is untried.
+Only caches count ZGC's rounding. Commits, messages and the store's buffers still count plain bytes, so the margin at 256 MiB is thin.
 
 A result is counted only from the second turn of its method on, since nothing knows its size before. Until then only `SideLimits` bounds those that are made at once.
 
 ## Tests
 
-`LargeTurnsTest`, `AllocationMonitorTest`, `TurnExecutionTest`, `LargeMessagesTest` and `LogRecordsTest`. `checks/defects/storage/large-turns-end-a-small-node.js` has the whole case, and with `--odd-values` it is expected to fail.
+`LargeTurnsTest`, `AllocationMonitorTest`, `TurnExecutionTest`, `LargeMessagesTest` and `LogRecordsTest`. `checks/defects/storage/large-turns-end-a-small-node.js` has the whole case, also with `--odd-values`. `StateCacheTest`, `HeapSizesTest` and `WriteBehindTest` cover the large values.

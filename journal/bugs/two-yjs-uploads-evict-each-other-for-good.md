@@ -18,10 +18,19 @@ One job on each loop is spared while it is on schedule: it waits only for the cl
 
 While that job runs, other large requests have less room, and may be refused. The other jobs are still closed with 1013 and start again, until their turn comes.
 
-## What is open
+## Uploads over slow lines
 
-The tester of this fix showed that an upload is spared only once its whole message has arrived. Until then its bytes are its connection's, which counts as dawdling. So uploads over slow lines still evict each other (`yjs-uploads-over-real-lines-evict-each-other`).
+The tester of this fix showed that an upload was spared only once its whole message had arrived. So none of 14 uploads over slow lines was saved (`yjs-uploads-over-real-lines-evict-each-other`).
+
+- A socket's connection, upload and download are now one job. It is also on schedule while a large message arrives at 128 KiB/s or more.
+- When the spared job needs room to grow or to send, other large jobs give way. It used to be closed itself.
+- No job is spared for over five minutes at a stretch.
+
+One upload is now saved every 9 s, where each needs 8 s. A writer that keeps that least pace can hold the place for four minutes.
+
+The second point first made `spared-reader-that-cannot-finish-shuts-out-others` fail: its edit took 17 s instead of 6. The network's buffers take megabytes at once, so a hopeless reader seemed on schedule, and had been closed only by luck.
+`ReadingPace` now also demands the rate after the first second.
 
 ## Tests
 
-`HoldingsTest`, and both scripts.
+`HoldingsTest`, `ReadingPaceTest`, `YjsSocketTest`, and the four scripts.
