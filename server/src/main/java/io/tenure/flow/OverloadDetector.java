@@ -62,6 +62,13 @@ public final class OverloadDetector {
 
   /** Takes the number of calls in the queue, and how long one that joined it now would wait. */
   public void observe(int length, long delayNanos, long nowNanos) {
+    observe(length, delayNanos, /* willSpeedUp= */ false, nowNanos);
+  }
+
+  /**
+   * If the queue will soon be served much faster, only its length can make it more than a burst.
+   */
+  public void observe(int length, long delayNanos, boolean willSpeedUp, long nowNanos) {
     if (nowNanos - sliceStartNanos < SLICE_NANOS && !hasSurgedTo(length)) {
       return;
     }
@@ -69,10 +76,11 @@ public final class OverloadDetector {
     double news = delayNanos > targetNanos ? Math.clamp(growth + LEAST_DRAIN, -1, 1) : -1;
     evidence = Math.clamp(evidence + news, 0, ENOUGH_EVIDENCE);
     lastCrowdedNanos = delayNanos > targetNanos / 2 ? nowNanos : lastCrowdedNanos;
+    boolean isBurst = length <= BURST_CALLS && (willSpeedUp || delayNanos <= BURST_NANOS);
     isOverloaded =
         isOverloaded
             ? nowNanos - lastCrowdedNanos < CALM_NANOS
-            : evidence >= ENOUGH_EVIDENCE && (length > BURST_CALLS || delayNanos > BURST_NANOS);
+            : evidence >= ENOUGH_EVIDENCE && !isBurst;
     sliceStartNanos = nowNanos;
     lengthAtSliceStart = length;
     servedInSlice = 0;

@@ -33,6 +33,11 @@ public interface Turns {
     run(kind, code, finished, abandoned);
   }
 
+  /** Whether so few turns have run that the JVM is probably still compiling their path. */
+  default boolean isCold() {
+    return false;
+  }
+
   /** Whether there are threads beside the loop, on which a turn can {@link #await}. */
   default boolean canWait() {
     return false;

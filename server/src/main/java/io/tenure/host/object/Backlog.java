@@ -24,6 +24,12 @@ final class Backlog {
 
   private static final int SAMPLES_FOR_QUICKEST_PACE = 8;
 
+  /** Code that will take microseconds once it is compiled takes up to a millisecond at first. */
+  private static final long CHEAP_COLD_CODE_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** Once calls have waited this long, no time is left for their host to warm up. */
+  private static final long LONGEST_COLD_WAIT_NANOS = Duration.ofSeconds(8).toNanos();
+
   final OverloadDetector detector;
 
   private long lastServedNanos;
@@ -38,6 +44,9 @@ final class Backlog {
   private long quickestTurnNanos = Long.MAX_VALUE;
   private int samples;
 
+  /** How many more samples the latest cheap turn speaks for, which are its own and the next. */
+  private int cheapSamplesLeft;
+
   Backlog(int waiting, long nowNanos) {
     detector = new OverloadDetector(TARGET, waiting, nowNanos);
     lastServedNanos = nowNanos;
@@ -48,12 +57,19 @@ final class Backlog {
    * {@code turnNanos} is how long the call's turn took with its wait for a thread, and {@code
    * codeNanos} without.
    */
-  void served(long queuedNanos, long turnNanos, long codeNanos, int stillWaiting, long nowNanos) {
+  void served(
+      long queuedNanos,
+      long turnNanos,
+      long codeNanos,
+      boolean isHostCold,
+      int stillWaiting,
+      long nowNanos) {
     detector.served();
     sampledCalls++;
     sampledNanos += Math.min(nowNanos - lastServedNanos, nowNanos - queuedNanos);
     sampledTurnNanos += turnNanos;
     sampledCodeNanos += codeNanos;
+    cheapSamplesLeft = codeNanos < CHEAP_COLD_CODE_NANOS ? 2 : cheapSamplesLeft;
     lastServedNanos = nowNanos;
     // Edges may let only a trickle through, which must not keep an old pace and its verdict alive.
     boolean isStale = detector.isOverloaded() && nowNanos - sampleStartNanos >= TARGET.toNanos();
@@ -66,9 +82,17 @@ final class Backlog {
       nanosPerCall = Math.min(latest, earlierNanosPerCall);
       earlierNanosPerCall = latest;
       codeNanosPerCall = Math.min(nanosPerCall, sampledCodeNanos / sampledCalls);
-      detector.observe(stillWaiting, delayNanos(stillWaiting), nowNanos);
+      // A cold host that is short of cores serves cheap calls at a hundredth of its later pace.
+      boolean willSpeedUp =
+          isHostCold
+              && cheapSamplesLeft > 0
+              && stillWaiting <= OverloadDetector.BURST_CALLS
+              && nowNanos - queuedNanos < LONGEST_COLD_WAIT_NANOS;
+      cheapSamplesLeft = Math.max(0, cheapSamplesLeft - 1);
+      detector.observe(stillWaiting, delayNanos(stillWaiting), willSpeedUp, nowNanos);
       quickestTurnNanos = Math.min(quickestTurnNanos, sampledTurnNanos / sampledCalls);
       if (++samples >= SAMPLES_FOR_QUICKEST_PACE
+          && !willSpeedUp
           && stillWaiting * quickestTurnNanos > HOPELESS_NANOS) {
         detector.declareOverloaded(nowNanos);
       }

@@ -112,10 +112,11 @@ final class CallQueue {
     return waiting.element();
   }
 
-  Request served(long turnNanos, long codeNanos, long nowNanos) {
+  Request served(long turnNanos, long codeNanos, boolean isHostCold, long nowNanos) {
     Request request = waiting.remove();
     if (backlog != null) {
-      backlog.served(request.queuedNanos(), turnNanos, codeNanos, waiting.size(), nowNanos);
+      backlog.served(
+          request.queuedNanos(), turnNanos, codeNanos, isHostCold, waiting.size(), nowNanos);
       backlog = waiting.isEmpty() && pressure() == 0 ? null : backlog;
     } else if (waiting.size() > SHORTEST_QUEUE) {
       backlog = new Backlog(waiting.size(), nowNanos);

@@ -819,7 +819,8 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     request.abandonAttempt();
     live.trimCache(tenancy.lastAppliedBatch(), tenancy.shared.memory()::makeRoom);
-    var _ = waiting.served(turnNanos, codeNanos, tenancy.nanoTime());
+    boolean isHostCold = tenancy.shared.turns().isCold();
+    var _ = waiting.served(turnNanos, codeNanos, isHostCold, tenancy.nanoTime());
     turnNanos = 0;
     codeNanos = 0;
     if (misses > 0) {

@@ -26,6 +26,8 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   public static final Duration DEFAULT_TURN_LIMIT = Duration.ofSeconds(5);
 
+  private static final int TURNS_UNTIL_WARM = 10_000;
+
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1_024);
   private final Timers timers = new Timers();
   private final Slices slices = new Slices(this);
@@ -52,6 +54,8 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
 
   /** If not null, it goes before the waiting tasks. */
   private Runnable nextTask;
+
+  private long finishedTurns;
 
   public HostLoop(String threadName) {
     this(threadName, DEFAULT_TURN_LIMIT);
@@ -113,6 +117,11 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
     } else {
       execute(() -> runSlice(turn));
     }
+  }
+
+  @Override
+  public boolean isCold() {
+    return finishedTurns < TURNS_UNTIL_WARM;
   }
 
   @Override
@@ -224,6 +233,7 @@ public final class HostLoop implements SystemLoop, Turns, AutoCloseable {
   }
 
   private TurnExecution sequelOf(Outcome outcome, Runnable finish) {
+    finishedTurns++;
     finisher = Thread.currentThread();
     runTask(finish);
     finisher = null;

@@ -21,6 +21,7 @@ class CallQueueTest {
   private final List<Long> millisBeforeRefusal = new ArrayList<>();
   private long nowNanos;
   private long longestWaitMillis;
+  private boolean isHostCold;
 
   /** The case of the simulation's seed 6762, with a hundred different draws. */
   @Test
@@ -88,13 +89,60 @@ class CallQueueTest {
     assertThat(longestWaitMillis).isLessThan(2000);
   }
 
+  /** The paces are those of a new node on three crowded cores, where many turns lost their core. */
+  @Test
+  void aBurstMeetsAColdHostThatIsShortOfCores_noneIsRefused() {
+    isHostCold = true;
+    arrive(150);
+    for (int turnMillis : new int[] {40, 40, 20, 15, 8, 4, 2, 1}) {
+      for (int turn = 0; turn < 1000 / turnMillis; turn++) {
+        serve(turnMillis, turn % 2 == 0 ? MILLI : turnMillis * MILLI);
+        arrive(Math.min(20, 1024 - queue.size()));
+        assertThat(queue.pressure()).isZero();
+      }
+    }
+
+    assertThat(millisBeforeRefusal).isEmpty();
+  }
+
+  @Test
+  void aColdHostDoesNotSpeedUp_theExcessIsRefusedBeforeItsDeadline() {
+    isHostCold = true;
+    while (nowNanos < 20_000 * MILLI) {
+      arrive(1000 - queue.size());
+      serve(40, MILLI);
+    }
+
+    assertThat(millisBeforeRefusal).isNotEmpty().allMatch(millis -> millis < 9500);
+    assertThat(longestWaitMillis).isLessThan(9500);
+  }
+
+  @Test
+  void aColdHostIsFloodedWithCheapCalls_refusalsAreQuickAndWaitsShort() {
+    isHostCold = true;
+
+    anObjectIsOfferedFiveTimesWhatItServes_refusalsAreQuickAndWaitsShort(1);
+  }
+
+  @Test
+  void aColdHostIsFloodedWithCostlyCalls_aFewCheapOnesDoNotExcuseIt() {
+    isHostCold = true;
+    arrive(180);
+    for (int turn = 0; turn < 300; turn++) {
+      serve(turn < 3 ? 0 : 20);
+      arrive(1);
+    }
+
+    assertThat(millisBeforeRefusal).isNotEmpty();
+  }
+
   @Test
   void aVeryQuickObjectIsFlooded_itIsOverloadedLongBeforeItsQueueIsFull() {
     int waiting = 0;
     for (; queue.pressure() == 0 && waiting < CallQueue.MAX_WAITING; waiting += 4) {
       arrive(5);
       nowNanos += 10_000;
-      queue.served(10_000, 10_000, nowNanos);
+      queue.served(10_000, 10_000, isHostCold, nowNanos);
     }
 
     assertThat(waiting).isLessThan(CallQueue.MAX_WAITING / 2);
@@ -206,7 +254,8 @@ class CallQueueTest {
 
   private void serve(int turnMillis, long codeNanos) {
     nowNanos += turnMillis * MILLI;
-    long waitNanos = nowNanos - queue.served(turnMillis * MILLI, codeNanos, nowNanos).queuedNanos();
+    long waitNanos =
+        nowNanos - queue.served(turnMillis * MILLI, codeNanos, isHostCold, nowNanos).queuedNanos();
     longestWaitMillis = Math.max(longestWaitMillis, waitNanos / MILLI);
     queue
         .takeExcess()
