@@ -55,3 +55,7 @@ A review counted three ways in which Java tests start a cluster. They stay apart
 - System tests use `testkit`'s `Cluster`, which runs `./tenure dev`.
 - Torture puts a proxy before each node, and a shim under its disk and clock. `dev` can do neither, so torture lays out its own nodes. It already starts, signals and asks them through `testkit`'s `Program`, `Ports`, `Signals` and `Client`.
 - No test of `bench` starts a cluster. Its `DevCluster` is part of the command, and differs on purpose: it warms nodes up, can pin them to cores, and stops them in order.
+
+## Reading a failure
+
+CI keeps only the last 12 KB of its output. At d0b190cc two tests failed, and one assertion's message filled all of that, so we never learnt which the other test was. `./tenure test` now ends with the name of each failed test and the first 200 characters of its message.
