@@ -59,3 +59,12 @@ A review counted three ways in which Java tests start a cluster. They stay apart
 ## Reading a failure
 
 CI keeps only the last 12 KB of its output. At d0b190cc two tests failed, and one assertion's message filled all of that, so we never learnt which the other test was. `./tenure test` now ends with the name of each failed test and the first 200 characters of its message.
+
+## Tests that depended on the machine's speed
+
+To find that other test, we ran the system tests three or four classes at a time on six cores, beside busy loops. Both methods of `BurstTest` had already failed through [a bug](bugs/cold-host-refuses-a-burst.md). Two more tests failed through faults of their own:
+
+| Test | Cause | Change |
+|---|---|---|
+| `HoldTest`, twice | Its four cases shared a cluster. The first left an effect that crashes its host, held back for a minute. If the other cases took longer, it ran again, as it should, and ended a second node | Each case has a new cluster. No assertion has changed |
+| `TypeScriptTutorialTest` | Packing a release took over the 90 s that any program was given. In `ReleaseArchiveTest` it took 86 s, and one of the two may also have to wait for the other's lock | npm and the commands of the tutorials and of the archive's test get five minutes |

@@ -3,6 +3,7 @@ package io.tenure.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.tenure.testkit.Patience;
 import io.tenure.testkit.Program;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +40,8 @@ public final class NodeJs {
     var command = new ArrayList<>(List.of("sh", "-c", "cd \"$0\" && exec npm \"$@\"", folder));
     command.addAll(List.of(arguments));
     try (Program npm = Program.start(newLog(), command)) {
-      assertThat(npm.awaitExit()).as("npm %s:%n%s", List.of(arguments), npm.output()).isZero();
+      int status = npm.awaitExit(Patience.BUILD_LIMIT);
+      assertThat(status).as("npm %s:%n%s", List.of(arguments), npm.output()).isZero();
       return npm.output();
     }
   }

@@ -11,6 +11,9 @@ import org.awaitility.core.ConditionFactory;
 public final class Patience {
   public static final Duration LIMIT = Duration.ofSeconds(90);
 
+  /** For a build or a whole suite of tests, which computes for over a minute on busy cores. */
+  public static final Duration BUILD_LIMIT = Duration.ofMinutes(5);
+
   private Patience() {}
 
   public static ConditionFactory await(String what) {

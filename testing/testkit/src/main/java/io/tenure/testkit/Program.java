@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,7 +70,11 @@ public final class Program implements AutoCloseable {
 
   /** Returns its exit status. */
   public int awaitExit() {
-    if (!Unchecked.get(() -> process.waitFor(Patience.LIMIT))) {
+    return awaitExit(Patience.LIMIT);
+  }
+
+  public int awaitExit(Duration limit) {
+    if (!Unchecked.get(() -> process.waitFor(limit))) {
       throw new AssertionError("still running, having written:\n" + output());
     }
     return process.exitValue();

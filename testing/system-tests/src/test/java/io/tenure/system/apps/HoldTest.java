@@ -18,11 +18,16 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each node has every role, so the second host to end would take the quorum with it. */
+/**
+ * Each node has every role, so the second host to end would take the quorum with it. Each case has
+ * a new cluster, because a held effect runs again after a minute, and ends another host.
+ */
 @Order(2)
+@TestInstance(TestInstance.Lifecycle.PER_METHOD)
 class HoldTest {
   @AutoClose private final Cluster cluster;
   private final Client edge;
@@ -46,7 +51,6 @@ class HoldTest {
 
   @BeforeEach
   void placeAnObjectApartFromTheEdge() {
-    cluster.restartTheDead();
     cluster.awaitLeadersAtHome();
     hazard =
         Patience.await("an object in region a")

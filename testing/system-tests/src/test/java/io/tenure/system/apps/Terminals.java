@@ -30,7 +30,7 @@ final class Terminals implements AutoCloseable {
   /** It must print each of the lines. If none is expected, it must succeed instead. */
   void run(String command, List<String> expected) {
     try (Program program = start(command)) {
-      int status = program.awaitExit();
+      int status = program.awaitExit(Patience.BUILD_LIMIT);
       String story = "$ %s%n%s".formatted(command, program.output());
       if (expected.isEmpty()) {
         assertThat(status).as(story).isZero();
