@@ -38,7 +38,7 @@ export async function socketEdge(t, ...scripts) {
     t.after(() => socket.terminate());
     scripts.shift()?.((frame) => socket.send(JSON.stringify(frame)), socket, request);
   });
-  return { url: edge.url, urls };
+  return { url: edge.url, urls, server: edge.server };
 }
 
 /** Nothing listens here: the port is below those that are handed out, and is not a service's. */

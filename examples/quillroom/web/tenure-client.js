@@ -187,6 +187,33 @@ var OutcomeUnknownError = class extends TenureError {
   name = "OutcomeUnknownError";
 };
 
+// src/forms.ts
+async function repeatableForm(request) {
+  const bytes = await request.arrayBuffer();
+  const type = request.headers.get("content-type") ?? "";
+  const drawn = /^multipart\/form-data; ?boundary=(.+)$/.exec(type)?.[1];
+  if (drawn === void 0) {
+    return new Blob([bytes], { type });
+  }
+  const text = new TextDecoder("latin1").decode(bytes);
+  const boundary = boundaryNotIn(text);
+  const parts = [];
+  let from = 0;
+  for (const { length } of text.split(drawn)) {
+    parts.push(boundary, bytes.slice(from, from + length));
+    from += length + drawn.length;
+  }
+  return new Blob(parts.slice(1), { type: `multipart/form-data; boundary=${boundary}` });
+}
+function boundaryNotIn(text) {
+  const taken = new Set(text.match(/tenure-\d+-form/g));
+  let number = 0;
+  while (taken.has(`tenure-${number}-form`)) {
+    number++;
+  }
+  return `tenure-${number}-form`;
+}
+
 // src/numbers.ts
 var MARK = `#${crypto.getRandomValues(new Uint32Array(4)).join("#")}#`;
 var MARKED = new RegExp(`"${MARK}(-?\\d+)"`, "g");
@@ -503,8 +530,13 @@ var Caller = class {
     options = { ...options, key: options.key ?? (key === null ? void 0 : textOf(key)) };
     request.headers.delete("idempotency-key");
     request.headers.forEach((value, name) => headers[name] = value);
+    const form = options.body instanceof FormData ? await repeatableForm(request) : void 0;
+    if (form !== void 0) {
+      headers["content-type"] = form.type;
+    }
+    const content = form ?? request;
     const path = url.pathname + url.search;
-    const { response, body } = ["GET", "HEAD"].includes(method) ? answerIn(await this.#send(path, { method, headers }, options)) : await this.#sendOnce(path, { method, headers, body: await request.arrayBuffer() }, options);
+    const { response, body } = ["GET", "HEAD"].includes(method) ? answerIn(await this.#send(path, { method, headers }, options)) : await this.#sendOnce(path, { method, headers, body: await content.arrayBuffer() }, options);
     return response.status === 0 ? response : withTextHeaders(new Response(body.byteLength > 0 ? body : null, response));
   }
   /** Sends a write under one key, so that it takes effect at most once. */
@@ -763,6 +795,7 @@ function requireBuiltIn(name) {
 // src/diagnosis.ts
 var SOCKET_CHECK = "/healthz/socket";
 var HEARTBEATS_WITHOUT_SOCKETS = 3;
+var hadGoodToken = /* @__PURE__ */ new WeakSet();
 var Diagnosis = class {
   #settings;
   #path;
@@ -779,6 +812,7 @@ var Diagnosis = class {
     this.#signal = signal;
   }
   connected() {
+    hadGoodToken.add(this.#settings);
     this.#hasConnected = true;
     this.#hadTokenRefused = false;
   }
@@ -847,7 +881,8 @@ var Diagnosis = class {
    * does not know, and hands out the one that it has until it is time for the next.
    */
   #awaitsRenewalOf(token) {
-    return this.#hasConnected && this.#settings.canRenewToken && expiryMsOf(token) > Date.now();
+    const settings = this.#settings;
+    return hadGoodToken.has(settings) && settings.canRenewToken && expiryMsOf(token) > Date.now();
   }
 };
 function expiryMsOf(token = "") {

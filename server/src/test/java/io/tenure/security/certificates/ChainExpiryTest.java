@@ -3,9 +3,11 @@ package io.tenure.security.certificates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.http.ServerCertificate;
+import io.tenure.wire.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,17 +16,17 @@ class ChainExpiryTest {
 
   @Test
   void aLaterCertificateOfTheChainExpiresFirst_itsDateIsReported() throws Exception {
-    CertifiedKey own = lasting(365);
-    var above = lasting(2).certificate();
-    new CertifiedKey(own.key(), List.of(own.certificate(), above)).writeTo(folder);
+    Path above = folder.resolve("authority");
+    var node = new NodeIdentity("a-1", "a", Set.of(Role.EDGE));
+    var _ =
+        CertificateAuthority.create(above, Duration.ofDays(2))
+            .issue(node, List.of(), Duration.ofDays(365), folder);
+    CertifiedKey own = CertifiedKey.readFrom(folder);
+    var issuer = PemFiles.certificates(above.resolve("ca.crt")).getFirst();
+    new CertifiedKey(own.key(), List.of(own.certificate(), issuer)).writeTo(folder);
 
     assertThat(ServerCertificate.in(folder).get().expiry())
-        .isEqualTo(above.getNotAfter().toInstant());
-  }
-
-  private CertifiedKey lasting(int days) throws Exception {
-    Path made = folder.resolve("for " + days);
-    var _ = CertificateAuthority.create(made, Duration.ofDays(days));
-    return CertifiedKey.read(made.resolve("ca.key"), made.resolve("ca.crt"));
+        .isEqualTo(issuer.getNotAfter().toInstant())
+        .isBefore(own.certificate().getNotAfter().toInstant());
   }
 }
