@@ -48,3 +48,20 @@ These used the commands of BENCHMARKS.md, with all four fixes and nothing else o
 | Host | 11.8 | | It was far behind, and was ended for want of time |
 
 ac941e04 then ran the loss of a host once. It was 15 s behind before the fault, and was ended after 150 s. So the machine could probably not carry the peak at that time, and these runs show neither a gain nor a regression.
+
+One further pair of runs lost a region on a machine from which about 7% of the cores' time was taken. Both clusters were 25 s or more behind at the fault, and neither brought every object back.
+With ac941e04, 4% of the requests failed. With d0b190cc 45% did, and the survivors lost six tenancies. That may be a regression under lasting overload. Its cause was not found.
+
+## On a machine with steady cores
+
+The same commands ran on ac941e04 and d0b190cc in turn, on 32 cores that nothing else used. No request failed, and no survivor lost a tenancy. The first two runs of a host's loss lost some of their cores' time all the same.
+
+| | ac941e04 | d0b190cc |
+|---|---|---|
+| Region: the last back, s | 15.1, 10.8, 12.9 | 10.9, 9.8, 11.8 |
+| Region: half back, s | 8.6, 7.3, 8.2 | 6.8, 6.3, 7.5 |
+| Region: the others' p99 above the floor, s | 6.9, 4.3, 2.2 | 9.0, 7.6, 9.2 |
+| Host: the last back, s | 8.1, 4.4, 6.5 | 5.5, 5.3, 4.8 |
+| Host: the others' p99 above the floor, s | 11.4, 1.0, 2.4 | 2.9, 2.6, 2.2 |
+
+So a host's loss keeps the 10 s, and a region's missed them in two runs of three. The fixes gain about two seconds there, which is within ac941e04's own spread, and the other objects pay for that.
