@@ -323,7 +323,8 @@ public final class Host implements Receiver {
         shared.fence().heard(result);
         residenceOf(result.getShard()).receive(result);
       }
-      case ClaimAhead claim when CallCheck.isSound(claim, context.layout()) ->
+      case ClaimAhead claim
+          when CallCheck.isSound(claim, context.layout()) && !shared.lacksIdSecret() ->
           residenceOf(claim.getShard()).claimAhead(claim.getObject(), claim.getIsNewName());
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
@@ -376,6 +377,7 @@ public final class Host implements Receiver {
       return;
     }
     if ((call.hasOrder() && !shared.subscriptions().takeInOrder(edge, call.getOrder()))
+        || shared.lacksIdSecret()
         || shared.fence().comesTooEarly(call)) {
       admission.send(edge, call, Tenancy.NOT_HERE.toBuilder());
       return;

@@ -59,7 +59,10 @@ public final class WakeUps {
           .context()
           .outbox()
           .send(leader, result.setNotDueForMillis(AlarmTimers.DEFERRAL_MILLIS).build());
-    } else if (hasNoRoom || shared.holdsSavedMessages() || !beingWoken.add(wakeUp.getObject())) {
+    } else if (hasNoRoom
+        || shared.lacksIdSecret()
+        || shared.holdsSavedMessages()
+        || !beingWoken.add(wakeUp.getObject())) {
       shared.context().outbox().send(leader, result.build());
     } else {
       new Waking(leader, wakeUp, result).offerTurn();

@@ -4,6 +4,7 @@ import static io.tenure.flow.OverloadDetector.ON_TARGET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.cluster.Layout;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.loop.Loop;
 import io.tenure.loop.ManualLoop;
@@ -11,6 +12,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.Ticket;
 import io.tenure.runtime.Turns;
 import io.tenure.wire.Call;
+import io.tenure.wire.ClaimAhead;
 import io.tenure.wire.Order;
 import io.tenure.wire.Priority;
 import io.tenure.wire.Reply;
@@ -98,6 +100,23 @@ class HostAdmissionTest {
     assertThat(replies)
         .extracting(Reply::getStatus)
         .containsExactly(Status.OK, Status.OK, Status.INTERRUPTED, Status.NOT_HERE);
+  }
+
+  @Test
+  void theMapIsStillAnEdgesWithoutTheIdSecret_nothingIsClaimedOrRunUntilTheWholeOneComes() {
+    Layout whole = host.layout;
+    host.layout = new Layout(whole.map().toBuilder().setHidesIdSecret(true).build());
+    loop.runFor(1000);
+
+    host.hear(WakeUp.newBuilder().setShard(StubbedHost.SHARD).setObject("counter/a").build());
+    host.hear(ClaimAhead.newBuilder().setShard(StubbedHost.SHARD).setObject("counter/b").build());
+    add("counter/c");
+
+    assertThat(host.batches).flatMap(it -> it.getOperationsList()).noneMatch(it -> it.hasClaim());
+    assertThat(tickets).isEmpty();
+    host.layout = whole;
+    add("counter/c");
+    assertThat(replies).extracting(Reply::getStatus).containsExactly(Status.NOT_HERE, Status.OK);
   }
 
   @Test

@@ -97,6 +97,14 @@ public record HostContext(
         context.meters().counter("tenure.host.tenancies.lost"));
   }
 
+  /**
+   * Whether the map is still the one that this node saved as an edge. No turn may run meanwhile,
+   * since its retry on another host would draw other random ids.
+   */
+  public boolean lacksIdSecret() {
+    return context.layout().map().getHidesIdSecret();
+  }
+
   /** Whether the cluster is a restored copy whose messages must wait. */
   public boolean holdsSavedMessages() {
     return holdsSavedWork() && !context.layout().map().getRestore().getLetsMessagesPass();
