@@ -484,15 +484,16 @@ public final class Shard implements Machine {
   }
 
   /**
-   * A host whose tenancy is shorter than a commit gets its last answer again, with the present
-   * commit time. It can then open a longer one without waiting for the next commit.
+   * A host whose tenancy is shorter than a commit is told the present commit time. It can then open
+   * a longer one without waiting for the next commit. The warning answers batch 0, which no host
+   * awaits, so it cannot stand in for a lost answer with the outcomes of claims.
    */
   private void warnOfSlowCommits() {
     long commitMillis = NANOSECONDS.toMillis(batcher.commitNanos());
     for (TenancyRecord tenancy : ledger.tenancies.alive()) {
       if (commitMillis > tenancy.getTerms().getLengthMillis()) {
-        Batch.Builder last = Batch.newBuilder().setTenancy(tenancy.getId());
-        report(tenancy.getHost(), last.setNumber(tenancy.getLastBatch()).build(), Verdict.APPLIED);
+        Batch none = Batch.newBuilder().setTenancy(tenancy.getId()).build();
+        report(tenancy.getHost(), none, Verdict.APPLIED);
       }
     }
   }

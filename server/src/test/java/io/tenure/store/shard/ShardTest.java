@@ -75,6 +75,28 @@ class ShardTest {
   }
 
   @Test
+  void commitsOutlastATenancy_theWarningCannotPassForALostAnswerToItsClaims() {
+    long tenancy = open();
+    var committing = new ArrayDeque<List<ByteString>>(Collections.nCopies(6, List.of()));
+    for (long number = 1; number <= 30; number++) {
+      shard.receive(Address.host("host"), batch(tenancy, number, claim()));
+      loop.runFor(500);
+      committing.add(List.copyOf(proposed));
+      proposed.clear();
+      committing.remove().forEach(entry -> shard.apply(table.appliedIndex() + 1, entry));
+    }
+    loop.runFor(0);
+    sent.clear();
+
+    loop.runFor(500);
+
+    assertThat(sent.stream().filter(BatchResult.class::isInstance).map(BatchResult.class::cast))
+        .isNotEmpty()
+        .allMatch(warning -> warning.getCommitMillis() > 2500)
+        .allMatch(warning -> warning.getNumber() == 0);
+  }
+
+  @Test
   void aTenancyEnds_onlyWhoHasLatelyAskedForTheRosterIsTold() {
     Question.Builder roster = Question.newBuilder().setRoster(Question.Plain.getDefaultInstance());
     long tenancy = open();
