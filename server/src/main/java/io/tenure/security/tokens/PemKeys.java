@@ -15,6 +15,10 @@ import java.util.regex.Pattern;
 final class PemKeys {
   private static final Pattern BEFORE_BLOCK = Pattern.compile("(?=-----BEGIN )");
 
+  // Positions in a certificate's key usage, by RFC 5280.
+  private static final int SIGNS_DATA = 0;
+  private static final int SIGNS_CERTIFICATES = 5;
+
   private PemKeys() {}
 
   static List<JWK> in(String text) throws JOSEException, ParseException {
@@ -27,9 +31,12 @@ final class PemKeys {
         keys.add(bare(JWK.parseFromPEMEncodedObjects(block)));
       }
     }
+    boolean hasSigner = !certificates.stream().allMatch(PemKeys::isOnlyAnAuthority);
     for (X509Certificate certificate : certificates) {
-      // The authorities in a certificate's chain are not meant to sign tokens.
-      if (certificates.stream().noneMatch(other -> hasIssued(certificate, other))) {
+      // The authorities in a certificate's chain are not meant to sign tokens, even if it has a
+      // gap.
+      if (!(hasSigner && isOnlyAnAuthority(certificate))
+          && certificates.stream().noneMatch(other -> hasIssued(certificate, other))) {
         keys.add(bare(JWK.parse(certificate)));
       }
     }
@@ -43,6 +50,12 @@ final class PemKeys {
       throw new JOSEException("a certificate is malformed");
     }
     return certificate;
+  }
+
+  /** Being an authority says too little: OpenSSL marks any self-signed certificate as one. */
+  private static boolean isOnlyAnAuthority(X509Certificate certificate) {
+    boolean[] usages = certificate.getKeyUsage();
+    return usages != null && usages[SIGNS_CERTIFICATES] && !usages[SIGNS_DATA];
   }
 
   private static boolean hasIssued(X509Certificate issuer, X509Certificate other) {

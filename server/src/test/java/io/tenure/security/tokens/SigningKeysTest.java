@@ -16,6 +16,7 @@ import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.X509CertUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.tenure.security.certificates.CertificateAuthority;
@@ -30,9 +31,16 @@ import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.security.spec.RSAPublicKeySpec;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.Date;
 import java.util.List;
 import java.util.Set;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +154,38 @@ class SigningKeysTest {
         .singleElement()
         .extracting(JWK::getRequiredParams)
         .isEqualTo(JWK.parse(leaf).getRequiredParams());
+  }
+
+  @Test
+  void aChainLacksItsIntermediate_aRootThatIsOnlyForCertificatesSignsNoTokens() throws Exception {
+    String leaf = certificate(KeyUsage.digitalSignature);
+    String root = certificate(KeyUsage.keyCertSign | KeyUsage.cRLSign);
+
+    assertThat(PemKeys.in(leaf + root)).isEqualTo(PemKeys.in(leaf));
+    assertThat(PemKeys.in(root + leaf)).isEqualTo(PemKeys.in(leaf));
+    assertThat(PemKeys.in(root + certificate(KeyUsage.keyCertSign))).hasSize(2);
+  }
+
+  @Test
+  void aChainLacksItsIntermediate_aRootThatMaySignDataSignsNoTokens_expectedToFail()
+      throws Exception {
+    String root = certificate(KeyUsage.keyCertSign | KeyUsage.digitalSignature);
+
+    assertThat(PemKeys.in(certificate(KeyUsage.digitalSignature) + root))
+        .contains(PemKeys.in(root).getFirst());
+  }
+
+  /** Each has a key of its own, so none has issued another. */
+  private static String certificate(int usage) throws Exception {
+    KeyPair pair = new ECKeyGenerator(Curve.P_256).generate().toKeyPair();
+    var name = new X500Name("CN=" + usage);
+    Date time = Date.from(Instant.EPOCH);
+    byte[] encoded =
+        new JcaX509v3CertificateBuilder(name, BigInteger.ONE, time, time, name, pair.getPublic())
+            .addExtension(Extension.keyUsage, true, new KeyUsage(usage))
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate()))
+            .getEncoded();
+    return X509CertUtils.toPEMString(X509CertUtils.parse(encoded)) + "\n";
   }
 
   @Test
