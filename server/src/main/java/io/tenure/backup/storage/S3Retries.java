@@ -33,7 +33,9 @@ final class S3Retries {
   /** An address at which nothing has ever answered is more likely mistyped than down. */
   private static final Duration PATIENCE_WITH_AN_ADDRESS = Duration.ofSeconds(15);
 
-  private static final Set<Integer> PASSING_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
+  /** 507 is a full store's, and with 520 to 524 Cloudflare says that the store has not answered. */
+  private static final Set<Integer> PASSING_STATUSES =
+      Set.of(408, 429, 500, 502, 503, 504, 507, 520, 521, 522, 523, 524);
 
   /** Failures that pass, although their status blames the client. */
   private static final Set<String> PASSING_CODES =

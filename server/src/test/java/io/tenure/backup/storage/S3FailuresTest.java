@@ -73,7 +73,15 @@ class S3FailuresTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"503, SlowDown", "502, ''", "400, RequestTimeout", "409, OperationAborted"})
+  @CsvSource({
+    "503, SlowDown",
+    "502, ''",
+    "400, RequestTimeout",
+    "409, OperationAborted",
+    "507, XMinioStorageFull",
+    "520, Unknown",
+    "524, Timeout"
+  })
   void theStoreRefusesForAWhile_theFileIsWrittenAfterwards(int status, String code)
       throws IOException {
     fault = exchange -> refuse(exchange, status, code);
