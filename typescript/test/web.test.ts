@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { endingFor } from "../dist/worker/failures.js";
 import { adaptWebClassesOnFirstUse, fieldsOfResponse, requestIn } from "../dist/worker/web.js";
 
 adaptWebClassesOnFirstUse();
@@ -132,4 +133,35 @@ test.for(["Zoë", "日本"])("a response's header %s is sent as UTF-8", async (t
       expect.any(String),
     ]);
   }
+});
+
+test.for([
+  ["json", '{"a":', "application/json", SyntaxError],
+  ["json", "", "application/json", SyntaxError],
+  ["formData", "--b\r\nbroken", "multipart/form-data; boundary=b", TypeError],
+  ["formData", "a=1", "text/plain", TypeError],
+] as const)(
+  "%s() of %j throws the web's error, which is a rejection unless it is caught",
+  async ([read, body, type, kind]) => {
+    const request = posting(body, "utf8", type);
+
+    const error = await request[read]().catch((thrown: unknown) => thrown);
+
+    expect(error).toBeInstanceOf(kind);
+    expect(endingFor(error).slice(0, 2)).toEqual(["rejected", "bad_body"]);
+  },
+);
+
+test.for(["json", "formData"] as const)("a second %s() is the handler's fault", async (read) => {
+  const request = posting("1", "utf8");
+  await request[read]();
+
+  expect(await request[read]().catch((error) => endingFor(error)[0])).toBe("threw");
+});
+
+test("an instance's constructor is its global class", () => {
+  expect(Response.json(1).clone().constructor).toBe(Response);
+  expect(posting("", "utf8").constructor).toBe(Request);
+  expect(new Response().headers.constructor).toBe(Headers);
+  expect(new Page().constructor).toBe(Page);
 });

@@ -10,10 +10,18 @@ const MOST_TRACE_CHARS = 20_000;
 /** The frames of Node and of this package, which tell an author nothing. */
 const FOREIGN_FRAME = /\n\s+at (?:.*\()?(?:node:|\S*\/tenure-objects\/(?:src|dist)\/)\S*/g;
 
+const rejections = new WeakMap<Error, Rejected>();
+
+/** Code may catch the error as what it is. If none does, the turn ends in the rejection. */
+export function rejectingUnlessCaught(error: Error, rejection: Rejected): Error {
+  rejections.set(error, rejection);
+  return error;
+}
+
 /** Says how a turn or an effect has ended that threw this. */
 export function endingFor(error: unknown, hostErrors: readonly unknown[] = []): Field[] {
   try {
-    return describe(error, hostErrors);
+    return describe(rejections.get(error as Error) ?? error, hostErrors);
   } catch (further) {
     return further instanceof Violation
       ? describe(further, [])

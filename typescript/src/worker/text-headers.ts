@@ -51,6 +51,9 @@ export function keepTextInHeaders(): void {
   globalThis.Headers = converting(Headers, 0, keptHeaders);
   globalThis.Request = converting(Request, 1, withKeptHeaders);
   globalThis.Response = converting(Response, 1, withKeptHeaders);
+  for (const type of [Headers, Request, Response]) {
+    type.prototype.constructor = type;
+  }
 }
 
 /** The same class or function, whose argument at this position is first converted. */

@@ -6,6 +6,7 @@ import { Rejected, Violation } from "../errors.js";
 import { parseArguments } from "../values/decode.js";
 import { Misfit, Schemas } from "../values/schema.js";
 import { Mismatch } from "./arguments.js";
+import { rejectingUnlessCaught } from "./failures.js";
 import type { Field } from "./frames.js";
 import { bytesOf, keepTextInHeaders, textOf } from "./text-headers.js";
 
@@ -103,10 +104,18 @@ function jsonIn(text: string): unknown {
   try {
     return new Schemas({}).readResult({}, parseArguments(text));
   } catch (error) {
+    if (error instanceof SyntaxError) {
+      throw malformed(error, "JSON");
+    }
     throw error instanceof Misfit
       ? new Rejected("bad_body", error.describe("the body", "member"))
       : error;
   }
+}
+
+function malformed(error: Error, expected: string): Error {
+  const reason = `the body is no ${expected}: ${error.message}`;
+  return rejectingUnlessCaught(error, new Rejected("bad_body", reason));
 }
 
 /** Beside a bare "%", Node's parser keeps only the low byte of a character that is not escaped. */
@@ -125,7 +134,9 @@ async function formIn(body: Buffer, headers: Headers): Promise<FormData> {
     [...form]
       .flat()
       .some((part) => (typeof part === "string" ? part : part.name).includes("\ufffd"));
-  const form = await parse(body);
+  const form = await parse(body).catch((error: unknown) => {
+    throw error instanceof TypeError ? malformed(error, "form") : error;
+  });
   if (hasReplacement(form)) {
     const withoutSentOnes = body
       .toString("latin1")
