@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { gzipSync } from "node:zlib";
 import { OutcomeUnknownError, RefusedError, Tenure } from "tenure-client";
 import { DEAD_EDGE, hangUp, ok, problem, scriptedEdge, silence } from "./scripted-edge.js";
 
@@ -279,3 +280,22 @@ for (const name of ["Zoë", "日本"]) {
     assert.equal(new Response(null, response).headers.get("x-name"), bytes, "it can be passed on");
   });
 }
+
+test("a handler's compressed body is unpacked, as by any fetch", async (t) => {
+  const headers = { "Tenure-Handled": "true", "Content-Encoding": "gzip" };
+  const edge = await scriptedEdge(t, (it) => it.writeHead(200, headers).end(gzipSync("whole")));
+
+  const response = await counterAt(edge.url).fetch("/");
+
+  assert.equal(await response.text(), "whole");
+  assert.equal(response.headers.get("content-encoding"), "gzip");
+});
+
+test("a handler's 407 is returned_expectedToFail", async (t) => {
+  const answer = (status) => (it) => it.writeHead(status, { "Tenure-Handled": "true" }).end();
+  const edge = await scriptedEdge(t, answer(407), answer(204));
+
+  const response = await counterAt(edge.url).fetch("/");
+
+  assert.equal(response.status, 204, "the 407 counts as no answer, so the request is repeated");
+});
