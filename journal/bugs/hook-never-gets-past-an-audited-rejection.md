@@ -35,4 +35,4 @@ The first ends only if the card is asked again, and the second then pays twice. 
 
 ## Tests
 
-In `IndependentFailuresTest`, `hookThrowsAnExceptionOfItsOwn_itGetsPastTheRejection` fails without the fix. `hookThrowsAfterAFallbackWasPaid_theCardIsNotChargedToo` guards the other side, and what is open has an expected failure.
+In `IndependentFailuresTest`, `hookThrowsAnExceptionOfItsOwn_itGetsPastTheRejection` fails without the fix. `hookThrowsAfterAFallbackWasPaid_theCardIsNotChargedToo` guards the other side, and the cost and what is open each have an expected failure.

@@ -211,6 +211,16 @@ class IndependentFailuresTest {
     assertThat(balanceOf("finished")).isOne();
   }
 
+  /** The wanted outcome is one payment. The host cannot tell the hook's fallback from a note. */
+  @Test
+  void hookPaysAFallbackForItsCalleeAndThrowsByItself_onlyThatIsPaid_expectedToFail() {
+    bench.call("buyer/stock", "add", Map.of("amount", 1));
+    letTheHookThrowAndTopUp("fallback before a failing call");
+
+    assertThat(balanceOf("spare")).isOne();
+    assertThat(balanceOf("card")).isOne();
+  }
+
   private void letTheHookThrowAndTopUp(String way) {
     bench.call("buyer/x", "begin", Map.of("turn", "hook", "way", way));
     bench.world.runFor(3000);
