@@ -37,3 +37,13 @@ The same command ran on ac941e04 and on 676636ca, in turn. No progress report sh
 | Warm write above the floor, p99, ms | 36, 22, 28 | 31, 33, 32 |
 | Cold write above the floor, p99, ms | 144, 135, 140 | 288, 291, 296 |
 | The whole run with its set-up, s | 86, 76, 77 | 86, 87, 87 |
+
+## At the end of the fixes
+
+The same command ran on ac941e04 and on 17894726, in turn. No request failed. [A loss at peak](bugs/region-lost-at-peak-comes-back-late.md#on-a-machine-with-steady-cores) has its own table.
+
+| | ac941e04 | 17894726 |
+|---|---|---|
+| Server CPU per request, µs | 158, 153, 155 | 160, 156, 159 |
+| Warm write above the floor, p99, ms | 23, 18, 26 | 31, 21, 22 |
+| Cold write above the floor, p99, ms | 136, 132, 137 | 288, 280, 280 |

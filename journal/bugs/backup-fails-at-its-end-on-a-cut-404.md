@@ -12,11 +12,11 @@ The SDK found no error code in that answer, and `S3Retries` took it for final.
 
 ## Fix
 
-A refusal without a code is repeated for 15 s.
+A refusal without a code is repeated five times. At first it was repeated for 15 s from the request's start, which an outage could use up (`operator/backup-fails-on-a-cut-404-after-an-outage`).
 
 ## Cost
 
-An endpoint that is no S3 store is reported 15 s later.
+An endpoint that is no S3 store is reported about 6 s later.
 
 ## Tests
 

@@ -12,7 +12,7 @@ It sent up to 16 files of 4 MiB at once. Socket buffers took most of each, so th
 
 ## Fix
 
-Uploads pass through a `TransferRoom`, as downloads from the cluster do. It lets only as many run together as end in a few seconds.
+Uploads pass through a `TransferRoom`, as downloads from the cluster do. It lets only as many run together as end in 15 s. With 4 s, the tester of this fix saw a distant store get one file at a time (`operator/backup-to-a-distant-store-sends-one-file-at-a-time`).
 
 A link that needs over 30 s for what the buffers hold of a single file, which is about 1 Mbit/s, would still fail.
 

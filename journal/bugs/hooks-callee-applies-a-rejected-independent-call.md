@@ -18,7 +18,7 @@ A hook's callees first get the recorded failures, as those of a message do. Only
 
 Such a hook runs once more in each attempt. It holds from format 4 on.
 
-A hook that catches the failure, makes an independent call, and then throws an exception without that failure as its cause, never got past it. That was [mended later](hook-never-gets-past-an-audited-rejection.md).
+A hook that catches the failure, makes an independent call, and then throws an exception without that failure as its cause, never gets past it. That call may be a fallback, so asking afresh could pay twice. A hook's own calls already had that rule.
 
 At first a failed call did not count if it had made an independent call itself, and its hook failed for ever (`rooms/hook-never-gets-past-an-audited-rejection`).
 

@@ -12,11 +12,13 @@ An edge learns only from the reply that the shared run drew an id. It then sent 
 
 ## Fix
 
-If a socket makes a further call while another socket's call is to answer its read, that read is first sent by itself.
+While another socket's call is to answer a socket's read, its further calls wait at the edge. Behind more than eight, the read is sent by itself.
+
+At first any further call had that effect. The tester of that fix showed that a crowd with two reads each then overloaded its object (`record/crowd-that-makes-two-reads-is-refused`).
 
 ## Cost
 
-Of the reads that a socket pipelines, only the last can share a call.
+A call behind a shared read waits for one more round trip to the owner.
 
 ## Tests
 

@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`ShutdownTest` runs the stop command. Nothing has been run under systemd itself. The script of this name reads from the unit whom to signal, and now knows of `ExecStop` too.
+`ShutdownTest` runs the stop command. Nothing has been run under systemd itself. The script of this name runs it too, and then signals the group. At first it only looked for that line, which its second reader called weaker.

@@ -12,7 +12,7 @@ Only a subscription that had itself been connected waited for a new token.
 
 ## Fix
 
-Once any subscription of a TypeScript client has been connected and lost its socket, all of that client's wait. The Java client replaces no subscription by itself, and is unchanged.
+Once any subscription of a TypeScript client has been connected, all of that client's wait. The Java client replaces no subscription by itself, and is unchanged.
 
 ## Cost
 

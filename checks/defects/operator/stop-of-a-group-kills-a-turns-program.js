@@ -6,6 +6,6 @@ const { check, control, jarOf } = require('./lib');
 const { stopUnderLoad } = require('./lib/stopping');
 
 check(async () => {
-  const group = !control && !/^(KillMode=(mixed|process)|ExecStop=.*MAINPID)/m.test(fs.readFileSync('deploy/tenure.service', 'utf8'));
+  const group = !control && !/^KillMode=(mixed|process)/m.test(fs.readFileSync('deploy/tenure.service', 'utf8'));
   return stopUnderLoad({ apps: [await jarOf('Invoices.java')], way: 'program', group });
 });

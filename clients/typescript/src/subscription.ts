@@ -204,6 +204,9 @@ export class ResumingSubscription<Event> implements Subscription {
       );
       const wasLive = this.#live !== undefined;
       this.#live = undefined;
+      if (wasLive) {
+        this.#diagnosis.connected();
+      }
       if (signal.aborted) {
         break;
       }
@@ -211,7 +214,6 @@ export class ResumingSubscription<Event> implements Subscription {
         edges.failed(edge);
       }
       if (wasLive) {
-        this.#diagnosis.connected();
         this.#options.onConnection?.(null);
       } else {
         this.#report(await this.#diagnosis.explain(edge, token));

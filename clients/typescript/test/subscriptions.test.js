@@ -150,10 +150,10 @@ test("only a second refused token in a row ends the subscription", async (t) => 
 test("a subscription that begins after its token's key was withdrawn awaits the next token", async (t) => {
   const refusal = problem(401, "unauthenticated", "no");
   const probes = [refusal, refusal, refusal, problem(403, "forbidden", "no")];
-  const edge = await socketEdge(t, (send, socket) => [send(hello(3)), socket.close(4401)]);
+  const edge = await socketEdge(t, (send) => send(hello(3)));
   const token = () => `e30.${Buffer.from('{"exp":9999999999}').toString("base64url")}.x`;
   const chat = new Tenure({ edges: edge.url, token }).object("chat", "x");
-  const first = chat.subscribe({ onConnection: (live) => live === null && first.close() });
+  const first = chat.subscribe({ onConnection: () => first.close() });
   await first.closed;
 
   edge.server.removeAllListeners("upgrade").removeAllListeners("request");

@@ -1028,6 +1028,9 @@ var ResumingSubscription = class {
       );
       const wasLive = this.#live !== void 0;
       this.#live = void 0;
+      if (wasLive) {
+        this.#diagnosis.connected();
+      }
       if (signal.aborted) {
         break;
       }
@@ -1035,7 +1038,6 @@ var ResumingSubscription = class {
         edges.failed(edge);
       }
       if (wasLive) {
-        this.#diagnosis.connected();
         this.#options.onConnection?.(null);
       } else {
         this.#report(await this.#diagnosis.explain(edge, token));

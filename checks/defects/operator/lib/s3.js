@@ -35,7 +35,8 @@ async function startProxy(port, handle) {
 }
 
 /** Passes an answer on. With `bytes`, the connection closes after so much of the body. */
-function reply(response, { status, headers: { 'transfer-encoding': _, connection, ...headers } = {}, body }, bytes) {
+function reply(response, { status, headers: given = {}, body }, bytes) {
+  const headers = Object.fromEntries(Object.entries(given).filter(([name]) => !['transfer-encoding', 'connection'].includes(name)));
   response.writeHead(status, { ...headers, 'content-length': body.length });
   if (bytes === undefined) return void response.end(body);
   response.flushHeaders();

@@ -1,6 +1,13 @@
 // An orderly stop of one node under a light load of keyed calls and messages, to the objects of types/Invoices.java.
-const fs = require('fs'), path = require('path'), { once } = require('events');
+const fs = require('fs'), path = require('path'), { once } = require('events'), { spawn } = require('child_process');
 const { defect, say, sleep, tmp, together, until, write, read, must, newKey, Cluster, THREE_NODES, QUICK, command, urlOf } = require('.');
+
+/** Runs the service's stop command, if it has one, and then signals whatever is left of the group. */
+async function stopAsSystemdWould(pid) {
+  const stop = /^ExecStop=-?(.*)/m.exec(fs.readFileSync('deploy/tenure.service', 'utf8'))?.[1].replaceAll('$$', () => '$');
+  if (stop) await once(spawn('sh', ['-c', stop], { env: { ...process.env, MAINPID: pid } }), 'exit');
+  try { process.kill(-pid, 'SIGTERM'); } catch (error) { if (error.code !== 'ESRCH') throw error; }
+}
 
 /** With `group`, each node leads a process group, and all of that gets the signal. */
 async function stopUnderLoad({ apps, way, group }) {
@@ -30,8 +37,10 @@ async function stopUnderLoad({ apps, way, group }) {
     }
   });
   await until(60, () => sold.every(count => count >= 50), 'the load to run');
-  process.kill(group ? -a.child.pid : a.child.pid, 'SIGTERM');
-  say(`a got SIGTERM, and has exited with ${(await once(a.child, 'exit'))[0]}`);
+  const exit = once(a.child, 'exit');
+  if (group) await stopAsSystemdWould(a.child.pid);
+  else process.kill(a.child.pid, 'SIGTERM');
+  say(`a got SIGTERM, and has exited with ${(await exit)[0]}`);
   isRunning = false;
   await load;
 

@@ -47,7 +47,8 @@ final class BackupWriter {
   private final Throttle throttle;
   private final Consumer<String> progress;
   private final TransferRoom downloads = new TransferRoom(MOST_DOWNLOADING_BYTES, System::nanoTime);
-  private final TransferRoom uploads = new TransferRoom(MOST_UPLOADING_BYTES, System::nanoTime);
+  private final TransferRoom uploads =
+      new TransferRoom(MOST_UPLOADING_BYTES, TransferRoom.AIMED_WITH_STORAGE, System::nanoTime);
   private final Instant takenAt = Instant.now().truncatedTo(SECONDS);
   private final String id =
       "%s-%08x".formatted(ID_TIME.format(takenAt), ThreadLocalRandom.current().nextInt());

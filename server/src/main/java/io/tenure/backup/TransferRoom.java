@@ -7,9 +7,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
 /**
- * Limits the bytes that are on their way to or from a node. Transfers share the link, so with too
- * many on a slow one each would time out, and so would its repeats. The limit therefore follows the
- * time that transfers take. Any thread may use it.
+ * Limits the bytes that are on their way over one link. Transfers share the link, so with too many
+ * on a slow one each would time out, and so would its repeats. The limit therefore follows the time
+ * that transfers take. Any thread may use it.
  */
 final class TransferRoom {
   private static final long FIRST_BYTES = 1 << 20;
@@ -17,9 +17,13 @@ final class TransferRoom {
   /** Smaller transfers load no link, and their time says nothing of it. */
   private static final int LEAST_COUNTED_BYTES = 16 << 10;
 
-  /** Well within the timeout of a request. */
-  private static final long AIMED_NANOS = Duration.ofSeconds(4).toNanos();
+  /** Well within the timeout of a request to a node. */
+  private static final Duration AIMED_WITH_A_NODE = Duration.ofSeconds(4);
 
+  /** Half of the time for which an S3 store's answer is awaited. */
+  static final Duration AIMED_WITH_STORAGE = Duration.ofSeconds(15);
+
+  private final long aimedNanos;
   private final long mostBytes;
   private final LongSupplier nanoClock;
   private final ReentrantLock queue = new ReentrantLock(/* fair= */ true);
@@ -29,6 +33,11 @@ final class TransferRoom {
   private long usedBytes;
 
   TransferRoom(long mostBytes, LongSupplier nanoClock) {
+    this(mostBytes, AIMED_WITH_A_NODE, nanoClock);
+  }
+
+  TransferRoom(long mostBytes, Duration aimed, LongSupplier nanoClock) {
+    this.aimedNanos = aimed.toNanos();
     this.mostBytes = mostBytes;
     this.nanoClock = nanoClock;
   }
@@ -70,9 +79,9 @@ final class TransferRoom {
   private void leave(int bytes, long tookNanos) {
     lock.lock();
     try {
-      if (tookNanos > AIMED_NANOS) {
+      if (tookNanos > aimedNanos) {
         limitBytes = Math.max(0, Math.min(limitBytes, 2 * usedBytes) - bytes / 2);
-      } else if (tookNanos < AIMED_NANOS / 2) {
+      } else if (tookNanos < aimedNanos / 2) {
         limitBytes = Math.min(mostBytes, limitBytes + bytes);
       }
       usedBytes -= bytes;

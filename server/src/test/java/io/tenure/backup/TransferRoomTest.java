@@ -16,7 +16,7 @@ class TransferRoomTest {
   private static final int BYTES = 512 << 10;
 
   private final AtomicLong nanos = new AtomicLong();
-  private final TransferRoom room = new TransferRoom(36 << 20, nanos::get);
+  private TransferRoom room = new TransferRoom(36 << 20, nanos::get);
 
   @Test
   void eachUploadTakesFiveSeconds_noMoreThanTwoRunAtOnce() throws Exception {
@@ -36,6 +36,21 @@ class TransferRoomTest {
   @Test
   void uploadsAreFast_soonAllRunAtOnce() throws Exception {
     uploadAll(_ -> true);
+
+    demandAllRunAtOnce();
+  }
+
+  @Test
+  void aDistantStoreTakesThreeSecondsForEach_soonAllRunAtOnce() throws Exception {
+    room = new TransferRoom(36 << 20, TransferRoom.AIMED_WITH_STORAGE, nanos::get);
+    for (int i = 0; i < UPLOADS; i++) {
+      room.transfer(i, BYTES, _ -> nanos.addAndGet(Duration.ofSeconds(3).toNanos()));
+    }
+
+    demandAllRunAtOnce();
+  }
+
+  private void demandAllRunAtOnce() throws Exception {
     var allRun = new CountDownLatch(UPLOADS);
 
     assertThat(

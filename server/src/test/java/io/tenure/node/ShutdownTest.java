@@ -2,13 +2,17 @@ package io.tenure.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.runtime.loading.UnpackedLibraries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ShutdownTest {
   private Process node;
@@ -22,9 +26,16 @@ class ShutdownTest {
       var never = new CompletableFuture<Void>();
       var otherEnds = new Thread(() -> System.out.println("another end"));
       Runtime.getRuntime().addShutdownHook(otherEnds);
-      Runtime.getRuntime()
-          .addShutdownHook(
-              new Thread(() -> sayAndAwait("hook, handed over: " + handedOver.isDone(), never)));
+      Path libraries = UnpackedLibraries.folder();
+      Runnable hook =
+          () -> {
+            boolean wasHandedOver = handedOver.isDone();
+            // Tenure's own hook runs beside this one, and gets time to do its work.
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+            sayAndAwait(
+                wasHandedOver && Files.exists(libraries) ? "hook" : "hook at a wrong time", never);
+          };
+      Runtime.getRuntime().addShutdownHook(new Thread(hook));
       Shutdown.onSignal(() -> sayAndAwait("handing over", handedOver), otherEnds);
       System.out.println("ready");
       var _ = System.in.readAllBytes();
@@ -39,12 +50,13 @@ class ShutdownTest {
   }
 
   @BeforeEach
-  void start() throws IOException {
+  void start(@TempDir Path folder) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     node =
         new ProcessBuilder(
                 java,
                 "-Xlog:disable",
+                "-Djava.io.tmpdir=" + folder,
                 "-cp",
                 System.getProperty("java.class.path"),
                 StandIn.class.getName())
@@ -65,7 +77,7 @@ class ShutdownTest {
     node.toHandle().destroy();
     node.getOutputStream().close();
 
-    assertThat(node.inputReader().lines()).containsExactly("hook, handed over: true");
+    assertThat(node.inputReader().lines()).containsExactly("hook");
     assertThat(node.waitFor()).isZero();
   }
 

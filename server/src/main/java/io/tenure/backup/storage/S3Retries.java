@@ -9,6 +9,7 @@ import java.net.UnknownHostException;
 import java.nio.file.FileSystemException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ final class S3Retries {
     T make() throws IOException;
   }
 
+  private static final int MOST_UNEXPLAINED = 5;
   private static final long FIRST_PAUSE_MILLIS = 250;
   private static final long LONGEST_PAUSE_MILLIS = 15_000;
 
@@ -61,6 +63,7 @@ final class S3Retries {
    */
   <T> T run(String what, Request<T> request) throws IOException {
     long startNanos = System.nanoTime();
+    int unexplained = 0;
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       try {
         T result = request.make();
@@ -71,7 +74,8 @@ final class S3Retries {
           hasAnswered = true;
         }
         String failure = "cannot " + what + ": " + e.getMessage();
-        if (!isWorthRepeating(e, Duration.ofNanos(System.nanoTime() - startNanos))) {
+        if (!isWorthRepeating(e, Duration.ofNanos(System.nanoTime() - startNanos))
+            && !(isUnexplained(e) && ++unexplained <= MOST_UNEXPLAINED)) {
           throw new IOException(failure, e);
         }
         warnings.accept("Trying again, since the command " + failure);
@@ -85,14 +89,9 @@ final class S3Retries {
     if (spent.compareTo(patience) >= 0 || Thread.currentThread().isInterrupted()) {
       return false;
     } else if (failure instanceof AwsServiceException refusal) {
-      String code =
-          refusal.awsErrorDetails() == null ? null : refusal.awsErrorDetails().errorCode();
-      // A refusal without a code has broken off, or does not come from a store.
       return PASSING_STATUSES.contains(refusal.statusCode())
           || refusal.isThrottlingException()
-          || (code == null
-              ? spent.compareTo(PATIENCE_WITH_AN_ADDRESS) < 0
-              : PASSING_CODES.contains(code));
+          || codeOf(refusal).filter(PASSING_CODES::contains).isPresent();
     } else if (!hasAnswered
         && stemsFrom(failure, ConnectException.class, UnknownHostException.class)) {
       return spent.compareTo(PATIENCE_WITH_AN_ADDRESS) < 0;
@@ -103,6 +102,15 @@ final class S3Retries {
             CertificateException.class,
             FileSystemException.class,
             FileNotFoundException.class);
+  }
+
+  /** A refusal without a code has broken off, or does not come from a store. */
+  private static boolean isUnexplained(Exception failure) {
+    return failure instanceof AwsServiceException refusal && codeOf(refusal).isEmpty();
+  }
+
+  private static Optional<String> codeOf(AwsServiceException refusal) {
+    return Optional.ofNullable(refusal.awsErrorDetails()).map(it -> it.errorCode());
   }
 
   private static boolean stemsFrom(Throwable failure, Class<?>... kinds) {

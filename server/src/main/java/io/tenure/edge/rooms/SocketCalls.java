@@ -35,6 +35,9 @@ final class SocketCalls {
   /** The room gets no events while it waits, and an owner that has let go answers much sooner. */
   private static final long LAST_ANSWERS_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** Each may wait for a shared read in its turn, so a longer pipeline stops sharing. */
+  private static final int MOST_HELD_BACK = 8;
+
   private final Room room;
   private final Router router;
   private final Chain<SocketCall> unanswered = new Chain<>();
@@ -184,6 +187,9 @@ final class SocketCalls {
     /** The calls that the present attempt answers. */
     private List<SocketCall> sharers = List.of(this);
 
+    /** While this read is carried, its socket's later calls. */
+    private List<SocketCall> heldBack = List.of();
+
     private Runnable onAnswer = () -> {};
 
     /** Some owner took it for a read. Another owner's jar may differ about the method. */
@@ -201,7 +207,7 @@ final class SocketCalls {
     /** An unkeyed read leaves no record, so running it again might show it a later write. */
     void resend() {
       giveUpAttempt();
-      stopBeingCarried();
+      var _ = stopBeingCarried();
       sharers = List.of(this);
       wasTakenForARead |= isPlainRead();
       if (wasTakenForARead && mayBeOvertaken()) {
@@ -214,7 +220,25 @@ final class SocketCalls {
     /** Without a subscription it waits for the next, which resends every unanswered call. */
     private void readAlone() {
       if (subscription != null) {
+        List<SocketCall> later = stopBeingCarried();
         resend();
+        release(later);
+      }
+    }
+
+    /** If the shared run draws a random id, this read needs its own, and must have that first. */
+    private void holdBack(SocketCall later) {
+      heldBack = Stream.concat(heldBack.stream(), Stream.of(later)).toList();
+      if (heldBack.size() > MOST_HELD_BACK) {
+        readAlone();
+      }
+    }
+
+    private void release(List<SocketCall> later) {
+      for (SocketCall call : later) {
+        if (subscription != null && !call.isFinished()) {
+          call.sendOrShare();
+        }
       }
     }
 
@@ -223,11 +247,9 @@ final class SocketCalls {
         // This call must not overtake it.
         reads.hurry(seat.gatheringRead);
       }
-      SocketCall earlier = seat.carriedRead;
-      if (earlier != null && !earlier.isFinished()) {
-        // If the shared run draws a random id, that read needs its own, and must have it first.
-        earlier.stopBeingCarried();
-        earlier.send(Priority.NEW_WORK);
+      if (seat.carriedRead != null) {
+        seat.carriedRead.holdBack(this);
+        return;
       }
       wasTakenForARead |= isPlainRead();
       if (isPlainRead() && !unsharedMethods.contains(invocation.method())) {
@@ -250,10 +272,14 @@ final class SocketCalls {
       return equals(seat.carriedRead);
     }
 
-    private void stopBeingCarried() {
+    /** Returns the calls that it has held back. */
+    private List<SocketCall> stopBeingCarried() {
       if (isCarried()) {
         seat.carriedRead = null;
       }
+      List<SocketCall> later = heldBack;
+      heldBack = List.of();
+      return later;
     }
 
     private void send(Priority priority) {
@@ -364,8 +390,8 @@ final class SocketCalls {
     public void answered(Result result, Reply reply) {
       unanswered.remove(amongUnanswered);
       seat.openCalls--;
-      stopBeingCarried();
       seat.hasCallInDoubt |= result.code() != Code.OK && result.mayHaveApplied();
+      release(stopBeingCarried());
       onAnswer.run();
       if (result.code() == Code.OK) {
         // A result does not overtake the events that came before it.

@@ -535,6 +535,13 @@ public final class CallingTurn {
   }
 
   private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
+    outgoing.setInsists(mayRunAfresh(wanted) && earlier.asksAfresh(isPart));
+    // A hook may catch its callee's failure, so only its own throw lets that callee ask afresh.
+    if (request.isSavedWork()
+        && (request.keepsIndependentFailures() || !earlier.asksAfresh(/* canRollBack= */ false))
+        && context.layout().hasFormat(Formats.FOURTH)) {
+      outgoing.keepIndependentFailures();
+    }
     if (isAtomic) {
       outgoing.setAge(age);
     }
@@ -555,19 +562,6 @@ public final class CallingTurn {
       }
     } else if (mayWrite(wanted)) {
       outgoing.makePlain(own, journal);
-    }
-    sayWhichFailuresStand(outgoing, wanted, isPart);
-  }
-
-  private void sayWhichFailuresStand(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
-    boolean runsAnew = transaction.getKeysToRunAnewList().contains(outgoing.key());
-    outgoing.setInsists(runsAnew || (mayRunAfresh(wanted) && earlier.asksAfresh(isPart)));
-    // A hook may catch its callee's failure, so only its own throw lets that callee ask afresh.
-    if (request.isSavedWork()
-        && !runsAnew
-        && (request.keepsIndependentFailures() || !earlier.letsCalleeAskAfresh())
-        && context.layout().hasFormat(Formats.FOURTH)) {
-      outgoing.keepIndependentFailures();
     }
   }
 
@@ -715,31 +709,10 @@ public final class CallingTurn {
           default -> false;
         };
     if (mayRecover && !hasTimedOutCall && earlier.freshenAfter(outcome, journal.fatalCall())) {
-      runLastFailuresAnew();
       startOver();
       return null;
     }
     return outcome;
-  }
-
-  /**
-   * A callee that catches a failure does not ask afresh by itself. So the root names the failed
-   * calls with which its transaction has ended. No fallback can have followed those.
-   */
-  private void runLastFailuresAnew() {
-    if (isRoot()
-        && isOpen()
-        && !request.keepsIndependentFailures()
-        && context.layout().hasFormat(Formats.FOURTH)) {
-      transaction
-          .clearKeysToRunAnew()
-          .addAllKeysToRunAnew(
-              transaction.getProgress().getKeyedCallsList().reversed().stream()
-                  .takeWhile(it -> it.getIsOldFailure() || it.getChangedNothing())
-                  .filter(KeyedCall::getIsOldFailure)
-                  .map(KeyedCall::getKey)
-                  .toList());
-    }
   }
 
   /** Whether callees have to prepare before the turn, which has returned, may commit. */

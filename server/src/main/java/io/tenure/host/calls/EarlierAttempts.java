@@ -100,9 +100,6 @@ public final class EarlierAttempts {
   /** How the run with the earlier inputs ended, or null. */
   private Outcome firstFailure;
 
-  /** Whether that run ended with an exception which no call's failure had caused. */
-  private boolean hasThrownByItself;
-
   /** How many calls that run had made up to the last one that is owed. */
   private int settledCalls;
 
@@ -214,14 +211,6 @@ public final class EarlierAttempts {
         && ((canRollBack && inputs.asksAllAfresh) || made.size() >= settledCalls);
   }
 
-  /**
-   * Whether the next callee may ask afresh rather than throw on a recorded failure. A turn's own
-   * exception may stand for any failure that it has caught, so after one every callee may.
-   */
-  boolean letsCalleeAskAfresh() {
-    return hasThrownByItself || asksAfresh(/* canRollBack= */ false);
-  }
-
   /** Null unless the call is to be given a logged answer instead of being sent. */
   CallAnswer loggedAnswerTo(long id, long fingerprint, boolean canRollBack) {
     if (log.getAppliedList().stream().allMatch(it -> made.contains(it.getId()))) {
@@ -301,7 +290,6 @@ public final class EarlierAttempts {
     }
     if (inputs == Inputs.AS_BEFORE) {
       firstFailure = failure;
-      hasThrownByItself = fatalCall < 0 && !(failure instanceof Outcome.Unavailable);
       for (long id : repeated) {
         // A call between a failure and its rethrow is no fallback for it, and may be left out.
         if (fatalCall >= 0

@@ -84,10 +84,6 @@ final class OutgoingCall {
     return origin.getCallNumber();
   }
 
-  String key() {
-    return call.getKey();
-  }
-
   void setInsists(boolean insists) {
     origin.setInsists(insists);
   }

@@ -60,7 +60,7 @@ public final class UnpackedLibraries {
     if (ofThisProcess == null || !Files.isDirectory(ofThisProcess.folder)) {
       ofThisProcess = new UnpackedLibraries(Path.of(System.getProperty("java.io.tmpdir")));
       Path folder = ofThisProcess.folder;
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(folder)));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteAfterAllHooks(folder)));
     }
     return ofThisProcess.folder;
   }
@@ -94,6 +94,17 @@ public final class UnpackedLibraries {
           && channel.tryLock() != null;
     } catch (IOException | OverlappingFileLockException _) {
       return false;
+    }
+  }
+
+  /** The application's own shutdown hooks may still read its libraries. */
+  private static void deleteAfterAllHooks(Path folder) {
+    // The JVM deletes these in the reverse order.
+    folder.toFile().deleteOnExit();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+      files.forEach(file -> file.toFile().deleteOnExit());
+    } catch (IOException _) {
+      // It has been deleted from outside.
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,23 +33,47 @@ class SharedIdsTest {
     demandOwnIds(RawClient.frame(0x81, "{\"t\":\"call\",\"id\":1,\"method\":\"newId\"}"));
   }
 
-  @Test
-  void socketsSendAFurtherCallBehindSuchARead_itIsAnsweredFirst() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 30})
+  void socketsSendFurtherCallsBehindSuchARead_allAreAnsweredInOrder(int calls) {
     clients.forEach(client -> client.openSocket(TillNode.OBJECT, ""));
-    String read = RawClient.frame(0x81, "{\"t\":\"call\",\"id\":1,\"method\":\"newId\"}");
-    String next = RawClient.frame(0x81, "{\"t\":\"call\",\"id\":2,\"method\":\"cents\"}");
+    List<Integer> ids = IntStream.rangeClosed(1, calls).boxed().toList();
 
-    clients.forEach(client -> client.sendOnly(read));
-    clients.forEach(client -> client.sendOnly(next));
+    for (int id : ids) {
+      clients.forEach(client -> client.sendOnly(callOf(id, id == 1 ? "newId" : "cents")));
+    }
     List<String> heard = clients.stream().map(RawClient::hear).toList();
     clients.forEach(client -> client.wire.hangUp());
 
-    assertThat(heard)
-        .allSatisfy(
-            it -> assertThat(it).containsSubsequence("\"result\",\"id\":1", "\"result\",\"id\":2"));
+    List<String> results = ids.stream().map(SharedIdsTest::resultOf).toList();
+    assertThat(heard).allSatisfy(it -> assertThat(it).containsSubsequence(results));
     assertThat(ID.matcher(String.join("", heard)).results().map(MatchResult::group))
         .hasSize(READERS)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aReadDrawsNoId_itIsSharedThoughCallsFollowIt() {
+    clients.forEach(client -> client.openSocket(TillNode.OBJECT, ""));
+
+    clients.forEach(client -> client.sendOnly(callOf(1, "nonce")));
+    clients.forEach(client -> client.sendOnly(callOf(2, "cents")));
+    List<String> heard = clients.stream().map(RawClient::hear).toList();
+    clients.forEach(client -> client.wire.hangUp());
+
+    assertThat(heard).allMatch(it -> it.contains(resultOf(2)));
+    assertThat(ID.matcher(String.join("", heard)).results().map(MatchResult::group).distinct())
+        .as("one run for the first reader, and one for all others")
+        .hasSize(2);
+  }
+
+  private static String callOf(int id, String method) {
+    return RawClient.frame(
+        0x81, "{\"t\":\"call\",\"id\":%d,\"method\":\"%s\"}".formatted(id, method));
+  }
+
+  private static String resultOf(int id) {
+    return "\"result\",\"id\":" + id + ",";
   }
 
   private void demandOwnIds(String request) {

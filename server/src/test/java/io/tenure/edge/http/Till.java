@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Has a signed webhook beside a path that lets anybody write, and methods that take bytes. */
@@ -134,5 +135,11 @@ public final class Till extends DurableObject {
   @ReadOnly
   public String othersId() {
     return object(Till.class, "other").call(Till::newId);
+  }
+
+  /** It differs in each run, and Tenure cannot know that. */
+  @ReadOnly
+  public String nonce() {
+    return UUID.randomUUID().toString();
   }
 }
