@@ -1,11 +1,10 @@
-# One query of plain text quarantined a TypeScript object
+# One query of plain text quarantines a TypeScript object
 
 **Found by** the tester of the clients. On heaps of 512 MiB, a query of 15 MB of text with typographic apostrophes got 500, and three of them quarantined the object. So did 500,000 rows of 20 bytes.
 
 **Cause.** The host's excuse began only after the statement had run, so its decoding of the rows was charged to the turn.
 
-**Fix.** That of [large SQL writes](large-sql-write-quarantines-its-object.md): the excuse covers the whole of each request.
+**Tried, and undone.** The excuse of [large SQL writes](large-sql-write-quarantines-its-object.md) at first covered the decoding too. A result takes room only once its size is known, so nothing then bounded what was being decoded.
+The tester of that fix ended a node with eight queries of 30 MB at once (`hosts/large-queries-of-scripts-end-a-host`). So the rows are charged again, and the bug is open. They would have to take room as they are decoded.
 
-**Cost.** A result takes room only once its size is known. Until then only the query's limit and `SideLimits` bound what is being decoded, and the watchdog no longer does. Eight objects that queried 15 MB at once ended no node.
-
-**Tests.** The script of this name, also with `MB=10 ROW_BYTES=20` and `--control`. `ScriptOutcomesTest` has the excuse, but no case with such a result.
+**Tests.** The script of this name, and an expected failure in `ScriptOutcomesTest`.

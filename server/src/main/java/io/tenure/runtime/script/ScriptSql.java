@@ -1,5 +1,6 @@
 package io.tenure.runtime.script;
 
+import io.tenure.runtime.scheduling.TurnThread;
 import io.tenure.runtime.sql.ObjectSql;
 import io.tenure.runtime.sql.SqlResult;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ final class ScriptSql {
     SqlResult result = sql.run(statement, values, in.count());
     beforeCopying.accept(
         result.rows().stream().flatMap(Arrays::stream).mapToLong(ScriptSql::sizeOf).sum());
+    TurnThread.beginExcuse();
     answer.add(result.changedRows()).add(result.columns().size());
     result.columns().forEach(answer::add);
     for (Object[] row : result.rows()) {

@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.api.SqlException;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.scheduling.TurnThread;
 import java.lang.foreign.Arena;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -136,6 +137,8 @@ final class Statement {
     hasInvalidText = false;
     boolean hasRow = step();
     readColumnNames();
+    // No room has been taken for these rows, so only the watchdog bounds them.
+    TurnThread.endExcuse();
     for (; hasRow && rows.size() < mostRows; hasRow = step()) {
       var row = new Object[columns.size()];
       for (int i = 0; i < row.length; i++) {
