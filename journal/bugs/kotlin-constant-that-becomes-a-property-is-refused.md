@@ -1,11 +1,9 @@
-# A Kotlin constant that became a property was refused
+# A Kotlin constant that becomes a property is refused (open)
 
-The tester of added members and stored types found this. A literal 60 became `val ttl: Long = 60`, and the stored `expires` is the time plus `ttl`. Every stored value was refused, though 0.3.0 gave 60.
+The tester of added members and stored types found this. A literal 60 became `val ttl: Long = 60`, and the stored `expires` is the time plus `ttl`. Every stored value is refused, though 0.3.0 gave 60.
 
-An added parameter's default had to reproduce each stored member that is made of it, since the parameter [may always have been there](added-members-are-made-from-the-wrong-inputs.md). But no argument reproduces a time, or a `var` that has changed since.
+The new class and the stored bytes are just the same if `ttl` always was a parameter, was given another argument, and only now gains `val`. Then 60 would be [a wrong value](added-members-are-made-from-the-wrong-inputs.md). No reader can tell the two apart, so we keep the refusal, which a migration ends.
 
-Such a member no longer counts against the default of a Kotlin property. It is a `var`, or the constructor makes it from a `now()`, `System`'s clocks or `UUID.randomUUID()`. Any other still counts, so a clock that is read in a helper still leads to a refusal.
+We tried to let no `var`, time or random id count against a property's default, since no argument would reproduce those (cc57da77). The tester of that change showed the cost: a parameter that had been given 365 gained `val`, and was read as its default of 30. A silent wrong value is worse than a refusal, so we undid it.
 
-The cost is that a parameter which always was there, left a trace only in such members, and only now gains `val`, gets its default, as in 0.3.0. The class and the stored bytes are the same in both cases, so no reader can tell them apart.
-
-The test is in `KotlinAndLombokTest`. The script of this name is in `checks/defects/members`.
+`KotlinAndLombokTest` has the expected failure. The script of this name is in `checks/defects/members`.

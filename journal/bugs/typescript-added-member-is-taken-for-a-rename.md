@@ -1,13 +1,11 @@
-# An added TypeScript member was taken for a rename
+# An added TypeScript member is taken for a rename (open)
 
-The tester of added members and stored types found this. A value has a member that its type does not declare, and the type gains one without `?`. The value was refused, though 0.3.0 served it. Any unknown member beside an absent one counted as a rename.
+The tester of added members and stored types found this. A value has a member that its type does not declare, and the type gains one without `?`. The value is refused, though 0.3.0 served it.
 
-It now counts only if the unknown member's value fits the absent member's type. It also counts if another variant of the union declares it, or else a retyped value of that variant would pass as this one.
+Such a value is just what a rename leaves: it lacks a required member and has an unknown one. Nothing in it says which type wrote it, so to serve it would also serve renamed members as `undefined`. We keep the refusal, which loses nothing, and ends once the member is declared with `?`.
 
-## What is open
+For the same reason a rename is not noticed if the member has `?` or stands beside an index signature. A value that only lacks a required member is read, as in 0.3.0, whose programs rely on that.
 
-Nothing in a value says which type wrote it. So an added member is still taken for a rename if an undeclared one has its type. We keep that refusal, which loses nothing, and ends once the member is declared with `?`.
+We tried to count an unknown member only if its value fits the absent member's type (c8c93b6d). The tester of that change showed that plain renames then passed (`typescript-misses-a-plain-rename`). A union's renamed tag does not fit the other variant, so a credit of 500 passed as that one, and counted as -500. A renamed member of a recursive type and a removed variant passed too. That a value does not fit is no proof that nothing was renamed, so we undid it.
 
-A rename is not noticed if the member has `?`, stands beside an index signature, or is retyped too. The last is the cost of this fix. A value that only lacks a required member is read, as in 0.3.0, whose programs rely on that.
-
-`stored-types.test.ts` has the test and the expected failures. The script of this name is in `checks/defects/members`.
+`stored-types.test.ts` has the expected failures. The script of this name is in `checks/defects/members`.

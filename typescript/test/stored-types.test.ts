@@ -31,8 +31,13 @@ const CASES: [string, unknown[], unknown[]][] = [
   ["Record<string, number>", [{ a: 1 }, Object.create(null)], [{ a: "1" }, [1]]],
   [
     "{ id: string; cents: number }",
-    [{ id: "a" }, { id: "a", cents: 1, note: "" }, { id: "a", name: "Ann" }],
+    [{ id: "a" }, { id: "a", cents: 1, note: "" }],
     [{ id: "a", euros: 1 }, { id: "a", cents: "1" }, "a", null],
+  ],
+  [
+    '{ type: "credit"; cents: number } | { type: "debit"; cents: number }',
+    [{ type: "credit", cents: 1 }],
+    [{ kind: "credit", cents: 1 }, { voucher: "FREE" }],
   ],
   ["{ euros: number } | { cents: number }", [{ euros: 1 }, { cents: 1 }], [{ cents: "1" }]],
   ["Tree", [{ parts: [{ parts: [] }] }], [{ parts: [{ parts: [1] }] }]],
@@ -120,8 +125,7 @@ test("expected to fail: a renamed member is told from an added one", async () =>
       #renamed = this.map<{ count?: number }>("renamed");`),
   );
 
-  expect(() => read("madded", { id: "a", age: 30 })).toThrow("has 'age' and lacks 'level'");
-  expect(read("madded", { id: "a", rank: "3" })).toStrictEqual({ id: "a", rank: "3" });
+  expect(() => read("madded", { id: "a", name: "Ann" })).toThrow("has 'name' and lacks 'level'");
   expect(read("mrenamed", { quantity: 1 })).toStrictEqual({ quantity: 1 });
 });
 

@@ -101,27 +101,15 @@ class Check {
     }
     const shapeOf = (name: string) => (Object.hasOwn(members, name) ? members[name] : others);
     const present = Object.entries(value).filter(([, member]) => member !== undefined);
-    for (const absent of required.filter((name) => !Object.hasOwn(value, name))) {
-      const former = present.find(
-        ([name, member]) =>
-          shapeOf(name) === undefined &&
-          (!this.of(member, members[absent]!) || this.#isOfAnotherVariant(name, shape)),
-      );
-      if (former) {
-        const problem = `has '${former[0]}' and lacks '${absent}', so that may have been renamed`;
-        return { path: [], problem };
-      }
-    }
-    return this.#ofParts(present, shapeOf);
-  }
-
-  /** If so, the value may be one of that variant, and must not escape its check by passing as this. */
-  #isOfAnotherVariant(name: string, shape: Shape): boolean {
-    return this.table
-      .map((it) => (it.kind === "union" ? it.variants.map((at) => this.table[at]!) : []))
-      .filter((variants) => variants.includes(shape))
-      .flat()
-      .some((it) => it.kind === "object" && Object.hasOwn(it.members, name));
+    const absent = required.find((name) => !Object.hasOwn(value, name));
+    const unknown =
+      absent === undefined ? undefined : present.find(([name]) => shapeOf(name) === undefined);
+    return unknown
+      ? {
+          path: [],
+          problem: `has '${unknown[0]}' and lacks '${absent}', so that may have been renamed`,
+        }
+      : this.#ofParts(present, shapeOf);
   }
 
   #ofAll(elements: Iterable<unknown>, shape: number): Misfit | undefined {

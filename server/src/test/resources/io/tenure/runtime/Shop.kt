@@ -138,7 +138,6 @@ data class SquarePlot(val id: String, var width: Int, val height: Int) { val are
 data class TrimmedPlot(val id: String, val width: Int, val area: Int = 12) { val height = area / width }
 data class PassedPlot(val id: String, val width: Int, val height: Int, val area: Int) { constructor(id: String, width: Int, height: Int) : this(id, width, height, 12) }
 class Countdown(val id: String, val start: Int = 100) { var width = start }
-class Expiring(val id: String, val start: Int = 100) { val width = java.time.Year.now().value + start }
 class TaxedPlot(val id: String, w: Int = 1, h: Int = 1, val tax: Int = 7) { val width = w; val height = h; val uses = listOf("hay") }
 class SeededPlot(val id: String, seed: Int = 6) { var width = 0; var height = 1; val tax = seed + 1 }
 

@@ -14,8 +14,6 @@ import java.util.regex.Pattern;
 final class Flow {
   private static final Pattern COPYING =
       Pattern.compile("<init>|clone|copy|copyOf|deepCopy|get([A-Z].*)?");
-  private static final Pattern DRAWING =
-      Pattern.compile(".*\\.now|System\\.(currentTimeMillis|nanoTime)|UUID\\.randomUUID");
 
   private final Set<Flow> inputs = new HashSet<>();
 
@@ -63,13 +61,6 @@ final class Flow {
         || step.equals(Expression.ZERO)
         || (step.operation() instanceof DirectMethodHandleDesc call
             && COPYING.matcher(call.methodName()).matches());
-  }
-
-  /** Whether it is the time or a random id. */
-  boolean isDrawn() {
-    return step != null
-        && step.operation() instanceof DirectMethodHandleDesc call
-        && DRAWING.matcher(call.owner().displayName() + "." + call.methodName()).matches();
   }
 
   void dependOn(Collection<Flow> others) {

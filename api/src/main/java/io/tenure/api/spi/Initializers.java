@@ -40,7 +40,6 @@ public final class Initializers {
    * @param isCopied whether this is a copy constructor, which takes it from the original
    * @param isDelegated whether it is left to the constructor that this one calls by {@code this}
    * @param isExposed whether code that was not read may change it besides
-   * @param isDrawn whether the time or a random value is seen to have a part in it
    */
   public record Source(
       Expression expression,
@@ -50,8 +49,7 @@ public final class Initializers {
       List<Field> fields,
       boolean isCopied,
       boolean isDelegated,
-      boolean isExposed,
-      boolean isDrawn) {
+      boolean isExposed) {
     public boolean isLiteral() {
       return expression != null && expression.isLiteral();
     }
@@ -140,8 +138,7 @@ public final class Initializers {
             .toList(),
         isCopied(field) && isCopyConstructor(),
         exposure == exposureAtDelegation && !usedSinceDelegation.contains(field),
-        exposure > 1 && (flow.isMutable || !Modifier.isFinal(field.getModifiers())),
-        origins.stream().anyMatch(Flow::isDrawn));
+        exposure > 1 && (flow.isMutable || !Modifier.isFinal(field.getModifiers())));
   }
 
   /** Only for use once all code has been read. */

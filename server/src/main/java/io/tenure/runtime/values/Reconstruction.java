@@ -156,14 +156,9 @@ final class Reconstruction {
   /** The stored members that would show that a parameter was given the wrong argument. */
   private IntStream witnessesOf(int parameter, Object[] values) {
     int member = memberFor(parameter, values);
-    if (member >= 0 && isStored(member, values)) {
-      return IntStream.of(member);
-    }
-    // A variable or a time differs from a new instance's anyway, so it cannot refute the default
-    // that a property states.
-    boolean statesDefault = member >= 0 && hasDefault(parameter) && isNamesake(parameter, member);
-    return storedBehind(parameter, values)
-        .filter(i -> !statesDefault || (isFinal(i) && !sourceOf(i).isDrawn()));
+    return member >= 0 && isStored(member, values)
+        ? IntStream.of(member)
+        : storedBehind(parameter, values);
   }
 
   /** Whether the remade input has served the added member as the stored one would have. */
