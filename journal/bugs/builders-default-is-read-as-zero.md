@@ -8,7 +8,7 @@ The first fix gave a new parameter the initializer of the builder's field of tha
 
 ## Fix
 
-That guess is gone. The constructors alone give the value. If they give null, zero or false, and a builder of the class starts its field of that name with anything else, the value is refused. Such a zero is not unset either.
+That guess is gone. The constructors alone give the value. If they give null, zero or false, and a builder of the class starts its field of that name with anything else, the value is refused. Such a zero is not unset either. The value is also refused if [an argument would be made up](builders-default-is-lost-in-a-tidying-constructor.md).
 
 The cost is a migration where `build()` merely passes the default on, or turns it into zero. A constructor that takes the builder needs none.
 

@@ -6,7 +6,7 @@ No call can know what later ones need, so any share of the limit could fail some
 
 A second fault let a call exceed its 64 KiB. A change that was large only because of its zeros counted as a long chain, and not as erasing.
 
-The cost is that a transaction of 100 calls may hold and commit 6.25 MiB more than its limits. A batch may have 56 MiB.
+The cost is that a transaction of 100 calls may hold and commit 6.25 MiB more than its limits. A batch may have 56 MiB. That excess [can be new rows](erasing-lets-a-callee-exceed-its-limit.md).
 
 Each long run of freed pages still counts as one of the 1,024 ranges that a turn may clear in an object.
 

@@ -11,6 +11,6 @@ A value with an unset member now has an entry in its notes that 0.3.0 never wrot
 Two bytes in a value that has an unset member and no number. And a jar that has removed an always empty member from such a class now needs a migration to replace, store or send what 0.3.0 wrote. It cannot know that member's default, so it cannot tell the harmless case from the other.
 To carry the member along would not work for code that replaces a value by a changed copy.
 
-Only the reader's class can be looked at. The old notes are still believed if that has a constructor without parameters, or is a Kotlin class whose parameters are all properties, and the writer's class was neither.
+Only the reader's class can be looked at. The old notes are still believed if that has a constructor without parameters, or is a Kotlin class whose parameters are all properties, and the writer's class was neither. A later tester found [two more cases](rollback-still-erases-a-stored-zero.md).
 
 The test is in `AddedFieldsTest`. The script of this name is in `checks/defects/members`.

@@ -567,6 +567,39 @@ class AddedFieldsTest {
     }
   }
 
+  static final class TidiedAfterBuilder extends Base {
+    static final class Builder {
+      int size = 7;
+
+      TidiedAfterBuilder build() {
+        return new TidiedAfterBuilder(size);
+      }
+    }
+
+    final int size;
+
+    TidiedAfterBuilder(int size) {
+      super("", 1);
+      this.size = Math.max(1, size);
+    }
+  }
+
+  static final class EarlierWithoutBuilder {
+    String id;
+    long width;
+  }
+
+  static final class EarlierWithBuilder {
+    static final class Builder {
+      EarlierWithBuilder build() {
+        return new EarlierWithBuilder();
+      }
+    }
+
+    String id;
+    long width;
+  }
+
   static final class ZeroInBuilder extends Base {
     static final class Builder {
       Integer size = 0;
@@ -726,7 +759,8 @@ class AddedFieldsTest {
         ComputedByBuilder.class,
         PassedByBuilder.class,
         SetByBuilder.class,
-        InheritedByBuilder.class
+        InheritedByBuilder.class,
+        TidiedAfterBuilder.class
       })
   void itsValueCannotBeKnown_theStoredValueIsRefused(Class<?> type) {
     assertThatThrownBy(() -> readAs(type))
@@ -788,11 +822,7 @@ class AddedFieldsTest {
   @Test
   void formerReleaseTookAZeroForUnset_anOlderJarReadsTheValueButDoesNotDropIt() {
     var stored = codecOf(Retentive.class).encode(new Retentive("a", 4, 0), 1);
-    // Release 0.3.0 wrote no entry before the offset of the unset member.
-    var former =
-        stored
-            .substring(0, stored.byteAt(stored.size() - 1) + 2)
-            .concat(ByteString.copyFrom(new byte[] {0, stored.byteAt(stored.size() - 1)}));
+    var former = asOfFormerRelease(stored);
 
     assertThat(droppedByBase(stored)).isEmpty();
     assertThat(droppedByBase(former)).containsExactly("Base.size");
@@ -800,6 +830,36 @@ class AddedFieldsTest {
         .as("for a migration")
         .extracting("id")
         .isEqualTo("a");
+  }
+
+  @Test
+  void formerReleaseTookAZeroForUnset_anOlderClassWithABuilderDoesNotDropIt() {
+    var stored = codecOf(Retentive.class).encode(new Retentive("a", 4, 0), 1);
+    List<String> dropped = new ArrayList<>();
+
+    codecOf(EarlierWithBuilder.class).decodeKnownMembers(asOfFormerRelease(stored), dropped::add);
+
+    assertThat(dropped).containsExactly("EarlierWithBuilder.size");
+  }
+
+  /** See journal/bugs/rollback-still-erases-a-stored-zero.md. */
+  @Test
+  void builderCameWithTheMember_aRollbackKeepsAFormerZero_expectedToFail() {
+    var former = asOfFormerRelease(codecOf(Retentive.class).encode(new Retentive("a", 4, 0), 1));
+    ValueCodec older = codecOf(EarlierWithoutBuilder.class);
+    List<String> dropped = new ArrayList<>();
+
+    var replaced = older.encode(older.decodeKnownMembers(former, dropped::add), 1);
+
+    assertThat(dropped).isEmpty();
+    assertThatThrownBy(() -> codecOf(SetByBuilder.class).decode(replaced))
+        .hasMessageContaining("write a migration");
+  }
+
+  /** Release 0.3.0 wrote no entry before the offset of the unset member, which is a last zero. */
+  static ByteString asOfFormerRelease(ByteString stored) {
+    byte offset = stored.byteAt(stored.size() - 1);
+    return stored.substring(0, offset + 2).concat(ByteString.copyFrom(new byte[] {0, offset}));
   }
 
   private static List<String> droppedByBase(ByteString stored) {

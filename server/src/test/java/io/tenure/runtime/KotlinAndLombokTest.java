@@ -386,6 +386,23 @@ class KotlinAndLombokTest {
         .containsExactly(3, 4, 7);
   }
 
+  /** See journal/bugs/rollback-still-erases-a-stored-zero.md. */
+  @Test
+  void secondaryConstructorHasTheDefault_aRollbackKeepsAFormerZero_expectedToFail()
+      throws Exception {
+    // Release 0.3.0 wrote a PassedPlot as it did a PlainPlot.
+    ByteString former =
+        AddedFieldsTest.asOfFormerRelease(
+            stored("PlainPlot", "{'id':'a','width':3,'height':4,'area':0}"));
+    ValueCodec older = codecOf("EarlierPlot");
+    var dropped = new StringBuilder();
+
+    ByteString replaced = older.encode(older.decodeKnownMembers(former, dropped::append), 1);
+
+    assertThat(dropped).isEmpty();
+    assertThat(codecOf("PassedPlot").decode(replaced)).extracting("area").isEqualTo(12);
+  }
+
   /** See journal/bugs/kotlin-constant-that-becomes-a-property-is-refused.md. */
   @Test
   void constantBecomesAProperty_itGetsItsDefault_expectedToFail() throws Exception {

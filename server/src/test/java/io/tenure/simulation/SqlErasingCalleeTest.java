@@ -35,6 +35,26 @@ class SqlErasingCalleeTest {
       }
     }
 
+    public void stamp(int bytes) {
+      sql().execute("UPDATE mails SET state = hex(randomblob(4)) WHERE id <= ?", ROWS_PER_CALL);
+      fill(1, bytes);
+    }
+
+    public void stampOften(int bytes) {
+      for (int i = 0; i < 100; i++) {
+        object(Mailbox.class, "x").call(Mailbox::stamp, bytes);
+      }
+    }
+
+    public long addedBytes() {
+      return sql()
+          .query(
+              Long.class,
+              "SELECT coalesce(sum(length(body)), 0) FROM mails WHERE id > ?",
+              ROWS_PER_CALL)
+          .getFirst();
+    }
+
     public long archived() {
       return sql()
           .query(Long.class, "SELECT count(*) FROM mails WHERE state = 'ARCHIVED'")
@@ -52,6 +72,24 @@ class SqlErasingCalleeTest {
   @Test
   void theCallsOwnWritesDoNotFit_nothingIsSaved() {
     assertThat(archivedWhileEachCallAdds(850_000)).isEqualTo("0");
+  }
+
+  /** See journal/bugs/erasing-lets-a-callee-exceed-its-limit.md. */
+  @Test
+  void callsThatEraseTheSamePagesDoNotFit_nothingIsSaved_expectedToFail() {
+    assertThat(savedWhileEachOfMostCallsAdds(210_000)).isEqualTo("21000000");
+  }
+
+  @Test
+  void callsExceedTheLimitByMoreThanTheyMayErase_nothingIsSaved() {
+    assertThat(savedWhileEachOfMostCallsAdds(234_000)).isEqualTo("0");
+  }
+
+  private String savedWhileEachOfMostCallsAdds(int bytes) {
+    bench.insist("mailbox/x", "fill", Map.of("count", ROWS_PER_CALL, "bytes", 1900));
+    bench.insist("mailbox/admin", "stampOften", Map.of("bytes", bytes));
+    bench.restartHosts();
+    return bench.insist("mailbox/x", "addedBytes", Map.of()).value().toStringUtf8();
   }
 
   private String archivedWhileEachCallAdds(int bytes) {

@@ -136,6 +136,7 @@ class DrawnPlot(val width: Int, val height: Int) { val id = java.util.UUID.rando
 class SecondPlot(val id: String, val width: Int) { var height = 0; var area = 0; constructor(id: String, w: Int, h: Int) : this(id, w) { height = h; area = w * h } }
 data class SquarePlot(val id: String, var width: Int, val height: Int) { val area = width * height; constructor(side: String) : this("", side.toInt(), side.toInt()) }
 data class TrimmedPlot(val id: String, val width: Int, val area: Int = 12) { val height = area / width }
+data class PlainPlot(val id: String, val width: Int, val height: Int, val area: Int)
 data class PassedPlot(val id: String, val width: Int, val height: Int, val area: Int) { constructor(id: String, width: Int, height: Int) : this(id, width, height, 12) }
 class Countdown(val id: String, val start: Int = 100) { var width = start }
 class TaxedPlot(val id: String, w: Int = 1, h: Int = 1, val tax: Int = 7) { val width = w; val height = h; val uses = listOf("hay") }

@@ -176,6 +176,11 @@ public final class Initializers {
                     .anyMatch(first -> first == null || !first.isZeroFor(member)));
   }
 
+  /** Whether a builder of the type is nested in it or in a superclass. */
+  public static boolean hasBuilder(Class<?> type) {
+    return lineageOf(type).stream().anyMatch(each -> !buildersIn(each).isEmpty());
+  }
+
   private static List<Class<?>> buildersIn(Class<?> type) {
     try {
       return Arrays.stream(type.getDeclaredClasses())

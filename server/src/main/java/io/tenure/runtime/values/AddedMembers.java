@@ -72,6 +72,11 @@ final class AddedMembers {
     return hasDefaultInBuilder.get(member) && Objects.equals(struct.members[member].zero, answer);
   }
 
+  private boolean isPassedByBuilder(int member, Object[] values) {
+    return hasDefaultInBuilder.get(member)
+        && decidersOf(member, values).stream().anyMatch(it -> it.lacksArgumentFor(member, values));
+  }
+
   /** Whether the member comes back as null, zero or false if it is absent. */
   boolean leaveZero(int member) {
     return movedInitializers.get(member).isEmpty()
@@ -102,7 +107,7 @@ final class AddedMembers {
     for (int i : absentIn(known)) {
       try {
         values[i] = valueOf(i, known, remade);
-        if (isLeftToBuilder(i, values[i])) {
+        if (isLeftToBuilder(i, values[i]) || isPassedByBuilder(i, known)) {
           throw new UnfitValue("what its builder would have given it cannot be told");
         }
       } catch (UnfitValue e) {

@@ -67,6 +67,12 @@ final class Reconstruction {
     return sourceOf(member).parameters().stream().anyMatch(i -> isNew(i, values) && !hasDefault(i));
   }
 
+  /** Whether an argument for the absent member has to be made up. */
+  boolean lacksArgumentFor(int member, Object[] values) {
+    return restsOnANewRequiredParameter(member, values)
+        || parameters().anyMatch(i -> memberFor(i, values) == member && !hasDefault(i));
+  }
+
   /** Whether the member is worked out from a parameter that was there before, too. */
   boolean restsOnAFormerParameter(int member, Object[] values) {
     return sourceOf(member).parameter() < 0

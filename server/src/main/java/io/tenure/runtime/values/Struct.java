@@ -3,6 +3,7 @@ package io.tenure.runtime.values;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.api.spi.ClassFiles;
+import io.tenure.api.spi.Initializers;
 import io.tenure.api.spi.KotlinClasses;
 import io.tenure.api.spi.KotlinValueClass;
 import io.tenure.api.spi.Singletons;
@@ -88,10 +89,11 @@ final class Struct implements ClassLayout {
   final boolean runsUserCode;
 
   /**
-   * Whether releases up to 0.3.0 ran no constructor of such a class. They took each null, zero and
-   * false in it for unset, even if that member's default was another.
+   * Whether releases up to 0.3.0 missed defaults of such a class, since they ran no constructor of
+   * it or passed over its builder. They took a null, zero or false in it for unset, even if that
+   * member's default was another.
    */
-  final boolean hadOnlyZeroDefaults;
+  final boolean hadUnseenDefaults;
 
   /** A record's canonical constructor, or a class's without parameters. Null if it has none. */
   private final Constructor<?> constructor;
@@ -140,7 +142,9 @@ final class Struct implements ClassLayout {
             .toArray(Member[]::new);
     this.needsArguments =
         constructor == null || KotlinClasses.primaryConstructorOf(type).isPresent();
-    this.hadOnlyZeroDefaults = constructor == null && KotlinConstruction.of(type, eager) == null;
+    this.hadUnseenDefaults =
+        (constructor == null && KotlinConstruction.of(type, eager) == null)
+            || (!isRecord && Initializers.hasBuilder(type));
     this.runsUserCode = !isRecord || !RecordConstructors.onlyAssignsFields(constructor, fields);
   }
 

@@ -346,7 +346,7 @@ final class ValueReader {
 
   /** Version 0af4bc01 wrote no notes, but a record's null or empty Optional needs none. */
   private boolean isUnset(int offset, Struct owner) {
-    if (mayBePartial && owner.hadOnlyZeroDefaults && notes().areOfFormerRelease()) {
+    if (mayBePartial && owner.hadUnseenDefaults && notes().areOfFormerRelease()) {
       return false;
     }
     return notes().isEmpty()
