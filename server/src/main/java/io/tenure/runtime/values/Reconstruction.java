@@ -67,6 +67,12 @@ final class Reconstruction {
     return sourceOf(member).parameters().stream().anyMatch(i -> isNew(i, values) && !hasDefault(i));
   }
 
+  /** Whether an argument for the absent member has to be made up. */
+  boolean lacksArgumentFor(int member, Object[] values) {
+    return restsOnANewRequiredParameter(member, values)
+        || parameters().anyMatch(i -> memberFor(i, values) == member && !hasDefault(i));
+  }
+
   /** Whether the member is worked out from a parameter that was there before, too. */
   boolean restsOnAFormerParameter(int member, Object[] values) {
     return sourceOf(member).parameter() < 0
@@ -156,14 +162,9 @@ final class Reconstruction {
   /** The stored members that would show that a parameter was given the wrong argument. */
   private IntStream witnessesOf(int parameter, Object[] values) {
     int member = memberFor(parameter, values);
-    if (member >= 0 && isStored(member, values)) {
-      return IntStream.of(member);
-    }
-    // A variable or a time differs from a new instance's anyway, so it cannot refute the default
-    // that a property states.
-    boolean statesDefault = member >= 0 && hasDefault(parameter) && isNamesake(parameter, member);
-    return storedBehind(parameter, values)
-        .filter(i -> !statesDefault || (isFinal(i) && !sourceOf(i).isDrawn()));
+    return member >= 0 && isStored(member, values)
+        ? IntStream.of(member)
+        : storedBehind(parameter, values);
   }
 
   /** Whether the remade input has served the added member as the stored one would have. */
