@@ -62,8 +62,6 @@ record ObjectRestorer(
             "%s has no state in this backup, so nothing was changed".formatted(target.object()));
       } else if (pieces > RestorePieces.MOST) {
         throw new BackupException("the object is too large to be restored by itself");
-      } else if (RestorePieces.needsFourthFormat(request) && cluster.getFormat() < Formats.FOURTH) {
-        throw new BackupException(RestorePieces.NEEDS_FOURTH_FORMAT);
       }
       upload(files, request.setPieces(pieces).setLastEvent(object.lastEvent()));
     }

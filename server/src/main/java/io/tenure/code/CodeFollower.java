@@ -133,11 +133,10 @@ public final class CodeFollower implements CodeSource, Receiver {
         RegistryCalls.CURRENT,
         ByteString.EMPTY,
         reply -> {
-          switch (reply.getStatus()) {
-            case OK -> takeUp(reply.getValue());
-            // It came from an earlier release, and no deploy is possible while one of those runs.
-            case UNKNOWN_TYPE -> caughtUp();
-            default -> context.loop().after(RETRY_NANOS, this::read);
+          if (reply.getStatus() == Status.OK) {
+            takeUp(reply.getValue());
+          } else {
+            context.loop().after(RETRY_NANOS, this::read);
           }
         });
   }

@@ -9,7 +9,6 @@ import io.tenure.wire.Answer;
 import io.tenure.wire.CodeReply;
 import io.tenure.wire.CodeRequest;
 import io.tenure.wire.DeployReport;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
@@ -140,8 +139,6 @@ public final class DeployRelay implements Receiver {
         soon(() -> awaitMap(version, then));
       } else if (version == 0 || !layout.canServe() || Generations.awaitsRestore(layout.map())) {
         giveUp("the cluster does not serve yet");
-      } else if (!layout.hasFormat(Formats.THIRD)) {
-        giveUp("deploys need every node to run release 0.3.0 or later");
       } else {
         layout.groups(Group.Kind.SHARD).forEach(shard -> awaitedShards.add(shard.getId()));
         then.run();
@@ -190,10 +187,7 @@ public final class DeployRelay implements Receiver {
 
     /** Hosts come first, because one that learns of a deployment from a mark has to pause. */
     void settle(long deployment) {
-      if (context.layout().hasFormat(Formats.FOURTH)) {
-        // Hosts of earlier releases may mark a shard before it is founded.
-        passOverUnfoundedShards();
-      }
+      passOverUnfoundedShards();
       askHosts(
           allHosts(),
           CodeRequest.newBuilder().setDeployment(deployment),

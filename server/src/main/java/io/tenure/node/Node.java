@@ -31,7 +31,6 @@ import io.tenure.telemetry.JsonLogs;
 import io.tenure.telemetry.MetricCatalog;
 import io.tenure.telemetry.TraceExport;
 import io.tenure.telemetry.Tracing;
-import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import io.tenure.yjs.YjsType;
@@ -119,7 +118,7 @@ final class Node implements NodeControls {
             .filter(_ -> ownsProcess)
             .map(_ -> new LastWords(wiring, folder, options.security.tlsFolder));
     var registry = new Registry(security.deployTrust, () -> wiring.layout().map().getCluster());
-    var yjs = new YjsType(() -> wiring.layout().hasFormat(Formats.THIRD));
+    var yjs = new YjsType();
     code = application.map(own -> new LoadedCode(own, folder.code(), reloader, registry, yjs));
     membership =
         new Membership(

@@ -16,14 +16,7 @@ public final class RestorePieces {
   /** No object gets this far, and the numbers that follow cannot overflow. */
   private static final long EVENT_NUMBER_LIMIT = 1L << 52;
 
-  public static final String NEEDS_FOURTH_FORMAT =
-      "until every node has format 4, an object with alarms is restored only with --due-alarms=ring";
-
   private RestorePieces() {}
-
-  public static boolean needsFourthFormat(RestoreRequestOrBuilder request) {
-    return request.hasDropsDueAlarms() || request.hasGiveUpAtMillis();
-  }
 
   public static ByteString keyOf(int index) {
     return StateKeys.RESTORE_HEAD.concat(

@@ -217,7 +217,7 @@ public final class Yjs extends DurableObject {
     var merged = new MergedUpdates();
     merged.add(ByteString.copyFrom(part));
     dropKnownDeletions(merged);
-    staged.add(id, index, merged, mostDeletionsInOutline());
+    staged.add(id, index, merged, MOST_UNFILED_DELETIONS);
     staged.addNeeds(id, ByteString.copyFrom(part));
     // This may start a compaction, after which the document no longer counts as empty.
     keepLife();
@@ -430,17 +430,12 @@ public final class Yjs extends DurableObject {
   /** Takes the next unused number of a chunk, and returns it again. Filing uses some. */
   private long saveOutline(MergedUpdates known, long firstNumber) {
     long next = firstNumber;
-    if (known.deletionCount() > mostDeletionsInOutline()) {
+    if (known.deletionCount() > MOST_UNFILED_DELETIONS) {
       next = filed.add(known.takeDeletions(), firstNumber);
       hasFiled.set(true);
     }
     outline.set(outlineOf(known));
     return next;
-  }
-
-  private int mostDeletionsInOutline() {
-    boolean mayFile = hasFiled.get() || YjsType.MAY_FILE_DELETIONS.get().getAsBoolean();
-    return mayFile ? MOST_UNFILED_DELETIONS : Integer.MAX_VALUE;
   }
 
   /**

@@ -9,7 +9,6 @@ import io.tenure.runtime.TurnState;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 
 /**
  * The built-in type {@code yjs}. It is the ordinary class {@link Yjs}, and one thing that no user's
@@ -19,15 +18,7 @@ public final class YjsType implements ObjectType {
   /** That of the running turn. */
   static final ScopedValue<TurnState> STATE = ScopedValue.newInstance();
 
-  static final ScopedValue<BooleanSupplier> MAY_FILE_DELETIONS = ScopedValue.newInstance();
-
   private final ObjectType document = Application.of(Yjs.class).type(Yjs.TYPE).orElseThrow();
-  private final BooleanSupplier mayFileDeletions;
-
-  /** Releases before {@code Formats.THIRD} would overlook {@link FiledDeletions}. */
-  public YjsType(BooleanSupplier mayFileDeletions) {
-    this.mayFileDeletions = mayFileDeletions;
-  }
 
   @Override
   public Set<String> methods() {
@@ -48,9 +39,7 @@ public final class YjsType implements ObjectType {
   public Instance newInstance(String object) {
     Instance instance = document.newInstance(object);
     return (method, arguments, state) ->
-        ScopedValue.where(STATE, state)
-            .where(MAY_FILE_DELETIONS, mayFileDeletions)
-            .call(() -> instance.run(method, arguments, state));
+        ScopedValue.where(STATE, state).call(() -> instance.run(method, arguments, state));
   }
 
   @Override

@@ -111,10 +111,8 @@ class RetriedKeysTest {
     assertThat(totalOf(X)).isOne();
   }
 
-  @ParameterizedTest
-  @CsvSource({Formats.SECOND + ", 2", Formats.THIRD + ", 1"})
-  void callHasAToken_itsMarkerIsStoredInEitherFormat(int format, int commits) {
-    bench.cluster.setFormat(format, bench.cluster.network.nodes.values());
+  @Test
+  void callHasAToken_itsMarkerIsStoredInTheSameCommit() {
     List<String> committers = new ArrayList<>();
     bench.cluster.network.forger =
         (_, _, message) -> {
@@ -126,7 +124,7 @@ class RetriedKeysTest {
     assertThat(call(ANN, X, "add", key).code()).isEqualTo(Code.OK);
     pass(Pause.UNTIL_ONLY_STORAGE_KNOWS);
 
-    assertThat(committers).hasSize(commits);
+    assertThat(committers).hasSize(1);
     assertThat(call(NOBODY, X, "add", key).code()).isEqualTo(Code.KEY_EXPIRED);
   }
 

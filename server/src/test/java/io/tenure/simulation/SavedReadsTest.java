@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
-import io.tenure.wire.Formats;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,14 +66,6 @@ class SavedReadsTest {
   @Test
   void writeDeletesTheObject_aReadWaits() {
     assertReadWaitsAndGets("0", new UnsavedWrite(Brief.class, "brief/x"));
-  }
-
-  @Test
-  void olderNodesMayShowStoredStateAtOnce_aReadWaits() {
-    var scene = new UnsavedWrite(Till.class, "till/x");
-    scene.bench.cluster.setFormat(Formats.SECOND, scene.bench.cluster.network.nodes.values());
-
-    assertReadWaitsAndGets("3", scene);
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DenseUpdatesTest {
   private static final int PIECES = 380_000;
 
-  private final TestObject room = new TestObject(new YjsType(() -> true));
+  private final TestObject room = new TestObject(new YjsType());
 
   @Test
   void roomLacksItsFirstStruct_theRestIsNotRead() {

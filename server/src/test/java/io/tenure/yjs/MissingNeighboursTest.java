@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Updates that rest on the second letter of client 1, which the room lacks at first. */
 class MissingNeighboursTest {
-  private final TestObject room = new TestObject(new YjsType(() -> true));
+  private final TestObject room = new TestObject(new YjsType());
 
   static Stream<String> updates() {
     return Stream.concat(insertions().stream(), Stream.of(deletionOfTwoLetters()));

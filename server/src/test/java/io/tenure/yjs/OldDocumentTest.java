@@ -20,8 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A document with more deletions than one turn should read. */
 class OldDocumentTest {
-  private boolean mayFile = true;
-  private final TestObject room = new TestObject(new YjsType(() -> mayFile));
+
+  private final TestObject room = new TestObject(new YjsType());
   private final MergedUpdates expected = new MergedUpdates();
   private int uploads;
 
@@ -93,18 +93,6 @@ class OldDocumentTest {
             download(() -> {}),
             it -> letters[0] += it.content() instanceof Content.Text ? it.end() - it.start() : 0);
     assertThat(letters[0]).isEqualTo(45_000);
-  }
-
-  @Test
-  void olderNodesMayStillRun_theLastPageHasAllDeletions_andTheyAreFiledAfterTheUpgrade() {
-    mayFile = false;
-    send(Updates.everyOtherDeleted(1, 150_000));
-    assertThat(page(0).next()).isNull();
-
-    mayFile = true;
-    send(Updates.everyOtherDeleted(2, 150_000));
-
-    assertThat(download(() -> {}).equals(expected.since(new StateVector()))).isTrue();
   }
 
   /** A few ranges are long, and so cross the borders of blocks. */

@@ -18,7 +18,6 @@ import io.tenure.wire.SignedDeployment;
 import io.tenure.yjs.Yjs;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,28 +67,22 @@ public final class Deployer {
   /** A repeat of a rollback that was interrupted finishes that one, and goes back no further. */
   public Deployment rollBack() {
     Deployment present = present();
-    OptionalLong confirmed = lastConfirmed();
-    if (isRollback(present) && confirmed.orElse(Long.MAX_VALUE) < present.getNumber()) {
+    if (isRollback(present) && lastConfirmed() < present.getNumber()) {
       progress.accept(
           "Finishing the rollback that was interrupted. To go further back, repeat the command.");
       settle(present);
       return present;
     }
-    return activate(Deployments.rollBack(present), confirmed.isPresent()).deployment();
+    return activate(Deployments.rollBack(present), /* awaitsConfirmation= */ true).deployment();
   }
 
   private static boolean isRollback(Deployment deployment) {
     return deployment.getNumber() > 0 && deployment.getLastRollback() == deployment.getNumber();
   }
 
-  /** Empty if the registry's host runs an earlier release, which lacks the method. */
-  private OptionalLong lastConfirmed() {
-    try {
-      ByteString answer = edge.send(RegistryCalls.CONFIRMED, ByteString.EMPTY);
-      return OptionalLong.of(Bundles.parse(CodeRequest.parser(), answer).getDeployment());
-    } catch (CodeRefused _) {
-      return OptionalLong.empty();
-    }
+  private long lastConfirmed() {
+    ByteString answer = edge.send(RegistryCalls.CONFIRMED, ByteString.EMPTY);
+    return Bundles.parse(CodeRequest.parser(), answer).getDeployment();
   }
 
   private void upload(SignedBundle signed, JarBundles.Packed packed) {
@@ -228,7 +221,7 @@ public final class Deployer {
       edge.pauseFor(obstacle);
       obstacle = ask("settle", request).getObstacle();
     }
-    if (isRollback(deployment) && lastConfirmed().isPresent()) {
+    if (isRollback(deployment)) {
       confirm(request.build());
     }
   }

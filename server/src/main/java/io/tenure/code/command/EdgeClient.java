@@ -109,8 +109,7 @@ public final class EdgeClient implements AutoCloseable {
           .formatted(url, response.statusCode());
     }
     if (response.statusCode() == 404) {
-      return "deploys need the --url of an edge, and release 0.3.0 or later on every node (%s)"
-          .formatted(detail);
+      return "deploys need the --url of an edge (%s)".formatted(detail);
     }
     return response.headers().firstValue("Tenure-Owner").map(host -> host + ": ").orElse("")
         + detail;

@@ -309,10 +309,6 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     return session.object;
   }
 
-  public final boolean hasFormat(int format) {
-    return lane.hasFormat(format);
-  }
-
   /** Null if the connection closed before it was upgraded. */
   public final SocketWriter writer() {
     return writer;

@@ -7,7 +7,6 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.edge.metering.Holdings;
-import io.tenure.wire.Formats;
 import io.tenure.yjs.MalformedException;
 import io.tenure.yjs.UpdateSplitter;
 import io.tenure.yjs.Yjs;
@@ -262,10 +261,10 @@ final class YjsUpload {
         });
   }
 
-  /** Adds whether the first update is an edit, if every host understands that. */
+  /** Adds whether the first update is an edit. */
   private Map<String, ?> withKind(Map<String, ?> arguments) {
     var all = new HashMap<String, Object>(arguments);
-    if (unsaved.element().kind != Kind.HANDSHAKE_ANSWER && socket.hasFormat(Formats.FOURTH)) {
+    if (unsaved.element().kind != Kind.HANDSHAKE_ANSWER) {
       all.put("isEdit", true);
     }
     return all;

@@ -142,7 +142,7 @@ public final class Participant {
    */
   public ListedStep addStep(ObjectOrigin origin, Turn turn) {
     // At the commit, a later call's event would pass for that of this call's deletion.
-    turn.numberSilentDeletion(context.layout());
+    turn.numberSilentDeletion();
     Changes changes = turn.changes();
     if (lock == null) {
       lock(new Lock(origin.getTransaction().getId(), origin.getAge()));

@@ -11,7 +11,6 @@ import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Events;
-import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Keys;
 import io.tenure.wire.Methods;
@@ -27,7 +26,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
    * Commits the turn, with the key's record unless that is null, and returns what it will send out.
    */
   Response commit(Request request, Turn turn, KeyRecord record, Reply.Builder reply) {
-    turn.numberSilentDeletion(tenancy.shared.context().layout());
+    turn.numberSilentDeletion();
     Events events = null;
     if ((!turn.events().isEmpty() || turn.deletesObject()) && !activation.subscribers().isEmpty()) {
       events =
@@ -39,8 +38,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     }
     int commitBytes = save(request, turn, record);
     reply.setTenancy(tenancy.id()).setEpoch(live.epoch);
-    if (request.call.getOrigin().hasAge()
-        && tenancy.shared.context().layout().hasFormat(Formats.FOURTH)) {
+    if (request.call.getOrigin().hasAge()) {
       reply.setAgeClockMillis(tenancy.shared.messaging().ageClock.nowMillis());
     }
     return new Response(
@@ -108,8 +106,6 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
   private KeyRecord recordToStore(Request request, Turn turn, KeyRecord ordinary) {
     if (ordinary == null || request.senderCheck != null) {
       return null;
-    } else if (!tenancy.shared.context().layout().hasFormat(Formats.FOURTH)) {
-      return ordinary;
     } else if (request.call.getIsKeyGuessable()) {
       return StrangersKeys.recordOf(request.call, ordinary, hasEffects(turn));
     }
@@ -122,10 +118,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
     return turn.needsCommit() || !turn.posted().isEmpty() || !turn.socketOutputs().isEmpty();
   }
 
-  /**
-   * The key must never be used without its marker, so the record names that. An older format has no
-   * room for it there, and the marker then goes first, in a commit of its own.
-   */
+  /** The key must never be used without its marker, so the record names that. */
   private KeyRecord withMarker(Request request, String marker, KeyRecord record) {
     Status status = record.getStatus();
     // Under the key's other form, a retry of a half-done HTTP request would draw other ids.
@@ -136,18 +129,10 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
         || status == Status.KEY_EXPIRED) {
       return record;
     }
-    KeyRecord marked =
-        record.toBuilder()
-            .setMarkerKey(marker)
-            .setTokenMarkerKey(CallerKeys.tokenMarker(request.call, request.call.getKey()))
-            .build();
-    if (tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
-      return marked;
-    }
-    for (KeyRecord each : CallerKeys.markersOf(marked)) {
-      var _ = append(request, live.nextCommit().setKey(each).build(), null);
-    }
-    return record;
+    return record.toBuilder()
+        .setMarkerKey(marker)
+        .setTokenMarkerKey(CallerKeys.tokenMarker(request.call, request.call.getKey()))
+        .build();
   }
 
   private long append(Request request, Commit commit, StagedWrites staged) {

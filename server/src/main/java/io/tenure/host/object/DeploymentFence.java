@@ -7,7 +7,6 @@ import io.tenure.host.code.CodeVersion;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallRouter;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Question;
@@ -110,21 +109,7 @@ public final class DeploymentFence {
 
   /** Call this before anything else acts on the result. */
   public void heard(BatchResult result) {
-    int shard = result.getShard();
-    Mark mark = marks.get(shard);
-    if (result.hasDeploymentMark()) {
-      heard(shard, result.getDeploymentMark());
-    } else if (!context.layout().hasFormat(Formats.THIRD)) {
-      // A shard that is older than the format is older than every deploy, and none can miss it.
-      heard(shard, 0);
-    } else if (mark == null || mark.number == UNMARKED) {
-      heard(shard, UNMARKED);
-    } else if (!mark.isBeingRaised) {
-      // The upgrade has just ended. Later hosts would take the shard for new, and need the
-      // registry.
-      mark.isBeingRaised = true;
-      raise(shard, mark);
-    }
+    heard(result.getShard(), result.hasDeploymentMark() ? result.getDeploymentMark() : UNMARKED);
   }
 
   private void heard(int shard, long number) {

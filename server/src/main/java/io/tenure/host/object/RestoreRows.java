@@ -10,7 +10,6 @@ import io.tenure.runtime.TurnState;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Reply;
 import io.tenure.wire.RestoreHead;
@@ -71,11 +70,7 @@ record RestoreRows(Turn turn) {
     RestoreRequest request = parse(RestoreRequest.parser(), arguments).orElse(null);
     if (request == null || (request.getNumber() != 0 && !RestorePieces.isSound(request))) {
       return Replies.error(Status.BAD_REQUEST, "this is not a request of ./tenure restore");
-    } else if (RestorePieces.needsFourthFormat(request) && !layout.hasFormat(Formats.FOURTH)) {
-      return Replies.error(Status.BAD_REQUEST, RestorePieces.NEEDS_FOURTH_FORMAT);
-    } else if (request.getNumber() != 0
-        && layout.hasFormat(Formats.FOURTH)
-        && request.getFormat() < layout.map().getFormat()) {
+    } else if (request.getNumber() != 0 && request.getFormat() < layout.map().getFormat()) {
       return Replies.error(
           Status.BAD_REQUEST, "this command is older than the cluster. Use the nodes' release");
     }

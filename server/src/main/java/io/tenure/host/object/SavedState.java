@@ -8,7 +8,6 @@ import io.tenure.runtime.Outcome;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClockRates;
 import io.tenure.wire.Commit;
-import io.tenure.wire.Formats;
 import io.tenure.wire.ReadLag;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -93,8 +92,7 @@ final class SavedState {
         && !request.isKeyed()
         && !call.getQuorum()
         && (call.hasOrder() ? call.getOrder().getIsAlone() : call.getSocket() == 0)
-        && !activation.type().mayHavePlainFields()
-        && activation.tenancy.shared.context().layout().hasFormat(Formats.THIRD);
+        && !activation.type().mayHavePlainFields();
   }
 
   private static boolean isPlainCallOfClient(Request request) {

@@ -20,7 +20,6 @@ import io.tenure.runtime.Outcome;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.sql.OperatorQuery;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Reply;
@@ -338,11 +337,6 @@ public sealed interface Work {
   record Restore() implements Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
-      if (!activation.tenancy.shared.context().layout().hasFormat(Formats.THIRD)) {
-        return Start.answer(
-            Replies.error(
-                Status.BAD_REQUEST, "an object is restored only once every node has format 3"));
-      }
       var rows = new RestoreRows(turn);
       Context context = activation.tenancy.shared.context();
       Reply.Builder reply =
@@ -399,12 +393,7 @@ public sealed interface Work {
           && hasCalledOut) {
         alarm.awaitCalleeIn(turn, shared.context().random().nextDouble());
       } else if (!(outcome instanceof Outcome.Returned)) {
-        // A host of 0af4bc01 would take a renewed key for another alarm's.
-        boolean mayRenewKey =
-            shared.messaging().areCallsAtomic()
-                || (request.calls() != null && request.calls().callsIndependently());
-        alarm.postponeIn(
-            turn, shared.context().random().nextDouble(), /* renewsKey= */ isFinal && mayRenewKey);
+        alarm.postponeIn(turn, shared.context().random().nextDouble(), /* renewsKey= */ isFinal);
       }
     }
 

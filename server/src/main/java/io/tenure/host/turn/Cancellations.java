@@ -1,14 +1,11 @@
 package io.tenure.host.turn;
 
 import com.google.protobuf.ByteString;
-import io.tenure.cluster.Layout;
 import io.tenure.runtime.TurnState;
-import io.tenure.runtime.Violation;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Formats;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.StateKeys;
@@ -41,14 +38,6 @@ public final class Cancellations {
       if (item.getReceiver().isEmpty() && !item.getIsCancelled() && !OutboxRows.isParked(item)) {
         stored.put(item.getEffectKey(), item);
       }
-    }
-  }
-
-  /** A host of an earlier release would overlook the mark, and run the effect. */
-  public static void requireFormat(Layout layout) {
-    if (!layout.hasFormat(Formats.THIRD)) {
-      throw new Violation(
-          "no effect can be cancelled until every node runs release 0.3.0 or later");
     }
   }
 

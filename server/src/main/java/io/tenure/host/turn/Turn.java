@@ -363,7 +363,7 @@ public final class Turn implements TurnState {
 
   @Override
   public boolean hasFourthSqlFormat() {
-    return hasFormat(Formats.FOURTH);
+    return context != null && context.layout().hasFormat(Formats.FOURTH);
   }
 
   @Override
@@ -455,7 +455,7 @@ public final class Turn implements TurnState {
     deletesObject = true;
     followsDeletion = false;
     emitsAfterDeletion = false;
-    if (adoptedEvents > 0 && hasFormat(Formats.THIRD)) {
+    if (adoptedEvents > 0) {
       skipsEventsThrough = lastEvent() - events.size() + adoptedEvents;
       events.subList(0, adoptedEvents).clear();
       adoptedEvents = 0;
@@ -472,11 +472,8 @@ public final class Turn implements TurnState {
    * Has a deletion that no event tells of take a number, so that subscribers can tell before from
    * after. An object that has never emitted has nobody who follows its state by events.
    */
-  public void numberSilentDeletion(Layout layout) {
-    if (deletesObject
-        && layout.hasFormat(Formats.THIRD)
-        && lastEventBefore > 0
-        && lastEvent() == lastEventBefore) {
+  public void numberSilentDeletion() {
+    if (deletesObject && lastEventBefore > 0 && lastEvent() == lastEventBefore) {
       skipsEventsThrough = lastEventBefore + 1;
     }
   }
@@ -553,9 +550,7 @@ public final class Turn implements TurnState {
 
   @Override
   public void send(SocketOutput output) {
-    if (output instanceof SocketOutput.Close close
-        && context != null
-        && context.layout().hasFormat(Formats.FOURTH)) {
+    if (output instanceof SocketOutput.Close close && context != null) {
       ClosedSockets.save(close, this);
     }
     socketOutputs = socketOutputs.isEmpty() ? new ArrayList<>() : socketOutputs;
@@ -590,9 +585,7 @@ public final class Turn implements TurnState {
 
   @Override
   public boolean cancelEffect(String key, IntConsumer admitWrite) {
-    if (context != null) {
-      Cancellations.requireFormat(context.layout());
-    }
+
     cancellations = cancellations != null ? cancellations : new Cancellations(this);
     return cancellations.cancel(key, posted, admitWrite);
   }
@@ -726,12 +719,8 @@ public final class Turn implements TurnState {
   public long emit(ByteString json) {
     events.add(json);
     grow(json.size());
-    emitsAfterDeletion |= followsDeletion && hasFormat(Formats.FOURTH);
+    emitsAfterDeletion |= followsDeletion;
     return lastEvent();
-  }
-
-  private boolean hasFormat(int format) {
-    return context != null && context.layout().hasFormat(format);
   }
 
   @Override

@@ -69,7 +69,7 @@ final class OneNode implements NodeControls {
               .addGroups(group(PARTITION, Group.Kind.PARTITION))
               .addGroups(group(SHARD, Group.Kind.SHARD).addHosts(ID))
               .build());
-  private static final YjsType YJS = new YjsType(() -> true);
+  private static final YjsType YJS = new YjsType();
   private static final Application APPLICATION =
       Application.of(
           Counter.class,

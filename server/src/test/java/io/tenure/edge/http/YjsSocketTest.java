@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.tenure.cluster.Layout;
 import io.tenure.edge.Event;
 import io.tenure.edge.admission.Budgets;
 import io.tenure.edge.metering.Holding;
@@ -24,7 +23,6 @@ import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
 import io.tenure.wire.Call;
 import io.tenure.wire.Events;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Unsubscribe;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -635,7 +633,8 @@ class YjsSocketTest {
     clients.add(visitor);
     pass(200);
 
-    assertThat(visitor.heard()).containsExactly("close 4404");
+    // The deletion has taken an event's number, and that gap has the client begin again.
+    assertThat(visitor.heard()).containsExactly("close 1013");
   }
 
   @Test
@@ -764,6 +763,7 @@ class YjsSocketTest {
   void deletionsDoNotFitIntoOneCall_theyAreSaved_andSoAreLaterEdits() {
     YjsClient author = synced();
 
+    author.send(UPDATE, typing(1, 0, 400_000, 0));
     author.send(UPDATE, everyOtherDeleted(1, 200_000));
     pass(500);
     YjsClient reader = synced();
@@ -779,7 +779,7 @@ class YjsSocketTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 1_000_000})
   void editRestsOnALetterThatTheRoomLacks_nobodyGetsItsDeletions_andTheSocketIsClosed(int letters) {
-    raiseFormat();
+
     YjsClient author = synced();
     author.send(UPDATE, typing(1, 0, 10, 0));
     pass(100);
@@ -793,7 +793,7 @@ class YjsSocketTest {
 
   @Test
   void editDuringTheHandshakeRestsOnALetterThatTheRoomLacks_theSocketIsClosed() {
-    raiseFormat();
+
     YjsClient author = connect();
 
     author.send(STATE, NO_STATE);
@@ -825,10 +825,6 @@ class YjsSocketTest {
       pass(10);
     }
     return author;
-  }
-
-  private void raiseFormat() {
-    node.layout = new Layout(node.layout.map().toBuilder().setFormat(Formats.FOURTH).build());
   }
 
   private void loseEvents() {

@@ -15,7 +15,6 @@ import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Envelope;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ObjectOrigin;
@@ -44,7 +43,7 @@ class DeploymentFenceTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final List<Message> sent = new ArrayList<>();
-  private Layout layout = layoutOf(Formats.THIRD);
+  private Layout layout = oneShard();
 
   @Test
   void newCodeSendsAMessage_aHostWithEarlierCodeDoesNotTakeIt() {
@@ -57,25 +56,6 @@ class DeploymentFenceTest {
 
     assertThat(fenceAt(1).comesTooEarly(routed.getFirst())).isTrue();
     assertThat(fenceAt(2).comesTooEarly(routed.getFirst())).isFalse();
-  }
-
-  @Test
-  void upgradeEnds_theShardIsMarkedAtOnce_soThatNoLaterHostNeedsTheRegistry() {
-    BatchResult unmarked = BatchResult.newBuilder().setShard(SHARD).build();
-    layout = layoutOf(Formats.THIRD - 1);
-    DeploymentFence fence = fenceAt(0);
-    fence.heard(unmarked);
-    loop.runFor(10);
-    assertThat(sent).isEmpty();
-
-    layout = layoutOf(Formats.THIRD);
-    fence.heard(unmarked);
-    fence.heard(unmarked);
-    loop.runFor(10);
-
-    assertThat(sent)
-        .singleElement()
-        .matches(it -> it instanceof Question question && question.hasRaiseMark());
   }
 
   @Test
@@ -128,14 +108,13 @@ class DeploymentFenceTest {
     return new DeploymentFence(context, new GroupClient(context), code, _ -> null);
   }
 
-  private static Layout layoutOf(int format) {
+  private static Layout oneShard() {
     Group.Builder shard =
         Group.newBuilder()
             .setId(SHARD)
             .setKind(Group.Kind.SHARD)
             .setFounded(true)
             .addMembers("store");
-    return new Layout(
-        ClusterMap.newBuilder().setVersion(1).setFormat(format).addGroups(shard).build());
+    return new Layout(ClusterMap.newBuilder().setVersion(1).addGroups(shard).build());
   }
 }
