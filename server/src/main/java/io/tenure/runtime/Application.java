@@ -10,6 +10,7 @@ import io.tenure.runtime.loading.JarLoader;
 import io.tenure.runtime.loading.JarScan;
 import io.tenure.runtime.sandbox.OwnThreads;
 import io.tenure.runtime.script.ScriptBundle;
+import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.ValueCodec;
 import java.lang.ref.WeakReference;
@@ -175,6 +176,14 @@ public final class Application {
     var names = new TreeSet<>(types.keySet());
     names.addAll(scriptTypes.keySet());
     return Collections.unmodifiableSet(names);
+  }
+
+  /** Where its objects leave values for later code to read. */
+  public List<Place> places() {
+    return typeNames().stream()
+        .flatMap(name -> type(name).orElseThrow().places().stream())
+        .distinct()
+        .toList();
   }
 
   /**

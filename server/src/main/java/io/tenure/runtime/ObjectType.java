@@ -2,6 +2,8 @@ package io.tenure.runtime;
 
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.shapes.Place;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -61,6 +63,19 @@ public interface ObjectType {
    */
   default Map<ByteString, ByteString> rowsLeftByDeletion(TurnState state) {
     return Map.of();
+  }
+
+  /** Where its objects leave values for later code to read. This may run the user's code. */
+  default List<Place> places() {
+    return List.of();
+  }
+
+  /**
+   * Says why this code could not read a row of an object's cell, map or log, and names that field.
+   * Empty if it could, and for any other row. This may run the user's code.
+   */
+  default Optional<String> whyUnreadable(String objectName, ByteString key, ByteString value) {
+    return Optional.empty();
   }
 
   /** Says what is wrong with the arguments, if anything. This may run the user's code. */

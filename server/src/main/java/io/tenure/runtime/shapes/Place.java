@@ -9,7 +9,8 @@ import java.util.Map;
  * @param type the name of the objects' type. For a message it is the receiver's. It is empty for an
  *     effect, since any type may start that
  * @param name that of the field, the method or the effect
- * @param version the one that this code writes, which is 1 until there is a migration
+ * @param version the one that this code writes, which is 1 until there is a migration. It is 0 if
+ *     this code only reads, as for a method to which it sends no message
  * @param shapes the table of {@link Shape}s for each version that this code reads: its own, and one
  *     for each migration
  */
@@ -27,7 +28,10 @@ public record Place(
     MAP,
     LOG,
     MESSAGE,
-    EFFECT
+    EFFECT,
+
+    /** The fields whose types a compiled package hides. Their shape is a digest of its code. */
+    PACKAGE
   }
 
   /** It decides how values are stored, and the words of advice. Kotlin counts as Java. */

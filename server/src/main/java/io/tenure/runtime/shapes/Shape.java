@@ -52,8 +52,13 @@ public sealed interface Shape {
    *
    * @param parts the shapes of its elements, of its keys and values, or of a tuple's positions. The
    *     last stands for all further positions
+   * @param required the least number of elements, which is 0 except for a tuple
    */
-  record Container(String name, List<Integer> parts) implements Shape {}
+  record Container(String name, List<Integer> parts, int required) implements Shape {
+    public Container(String name, List<Integer> parts) {
+      this(name, parts, 0);
+    }
+  }
 
   /**
    * A value with named members.
