@@ -1,9 +1,25 @@
 import { fromStored } from "./values/decode.js";
 import { toStored } from "./values/encode.js";
-import type { FieldType } from "./values/field-type.js";
-import { types } from "./worker/registry.js";
+import { FieldType } from "./values/field-type.js";
 import { refusal } from "./worker/running.js";
 import { type Owner, turnOf } from "./worker/turn.js";
+
+/** What a cell, a map or a log can be told where it is declared. */
+export interface Versioned<T> {
+  /**
+   * Says how to convert the values that were stored under a former type. It follows the declaration:
+   *
+   * ```ts
+   * #wallet = this.cell("wallet", { cents: 0 })
+   *   .migrate(1, (old: { euros: number }) => ({ cents: Math.round(old.euros * 100) }));
+   * ```
+   *
+   * Values have version 1 at first. A field writes the version after that of its last migration.
+   * A value is converted at each read until it is written again, so keep every migration, and have
+   * each return the newest type.
+   */
+  migrate<Former>(version: number, convert: (old: Former) => T): this;
+}
 
 /** One durable value. It is read and written whole, so keep it small. */
 export interface Cell<T> {
@@ -59,12 +75,16 @@ export interface DurableLog<E> {
   last(count: number): E[];
 }
 
+export interface VersionedCell<T> extends Cell<T>, Versioned<T> {}
+export interface VersionedMap<V> extends DurableMap<V>, Versioned<V> {}
+export interface VersionedLog<E> extends DurableLog<E>, Versioned<E> {}
+
 /** The host's maps and logs take no null. */
 const NULL_ENTRY = '{"$":"null"}';
 
 function entryText(type: FieldType, value: unknown, what: string): string {
   const text = type.encode(value, what);
-  return value === null ? NULL_ENTRY : text;
+  return text === "null" ? NULL_ENTRY : text;
 }
 
 /** Infinity stands for the largest number. */
@@ -90,33 +110,45 @@ function key(value: string): string {
   return value;
 }
 
-export class StoredCell<T> implements Cell<T> {
-  readonly #owner: Owner;
-  readonly #field: string;
+export abstract class StoredField<T> implements Versioned<T> {
+  /** Its kind's letter and its name. */
+  protected readonly field: string;
+
+  constructor(
+    readonly owner: Owner,
+    readonly type: FieldType,
+  ) {
+    this.field = type.field;
+  }
+
+  migrate<Former>(version: number, convert: (old: Former) => T): this {
+    this.type.addMigration(version, convert);
+    return this;
+  }
+}
+
+export class StoredCell<T> extends StoredField<T> implements Cell<T> {
   readonly #initial: string;
-  readonly #type: FieldType;
 
   constructor(owner: Owner, name: string, initial: T) {
-    this.#owner = owner;
-    this.#field = `c${name}`;
-    this.#type = types.field(owner.type, this.#field);
+    super(owner, new FieldType(`c${name}`));
     this.#initial = toStored(initial, "a cell's initial value");
   }
 
   get(): T {
-    const turn = turnOf(this.#owner);
-    const text = turn.read(this.#field);
-    turn.checkedCells.add(this.#field);
-    return (text ? this.#type.decode(text) : fromStored(this.#initial)) as T;
+    const turn = turnOf(this.owner);
+    const text = turn.read(this.field);
+    turn.checkedCells.add(this.field);
+    return (text ? this.type.decode(text) : fromStored(this.#initial)) as T;
   }
 
   set(value: T): void {
-    const turn = turnOf(this.#owner);
-    if (!turn.checkedCells.has(this.#field)) {
+    const turn = turnOf(this.owner);
+    if (!turn.checkedCells.has(this.field)) {
       // What cannot be read cannot be replaced either.
       this.get();
     }
-    turn.writeCell(this.#field, this.#type.encode(value, "a cell's value"));
+    turn.writeCell(this.field, this.type.encode(value, "a cell's value"));
   }
 
   update(change: (value: T) => T): T {
@@ -126,18 +158,13 @@ export class StoredCell<T> implements Cell<T> {
   }
 }
 
-class StoredRange<V> implements Range<V> {
+class StoredRange<V> extends StoredField<V> implements Range<V> {
   readonly #bounds: readonly string[];
-  protected readonly type: FieldType;
 
   /** The bounds are pairs of a way to narrow the map and a key. */
-  constructor(
-    protected readonly owner: Owner,
-    protected readonly field: string,
-    bounds: readonly string[],
-  ) {
+  constructor(owner: Owner, type: FieldType, bounds: readonly string[]) {
+    super(owner, type);
     this.#bounds = bounds;
-    this.type = types.field(owner.type, field);
   }
 
   from(bound: string): Range<V> {
@@ -178,13 +205,13 @@ class StoredRange<V> implements Range<V> {
   }
 
   #narrowed(way: string, bound: string): Range<V> {
-    return new StoredRange(this.owner, this.field, [...this.#bounds, way, key(bound)]);
+    return new StoredRange(this.owner, this.type, [...this.#bounds, way, key(bound)]);
   }
 }
 
 export class StoredMap<V> extends StoredRange<V> implements DurableMap<V> {
   constructor(owner: Owner, name: string) {
-    super(owner, `m${name}`, []);
+    super(owner, new FieldType(`m${name}`), []);
   }
 
   get(wanted: string): V | undefined {
@@ -218,29 +245,24 @@ export class StoredMap<V> extends StoredRange<V> implements DurableMap<V> {
   }
 }
 
-export class StoredLog<E> implements DurableLog<E> {
-  readonly #owner: Owner;
-  readonly #field: string;
+export class StoredLog<E> extends StoredField<E> implements DurableLog<E> {
   readonly #keep: number;
-  readonly #type: FieldType;
 
   constructor(owner: Owner, name: string, keep: number) {
-    this.#owner = owner;
-    this.#field = `l${name}`;
-    this.#type = types.field(owner.type, this.#field);
+    super(owner, new FieldType(`l${name}`));
     this.#keep = whole(keep, "how many entries a log keeps");
   }
 
   append(entry: E): number {
-    return turnOf(this.#owner).appendToLog(
-      this.#field,
+    return turnOf(this.owner).appendToLog(
+      this.field,
       this.#keep,
-      entryText(this.#type, entry, "a log's entry"),
+      entryText(this.type, entry, "a log's entry"),
     );
   }
 
   size(): number {
-    return Number(turnOf(this.#owner).read(this.#field));
+    return Number(turnOf(this.owner).read(this.field));
   }
 
   get(index: number): E | undefined {
@@ -249,16 +271,16 @@ export class StoredLog<E> implements DurableLog<E> {
 
   range(from: number, to: number): E[] {
     const texts = this.#ask("log.range", whole(from, "an index"), whole(to, "an index"));
-    return texts.map((text) => this.#type.decode(text)) as E[];
+    return texts.map((text) => this.type.decode(text)) as E[];
   }
 
   last(most: number): E[] {
     return this.#ask("log.last", count(most, "the count")).map((text) =>
-      this.#type.decode(text),
+      this.type.decode(text),
     ) as E[];
   }
 
   #ask(request: string, ...fields: (string | number)[]): string[] {
-    return turnOf(this.#owner).ask(request, this.#field, this.#keep, ...fields);
+    return turnOf(this.owner).ask(request, this.field, this.#keep, ...fields);
   }
 }

@@ -11,6 +11,10 @@ export interface Manifest {
   types: Record<string, TypeDescription>;
   /** The schemas of recursive types, by the last part of their `$ref`. */
   definitions: Record<string, Schema>;
+  /** All that the project stores. A host compares these with those of earlier versions. */
+  places: (Place | FieldDescription | EffectDescription)[];
+  /** Fields that are checked but not compared, since their type or their class is not yet known. */
+  looseFields: FieldDescription[];
 }
 
 export interface TypeDescription {
@@ -19,7 +23,8 @@ export interface TypeDescription {
   className: string;
   /** If not, constructing an object afresh loses nothing. */
   hasPlainFields: boolean;
-  fields: FieldDescription[];
+  /** The class has "~stores", which must name every field whose type the build cannot see. */
+  namesHiddenFields: boolean;
   methods: Record<string, MethodDescription>;
   /** The hooks that the class overrides. */
   hooks: Record<string, true>;
@@ -28,12 +33,34 @@ export interface TypeDescription {
   publicCreates?: boolean;
 }
 
+/** Somewhere that code leaves values for later code to read. The host has this as its `Place`. */
+export interface Place {
+  language: "TYPESCRIPT";
+  type: string;
+  kind: "CELL" | "MAP" | "LOG" | "MESSAGE" | "EFFECT" | "PACKAGE";
+  name: string;
+  /** The one that this code writes. It is 0 for a method that the project sends no message to. */
+  version: number;
+  /** For each version that this code reads. */
+  shapes: Record<number, Shape[]>;
+}
+
 /** The declared type of the values in some cells, maps or logs. */
-export interface FieldDescription {
-  /** A regular expression for their kind's letter and their name. */
+export interface FieldDescription extends Place {
+  /** Finds the fields: by the number of the call that makes them, by a property, or by their name. */
+  source: { site: number } | { property: string } | { name: string };
+  /** A regular expression for the names that they may have. */
   pattern: string;
-  shapes: Shape[];
   fingerprint: number;
+  /** Its type has parameters, for which only a caller has the arguments. */
+  isGeneric: boolean;
+  takesUndefined: boolean;
+}
+
+/** The declared type of an effect's input, or of its result. */
+export interface EffectDescription extends Place {
+  site: number;
+  part: "input" | "result";
 }
 
 export interface MethodDescription {

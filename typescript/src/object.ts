@@ -1,13 +1,14 @@
 import type { Effect } from "./effects.js";
 import { Rejected } from "./errors.js";
-import type { Cell, DurableLog, DurableMap } from "./fields.js";
+import type { VersionedCell, VersionedLog, VersionedMap } from "./fields.js";
 import { StoredCell, StoredLog, StoredMap } from "./fields.js";
 import type { Alarm, Caller, Connection, EffectResult, Presence, Undelivered } from "./hooks.js";
 import { type ObjectRef, Reference } from "./refs.js";
 import { ObjectSql, type Sql } from "./sql.js";
 import type { AnyMethods } from "./types.js";
 import { parseJson } from "./values/decode.js";
-import { toSentOrBytes, toStored } from "./values/encode.js";
+import { toSentOrBytes } from "./values/encode.js";
+import { encodeForEffect } from "./worker/effect-values.js";
 import { types } from "./worker/registry.js";
 import { refusal } from "./worker/running.js";
 import { claimOwner, turnOf } from "./worker/turn.js";
@@ -53,20 +54,20 @@ export abstract class DurableObject<Event = unknown> {
   }
 
   /** Declares a cell. The name, and not the field's, is what finds the data again. */
-  protected cell<T>(name: string, initial: T): Cell<T>;
-  protected cell<T>(name: string): Cell<T | undefined>;
-  protected cell(name: string, initial?: unknown): Cell<unknown> {
-    return new StoredCell(this.#owner, this.#turn.declare(name), initial);
+  protected cell<T>(name: string, initial: T): VersionedCell<T>;
+  protected cell<T>(name: string): VersionedCell<T | undefined>;
+  protected cell(name: string, initial?: unknown): VersionedCell<unknown> {
+    return this.#turn.declare(name, () => new StoredCell(this.#owner, name, initial));
   }
 
   /** Declares a map, which is ordered by its keys. */
-  protected map<V>(name: string): DurableMap<V> {
-    return new StoredMap(this.#owner, this.#turn.declare(name));
+  protected map<V>(name: string): VersionedMap<V> {
+    return this.#turn.declare(name, () => new StoredMap<V>(this.#owner, name));
   }
 
   /** Declares a log, which keeps only its last `keep` entries. */
-  protected log<E>(name: string, keep = Infinity): DurableLog<E> {
-    return new StoredLog(this.#owner, this.#turn.declare(name), keep);
+  protected log<E>(name: string, keep = Infinity): VersionedLog<E> {
+    return this.#turn.declare(name, () => new StoredLog<E>(this.#owner, name, keep));
   }
 
   /** Sends an event to the subscribers once the turn is saved, and returns its number. */
@@ -121,7 +122,8 @@ export abstract class DurableObject<Event = unknown> {
 
   /** Runs the effect once this turn is saved. Returns its key, by which `onEffect` can know it. */
   protected startEffect<Input>(effect: Effect<Input, unknown>, input: NoInfer<Input>): string {
-    return this.#turn.ask("startEffect", effect.name, toStored(input, "the effect's input"))[0]!;
+    const turn = this.#turn;
+    return turn.ask("startEffect", effect.name, encodeForEffect(effect.name, "input", input))[0]!;
   }
 
   /**

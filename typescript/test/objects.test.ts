@@ -6,6 +6,7 @@ import { Rejected } from "tenure-objects";
 import { setUpTenure } from "tenure-objects/testing";
 import { describe, expect, onTestFinished, test } from "vitest";
 import {
+  Cabinet,
   Errand,
   fetchText,
   Form,
@@ -18,6 +19,23 @@ import {
 } from "./zoo/src/index.js";
 
 const tenure = setUpTenure({ folder: "test/zoo", config: { colour: "red" } });
+
+describe("fields whose names the build cannot tell", () => {
+  const cabinet = tenure.object(Cabinet, "one");
+
+  test.each(["anyName", "generic", "mixedIn", "shown", "hidden"] as const)(
+    "%s is held to its own type",
+    async (field) => {
+      expect(await cabinet.call("set", { field, value: 1 })).toBe(1);
+      await expect(cabinet.call("set", { field, value: "1" })).rejects.toThrow("it is a string");
+    },
+  );
+
+  test("a template does not take the type of a field whose name fits it", async () => {
+    expect(await cabinet.call("set", { field: "team", value: "Reds" })).toBe("Reds");
+    await expect(cabinet.call("set", { field: "team", value: 1 })).rejects.toThrow("is a number");
+  });
+});
 
 describe("state", () => {
   const shelf = tenure.object(Shelf, "one");
@@ -393,8 +411,8 @@ describe("mistakes", () => {
     expect(await rogue.call("add")).toBe(1);
   });
 
-  test("timers end with their turn", async () => {
-    await rogue.call("leaveTimers");
+  test("a turn that leaves timers fails, and they never run", async () => {
+    await expect(rogue.call("leaveTimers")).rejects.toThrow("a timer cannot outlast its turn");
     await rogue.call("wakeAndWait");
 
     expect(await rogue.call("get")).toBe(0);
@@ -408,13 +426,15 @@ describe("mistakes", () => {
     expect(await rogue.call("saveClock")).toBe(false);
   });
 
-  // The wanted answer is false. The timer was cancelled at the end of its turn.
-  test("a package's timer without unref() expires its cache_expectedToFail", async () => {
+  test("a package's timer without unref() fails its turn, and its cache is not used", async () => {
     await tenure.runsPerTurn(1);
-    await rogue.call("cacheBriefly");
-    await sleep(50);
 
-    expect(await rogue.call("cacheBriefly")).toBe(true);
+    await expect(rogue.call("cacheBriefly")).rejects.toThrow("has left a timer running");
+    await expect(rogue.call("cacheBriefly")).rejects.toThrow("has left a timer running");
+  });
+
+  test("a timer that is cleared as its turn ends does no harm", async () => {
+    expect(await rogue.call("addInTime")).toBe(1);
   });
 
   test("a promise of an earlier turn cannot write in a later one of the same instance", async () => {

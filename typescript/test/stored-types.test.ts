@@ -1,9 +1,9 @@
-import { expect, test } from "vitest";
+import { describe, expect, test } from "vitest";
 import { toStored } from "../dist/values/encode.js";
 import { FieldType } from "../dist/values/field-type.js";
 import { buildFrom, typeWith } from "./project.js";
 
-/** A declared type, the stored values that are read as it, and those that are refused. */
+/** A declared type, values that are stored and read as it, and values that are refused. */
 const CASES: [string, unknown[], unknown[]][] = [
   ["number", [1, NaN], ["1", 1n, null]],
   ["t.Integer", [1], ["1"]],
@@ -11,6 +11,7 @@ const CASES: [string, unknown[], unknown[]][] = [
   ["Colour", ["red", "green"], ["blue", 0]],
   ["Right", [1, 2, 3, 0], ["Read"]],
   ["Right | null", [3, null], ["Read"]],
+  ["boolean | null", [true, false, null], [0]],
   ["{ kind: Right.Read }", [{ kind: 1 }], [{ kind: 2 }]],
   [
     "Readonly<Map<string, number>>",
@@ -25,14 +26,21 @@ const CASES: [string, unknown[], unknown[]][] = [
   ["Date", [new Date(0)], [0, {}]],
   ["Uint8Array", [new Uint8Array(1), Buffer.from("a")], ["YQ=="]],
   ["readonly string[]", [[], ["a"]], [[1], "a", new Set(["a"])]],
-  ["[string, number?]", [["a"], ["a", 1]], [[1, "a"]]],
+  ["[string, number?]", [["a"], ["a", 1]], [[1, "a"], [], ["a", 1, 2]]],
   ["ReadonlySet<bigint>", [new Set([1n])], [new Set([1]), [1n]]],
   ["Map<string, Date>", [new Map([["a", new Date(0)]])], [new Map([["a", 0]]), {}]],
   ["Record<string, number>", [{ a: 1 }, Object.create(null)], [{ a: "1" }, [1]]],
   [
     "{ id: string; cents: number }",
-    [{ id: "a" }, { id: "a", cents: 1, note: "" }],
-    [{ id: "a", euros: 1 }, { id: "a", cents: "1" }, "a", null],
+    [{ id: "a", cents: 1, note: "" }],
+    [
+      { id: "a" },
+      { id: "a", cents: undefined },
+      { id: "a", euros: 1 },
+      { id: "a", cents: "1" },
+      "a",
+      null,
+    ],
   ],
   [
     '{ type: "credit"; cents: number } | { type: "debit"; cents: number }',
@@ -40,6 +48,8 @@ const CASES: [string, unknown[], unknown[]][] = [
     [{ kind: "credit", cents: 1 }, { voucher: "FREE" }],
   ],
   ["{ euros: number } | { cents: number }", [{ euros: 1 }, { cents: 1 }], [{ cents: "1" }]],
+  ["{ id: string; note?: string }", [{ id: "a" }, { id: "a", name: "Ann" }], [{ note: "" }]],
+  ["{ n?: number; [other: string]: unknown }", [{ m: 1 }, { $: 1, notes: [], version: 2 }], []],
   ["Tree", [{ parts: [{ parts: [] }] }], [{ parts: [{ parts: [1] }] }]],
   ["Endless<number>", [{ value: 1, next: { value: [1] } }], [{ value: 1, next: { value: 1 } }]],
   ["t.Json", [{ a: [1n, null], b: undefined }], [new Map()]],
@@ -47,16 +57,21 @@ const CASES: [string, unknown[], unknown[]][] = [
   ["{ length: number }", ["a", []], [1]],
 ];
 
-/** Builds a class A, and returns what reads a stored value in one of its fields. */
-async function readerOf(source: string) {
-  const { manifest } = await buildFrom(source, {}, { erasableSyntaxOnly: false });
-  const fields = new Map(manifest.types.a!.fields.map((it) => [new RegExp(it.pattern), it]));
-  return (field: string, value: unknown) =>
-    new FieldType(field, fields).decode(toStored(value, "it"));
+const ENUMS = { erasableSyntaxOnly: false };
+
+/** Builds a class A, and finds its fields by the names under which their shapes are recorded. */
+async function fieldsOf(source: string) {
+  const { manifest } = await buildFrom(source, {}, ENUMS);
+  const fields = manifest.places.filter((place) => "source" in place);
+  return (name: string) =>
+    new FieldType(`m${name}`).describe(fields.find((field) => field.name === name)!);
 }
 
-test("a stored value is read unless it contradicts its declared type", async () => {
-  const read = await readerOf(
+/** A value as earlier releases stored it, without notes. */
+const older = (value: unknown) => toStored(value, "it");
+
+test("a value is stored and read unless it contradicts its declared type", async () => {
+  const field = await fieldsOf(
     `
     enum Colour { Red = "red", Green = "green" }
     enum Right { Read = 1 << 0, Write = 1 << 1 }
@@ -64,6 +79,7 @@ test("a stored value is read unless it contradicts its declared type", async () 
     type Endless<T> = { value: T; next?: Endless<T[]> };
     abstract class Parent<T> extends t.DurableObject {
       #inherited = this.log<T>("inherited");
+      #several = [1, 2].map((i) => this.map<T>(\`several.\${i}\`));
       protected assigned: t.DurableMap<T>;
       constructor() { super(); this.assigned = this.map("assigned"); }
     }
@@ -74,72 +90,149 @@ test("a stored value is read unless it contradicts its declared type", async () 
   );
 
   CASES.forEach(([type, fitting, others], i) => {
+    const map = field(`${i}`);
     expect(
-      fitting.map((value) => read(`m${i}`, value)),
+      fitting.map((value) => map.decode(map.encode(value, "it"))),
       type,
-    ).toEqual(fitting);
+    ).toStrictEqual(fitting);
     for (const value of others) {
-      expect(() => read(`m${i}`, value), type).toThrow(`the map '${i}' holds a value that is not`);
+      expect(() => map.decode(older(value)), type).toThrow(`the map '${i}' holds a value that is`);
+      expect(() => map.encode(value, "it"), type).toThrow(`the map '${i}' cannot store a value`);
     }
   });
-  for (const field of ["linherited", "massigned", "cslot.2"]) {
-    expect(read(field, 1)).toBe(1);
-    expect(() => read(field, "1"), field).toThrow("it is a string");
+  for (const name of ["inherited", "assigned", "several.* in #several", "slot.* in #slots"]) {
+    expect(field(name).decode("1")).toBe(1);
+    expect(() => field(name).decode('"1"'), name).toThrow("it is a string");
   }
-  expect(read("cslots2", "1")).toBe("1");
 });
 
-const TEAMS = '#teams = ["red"].map((team) => this.cell(`team:${team}`, ""));';
+const REFUSED = Symbol("refused");
 
-test("a field whose name is any string is not held to the type of a template", async () => {
-  const read = await readerOf(
-    typeWith(`${TEAMS} #count = this.#counter("team:count");
-      #counter(name: string) { return this.cell(name, 0); }`),
-  );
+/** The type that stores a value, the value, the type that reads it, and what that must get. */
+const CHANGES: [string, unknown, string, unknown][] = [
+  ["{ id: string }", { id: "a" }, "{ id: string; level: number }", REFUSED],
+  ["{ id: string }", { id: "a" }, "{ id: string; level?: number }", { id: "a" }],
+  ["{ id: string }", { id: "a" }, "{ id: string; level: number | undefined }", { id: "a" }],
+  ["{ id: string }", { id: "a" }, "Levelled", { id: "a", level: 5 }],
+  ["{ id: string }", { id: "a", name: "Ann" }, "Levelled", { id: "a", name: "Ann", level: 5 }],
+  ["{ id: string; level?: number }", { id: "a" }, "Levelled", { id: "a", level: 5 }],
+  [
+    "Set<{ id: string }>",
+    new Set([{ id: "a" }]),
+    "Set<Levelled>",
+    new Set([{ id: "a", level: 5 }]),
+  ],
+  ["{ id: string }", { id: "a" }, "Levelled | { id: string }", { id: "a" }],
+  ["{ id: string }", { id: "a" }, "Levelled | { id: string; /** @ifAbsent 1 */ n: 1 }", REFUSED],
+  ["{ a: 1 }", { a: 1, name: "Ann" }, "{ a: 1; level?: number }", { a: 1, name: "Ann" }],
+  ["{ a: 1; b?: 1; c: 1 }", { a: 1, c: 1 }, "{ a: 1; b?: 1 }", { a: 1, c: 1 }],
+  ["{ a?: 1 }", {}, "{ /** @ifAbsent 1 */ a?: 1; /** @ifAbsent 2 */ b?: 2 }", { b: 2 }],
+  ["{ quantity?: number }", { quantity: 1 }, "{ count?: number }", REFUSED],
+  ["{ quantity: number; [k: string]: unknown }", { quantity: 1 }, "Open", REFUSED],
+  ["{ quantity?: number; [k: string]: unknown }", { quantity: 1, x: 1 }, "Partial<Open>", REFUSED],
+  ["{ id?: string; [k: string]: unknown }", { x: 1 }, "Partial<Open>", { x: 1 }],
+  ["Three[]", [1, 4], "Two[]", REFUSED],
+  ["Three[]", [3, 4], "Two[]", REFUSED],
+  ["Three[]", [1, 3], "Two[]", [1, 3]],
+];
 
-  expect(read("cteam:count", 1)).toBe(1);
-  expect(() => read("cteam:red", true)).toThrow("is not of its declared type");
+test("another type reads a value as it was meant, or refuses it", async () => {
+  const field = await fieldsOf(`
+    type Levelled = { id: string; /** @ifAbsent 5 */ level: number };
+    type Open = { count: number; [other: string]: unknown };
+    enum Three { A = 1, B = 2, C = 4 }
+    enum Two { A = 1, B = 2 }
+    export class A extends t.DurableObject {
+      ${CHANGES.map(([from, , to], i) => `#f${i} = this.map<${from}>("from${i}"); #t${i} = this.map<${to}>("to${i}");`).join("\n")}
+    }`);
+
+  CHANGES.forEach(([from, value, to, expected], i) => {
+    const read = () => field(`to${i}`).decode(field(`from${i}`).encode(value, "it"));
+    if (expected === REFUSED) {
+      expect(read, `${from} as ${to}`).toThrow("holds a value that is not of its declared type");
+    } else {
+      expect(read(), `${from} as ${to}`).toStrictEqual(expected);
+    }
+  });
 });
 
-test("a field with a constant name does not take the values of a template", async () => {
-  const read = await readerOf(typeWith(`${TEAMS} #count = this.cell("team:count", 0);`));
+test("a value without notes is read exactly or refused, and a declaration opens it", async () => {
+  const field = await fieldsOf(`
+    enum Right { Read = 1, Write = 2 }
+    export class A extends t.DurableObject {
+      #plain = this.map<{ id: string; note?: string }>("plain");
+      #declared = this.map<{
+        id: string;
+        /**
+         * What the user has said.
+         * @ifAbsent undefined
+         */
+        note?: string;
+      }>("declared");
+      #rights = this.map<Right>("rights");
+      #migrated = this.map<Right>("migrated").migrate(1, (old: number) => old);
+    }`);
+  const user = { id: "a", name: "Ann" };
+  const migrated = field("migrated");
+  migrated.addMigration(1, (old) => old);
 
-  expect(() => read("cteam:count", "1")).toThrow("it is a string");
-  expect(() => read("cteam:counts", 1)).toThrow("it is a number");
+  expect(field("plain").decode(older({ id: "a" }))).toStrictEqual({ id: "a" });
+  expect(() => field("plain").decode(older(user))).toThrow("'note' a /** @ifAbsent undefined */");
+  expect(field("declared").decode(older(user))).toStrictEqual(user);
+  expect(() => field("rights").decode("3")).toThrow("add .migrate(1, ");
+  expect(migrated.decode("3")).toBe(3);
+  expect(migrated.decode(migrated.encode(3, "it"))).toBe(3);
+  expect(() => field("rights").decode(migrated.encode(1, "it"))).toThrow("of version 2");
 });
 
-// These assert today's outcomes. See journal/bugs/typescript-added-member-is-taken-for-a-rename.md.
-test("expected to fail: a member without ? is never read as undefined", async () => {
-  const read = await readerOf(
-    typeWith(`#added = this.map<{ id: string; level: number }>("added");
-      #renamed = this.map<{ count: number; [other: string]: unknown }>("renamed");`),
-  );
+test("a value that needs no notes is stored as plain JSON", async () => {
+  const field = await fieldsOf(typeWith('#users = this.map<{ id: string; n?: 1 }>("users");'));
 
-  expect(read("madded", { id: "a" })).toStrictEqual({ id: "a" });
-  expect(read("mrenamed", { quantity: 1 })).toStrictEqual({ quantity: 1 });
+  expect(field("users").encode({ id: "a", n: 1 }, "it")).toBe('{"id":"a","n":1}');
 });
 
-test("expected to fail: a renamed member is told from an added one", async () => {
-  const read = await readerOf(
-    typeWith(`#added = this.map<{ id: string; level: number }>("added");
-      #renamed = this.map<{ count?: number }>("renamed");`),
-  );
-
-  expect(() => read("madded", { id: "a", name: "Ann" })).toThrow("has 'name' and lacks 'level'");
-  expect(read("mrenamed", { quantity: 1 })).toStrictEqual({ quantity: 1 });
+describe("the build refuses", () => {
+  test.each([
+    ['#c = this.map<{ /** @ifAbsent "1" */ n: number }>("c");', "is not of its type"],
+    ['#c = this.map<{ /** @ifAbsent none */ n: number }>("c");', "must be JSON"],
+    ['#c = this.map<{ m: number; /** @ifAbsent 1 */\n n: number }>("c");', "directly before"],
+    ['#c = this.map<{ n: number /** @ifAbsent 1 */ }>("c");', "directly before"],
+    ['#c = this.cell("c", 0); #d = this.#c.migrate(1, () => 0);', "must directly follow"],
+    ['#c = this.cell("c", 0).migrate(0, () => 0);', "a version is a constant"],
+    ['#c = this.cell("c", 0).migrate(1, () => 0).migrate(1, () => 1);', "two migrations"],
+    ['#all<T>(first: T) { return [this.cell("c", first)]; }', "cannot tell what this field"],
+  ])("%s", async (members, why) => {
+    await expect(buildFrom(typeWith(members))).rejects.toThrow(why);
+  });
 });
 
-// See journal/bugs/typescript-field-gets-the-type-of-another.md.
-test("expected to fail: a field whose name is any string refuses a retyped value", async () => {
-  const read = await readerOf(typeWith('#all = ["count"].map((name) => this.cell(name, 0));'));
+test("messages, effects and the code of a package that hides fields are recorded", async () => {
+  const placesWith = async (initial: string) => {
+    const { manifest } = await buildFrom(
+      `import { Ledger } from "./ledger/index.js";
+      export const mail = t.effect("mail", (input: { to: string }) => input.to.length);
+      export class A extends Ledger {
+        pay(_: { cents: number }) { this.object(A, "b").send("receive", { cents: 1 }); }
+        receive(_: { cents: number }) {}
+      }`,
+      {
+        "src/ledger/index.d.ts": `import { DurableObject } from "tenure-objects";
+          export declare class Ledger extends DurableObject { #private; }`,
+        "src/ledger/index.js": `import { DurableObject } from "tenure-objects";
+          export class Ledger extends DurableObject { #balance = this.cell("balance", ${initial}); }`,
+      },
+    );
+    return manifest.places;
+  };
 
-  expect(read("ccount", "1")).toBe("1");
-});
+  const [places, changed] = [await placesWith("0"), await placesWith('"0"')];
 
-// See journal/bugs/typescript-refuses-combined-enum-flags.md.
-test("expected to fail: a constant that a numeric enum has lost is refused", async () => {
-  const read = await readerOf(`enum State { Open = 1, Closed = 2 }
-    export class A extends t.DurableObject { #states = this.map<State>("states"); }`);
-
-  expect(read("mstates", 4)).toBe(4);
+  expect(places.map(({ kind, name, version }) => `${kind} ${name} ${version}`)).toEqual([
+    "PACKAGE Ledger 1",
+    "MESSAGE pay 0",
+    "MESSAGE receive 1",
+    "EFFECT mail 1",
+    "EFFECT mail:result 1",
+  ]);
+  expect(changed[0]!.shapes).not.toEqual(places[0]!.shapes);
 });

@@ -8,6 +8,7 @@ import { bundle } from "./bundle.js";
 import { Describer } from "./describe.js";
 import { BuildProblem } from "./problem.js";
 import { settingsOf } from "./project.js";
+import type { Sites } from "./sites.js";
 
 const LIBRARY = fileURLToPath(new URL("../index.d.ts", import.meta.url));
 
@@ -17,10 +18,10 @@ const NO_TIME = new Date(2000, 0, 1);
 /** Checks the project's types, and packs it into one file that a host can run. */
 export async function build(folder: string, output: string): Promise<Manifest> {
   const entry = path.resolve(folder, settingsOf(folder).entry);
-  const manifest = describe(folder, entry);
+  const { manifest, sites } = describe(folder, entry);
   const files = {
     "META-INF/tenure/objects.json": strToU8(JSON.stringify(manifest)),
-    "META-INF/tenure/objects.js": strToU8(await bundle(folder, entry, manifest)),
+    "META-INF/tenure/objects.js": strToU8(await bundle(folder, entry, manifest, sites)),
   };
   replace(output, zipSync(files, { mtime: NO_TIME }));
   return manifest;
@@ -36,7 +37,7 @@ function replace(file: string, content: Uint8Array): void {
   }
 }
 
-function describe(folder: string, entry: string): Manifest {
+function describe(folder: string, entry: string): { manifest: Manifest; sites: Sites } {
   const { options, fileNames } = configurationIn(folder);
   if (!(options.strictNullChecks ?? options.strict ?? true)) {
     throw new BuildProblem('tsconfig.json needs "strict", since arguments are checked by type');
@@ -45,7 +46,7 @@ function describe(folder: string, entry: string): Manifest {
   const program = ts.createProgram([entry, LIBRARY, ...declarations], { ...options, noEmit: true });
   report(ts.getPreEmitDiagnostics(program));
   const describer = new Describer(program, program.getSourceFile(LIBRARY)!);
-  return describer.manifestOf(program.getSourceFile(entry)!);
+  return { manifest: describer.manifestOf(program.getSourceFile(entry)!), sites: describer.sites };
 }
 
 function configurationIn(folder: string): ts.ParsedCommandLine {

@@ -6,6 +6,7 @@ import * as esbuild from "esbuild";
 import type { Manifest } from "../manifest.js";
 import { ENDINGS } from "../worker/missing-files.js";
 import { BuildProblem } from "./problem.js";
+import type { Sites } from "./sites.js";
 import { sloppyModules } from "./sloppy-modules.js";
 import { requiredPackages, unseenFiles } from "./unseen-files.js";
 
@@ -58,7 +59,12 @@ function offers(project: string, inputs: esbuild.Metafile["inputs"]): esbuild.Pl
 }
 
 /** One script with the project's code, its packages, the worker and a source map. */
-export async function bundle(folder: string, entry: string, manifest: Manifest): Promise<string> {
+export async function bundle(
+  folder: string,
+  entry: string,
+  manifest: Manifest,
+  sites: Sites,
+): Promise<string> {
   const start = `
     import { serve } from ${JSON.stringify(ourFile("worker/main.js"))};
     import * as exported from ${JSON.stringify(entry)};
@@ -89,6 +95,7 @@ export async function bundle(folder: string, entry: string, manifest: Manifest):
     const project = realpathSync(folder);
     const plugins = [
       ...options.plugins,
+      sites.marking(),
       sloppyModules(project, metafile.inputs),
       offers(project, metafile.inputs),
     ];

@@ -2,20 +2,25 @@ import ts from "typescript";
 import type { Manifest, MethodDescription, TypeDescription } from "../manifest.js";
 import { type Schema, Schemas } from "../values/schema.js";
 import { pathToConfusedBytes } from "./ambiguity.js";
-import { fieldsOf } from "./field-types.js";
+import { STORES } from "./compiled-classes.js";
+import { FIELD_KINDS } from "./field-types.js";
+import { Places } from "./places.js";
 import { BuildProblem } from "./problem.js";
+import { Sites } from "./sites.js";
 import { NotJson, TypeSchemas } from "./type-schemas.js";
 
 const WORD_BOUNDARY = /(?<=[\p{Ll}\d])(?=\p{Lu})|(?<=\p{Lu})(?=\p{Lu}\p{Ll})/gu;
 const TYPE_OR_METHOD = /^[\p{L}\p{N}_$-]{1,128}$/u;
 const HOOK = /^on\p{Lu}/u;
-const DURABLE_FIELDS = ["Cell", "DurableMap", "DurableLog", "Sql"];
+const DURABLE_FIELDS = [...Object.keys(FIELD_KINDS), "Sql"];
 
 const NO_ARGUMENTS: Schema = { type: "object", properties: {}, additionalProperties: false };
 
 /** Finds the object types that a module exports, and all that a host must know of them. */
 export class Describer {
+  readonly sites = new Sites();
   readonly #checker: ts.TypeChecker;
+  readonly #places: Places;
   readonly #schemas: TypeSchemas;
 
   /** What this package exports, by name. */
@@ -31,6 +36,7 @@ export class Describer {
     this.#base = this.#checker.getDeclaredTypeOfSymbol(this.#ours.get("DurableObject")!);
     const anyJson = this.#checker.getDeclaredTypeOfSymbol(this.#ours.get("Json")!);
     this.#schemas = new TypeSchemas(this.#checker, anyJson);
+    this.#places = new Places(program, this.#ours, this.sites);
   }
 
   manifestOf(entry: ts.SourceFile): Manifest {
@@ -47,16 +53,21 @@ export class Describer {
       if (types.has(name)) {
         throw BuildProblem.at(symbol.valueDeclaration!, `two classes would be the type '${name}'`);
       }
-      types.set(
-        name,
-        this.#describeType(exportedAs, classNameIn(symbol.valueDeclaration!), instance),
-      );
+      const type = this.#describeType(exportedAs, classNameIn(symbol.valueDeclaration!), instance);
+      types.set(name, type);
+      this.#places.addType(name, instance, Object.keys(type.methods));
     }
     if (types.size === 0) {
       throw BuildProblem.at(entry, "this exports no class that extends DurableObject");
     }
     const { definitions } = this.#schemas;
-    return { protocol: 1, usesSql: this.#usesSql(), types: Object.fromEntries(types), definitions };
+    return {
+      protocol: 1,
+      usesSql: this.#usesSql(),
+      types: Object.fromEntries(types),
+      definitions,
+      ...this.#places.finish(),
+    };
   }
 
   #exportsOf(file: ts.SourceFile): Map<string, ts.Symbol> {
@@ -133,7 +144,7 @@ export class Describer {
       exportedAs,
       className,
       hasPlainFields: false,
-      fields: fieldsOf(instance, this.#base, this.#checker),
+      namesHiddenFields: instance.getProperty(STORES) !== undefined,
       methods: {},
       hooks: {},
     };
@@ -146,7 +157,7 @@ export class Describer {
         (each) => !inherited?.declarations?.includes(each),
       );
       const [declaration] = declarations;
-      if (!declaration) {
+      if (!declaration || member.name === STORES) {
         continue;
       }
       this.#checkDecorators(declaration, member.name === "onRequest", inherited !== undefined);

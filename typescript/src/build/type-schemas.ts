@@ -1,5 +1,6 @@
 import ts from "typescript";
 import { REFERENCE_PREFIX, type Schema } from "../values/schema.js";
+import { ifAbsentOf } from "./defaults.js";
 import { keyPatternOf } from "./key-patterns.js";
 
 /** A type has no form in JSON. */
@@ -127,8 +128,14 @@ export class TypeSchemas {
     members.sort(
       (a, b) => Number(b.schema.enum?.length === 1) - Number(a.schema.enum?.length === 1),
     );
+    const initials = type.getProperties().flatMap((symbol) => {
+      const text = ifAbsentOf(symbol);
+      const { isRequired } = members.find(({ name }) => name === symbol.name)!;
+      return text && isRequired ? [[symbol.name, text] as const] : [];
+    });
     return {
       type: "object",
+      ...(initials.length > 0 && { "x-if-absent": Object.fromEntries(initials) }),
       properties: Object.fromEntries(members.map(({ name, schema }) => [name, schema])),
       required: members.filter((member) => member.isRequired).map((member) => member.name),
       ...this.#ofIndexes(this.checker.getIndexInfosOfType(type)),

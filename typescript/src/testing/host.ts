@@ -4,7 +4,7 @@ import type { Readable, Writable } from "node:stream";
 import { Rejected } from "../errors.js";
 import type { Json } from "../types.js";
 import { fromStored, parseJson } from "../values/decode.js";
-import { toSent, toStored } from "../values/encode.js";
+import { toSent, toStored, UNCHECKED } from "../values/encode.js";
 
 /** An object's code has failed, or a call's arguments do not fit. Its host prints the stack trace. */
 export class ObjectFailed extends Error {
@@ -69,7 +69,7 @@ export class TestHost {
   async #standIn({ standIn, input }: Answer): Promise<Answer> {
     try {
       const value = await this.standIns.get(standIn!)!(fromStored(input!));
-      return { value: toStored(value, "the effect's result") };
+      return { value: toStored(value, "the effect's result", UNCHECKED) };
     } catch (error) {
       if (!(error instanceof Rejected)) {
         return { failure: String(error) };

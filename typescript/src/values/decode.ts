@@ -111,18 +111,40 @@ export function parseJsonOrBytes(text: string): unknown {
   return text.endsWith('"\n') ? new Uint8Array(Buffer.from(value as string, "base64")) : value;
 }
 
-/** Reads what `toStored` has written. */
-export function fromStored(text: string): unknown {
-  const value = parseJson(text);
-  return text.includes('{"$":') ? restore(value) : value;
+/** A value, and what `toStored` was told of it. */
+export interface Stored {
+  value: unknown;
+  version: number;
+  notes: ReadonlySet<string>;
 }
 
-function restore(value: any): unknown {
+const NO_NOTES: ReadonlySet<string> = new Set();
+
+/** Reads what `toStored` has written. */
+export function readStored(text: string): Stored {
+  const stored: Stored = { value: parseJson(text), version: 1, notes: NO_NOTES };
+  if (text.includes('{"$":')) {
+    stored.value = restore(stored.value, stored);
+  }
+  return stored;
+}
+
+export function fromStored(text: string): unknown {
+  return readStored(text).value;
+}
+
+function restore(value: any, whole: Stored): unknown {
   if (typeof value !== "object" || value === null) {
     return value;
   }
   for (const name of Array.isArray(value) ? value.keys() : Object.keys(value)) {
-    value[name] = restore(value[name]);
+    value[name] = restore(value[name], whole);
+  }
+  if (value.$ !== undefined && value.version !== undefined) {
+    whole.version = value.version;
+    return value.of;
+  } else if (value.$ !== undefined && value.notes !== undefined) {
+    whole.notes = new Set(value.notes);
   }
   switch (value.$) {
     case "undefined":

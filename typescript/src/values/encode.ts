@@ -26,14 +26,34 @@ export function toSentOrBytes(value: unknown, what: string): string {
   return value instanceof Uint8Array ? `b${base64Of(value)}` : toSent(value, what);
 }
 
-/** For state and effects. What JSON lacks is written as `{"$": kind, "v": content}`. */
-export function toStored(value: unknown, what: string): string {
-  return encode(value, stored, what, "stored");
+/** What a value's writer knows of it that a reader with another type cannot see. See fit.ts. */
+export interface Notes {
+  /** An object or a number in the value. The notes go into its mark, where every reader allows them. */
+  readonly carrier: unknown;
+  readonly texts: Set<string>;
 }
 
-function encode(value: unknown, extension: Extension, what: string, done: string): string {
+/** The version of an effect's input or result that is not known to be of its declared type. */
+export const UNCHECKED = 0;
+
+/** Those of the value that is being written, until their carrier has been met. */
+let unwrittenNotes: Notes | undefined;
+
+/** For state and effects. What JSON lacks is written as `{"$": kind, "v": content}`. */
+export function toStored(value: unknown, what: string, version = 1, notes?: Notes): string {
+  unwrittenNotes = notes;
   try {
-    return write(value, extension, 0);
+    const text = encode(value, stored, what, "stored", version === 1 ? 0 : 1);
+    // A bundle that knows no versions would return an unknown mark as it is, but throws at this one.
+    return version === 1 ? text : `{"$":"bigint","v":"migrated","version":${version},"of":${text}}`;
+  } finally {
+    unwrittenNotes = undefined;
+  }
+}
+
+function encode(value: unknown, extension: Extension, what: string, done: string, depth = 0) {
+  try {
+    return write(value, extension, depth);
   } catch (error) {
     if (!(error instanceof Unfit)) {
       throw failTurn(error);
@@ -44,7 +64,11 @@ function encode(value: unknown, extension: Extension, what: string, done: string
 }
 
 function write(value: unknown, extension: Extension, depth: number): string {
-  if (typeof value === "string") {
+  if (unwrittenNotes && Object.is(value, unwrittenNotes.carrier)) {
+    const notes = JSON.stringify([...unwrittenNotes.texts]);
+    unwrittenNotes = undefined;
+    return `${stored(value, depth + 1).slice(0, -1)},"notes":${notes}}`;
+  } else if (typeof value === "string") {
     return JSON.stringify(value);
   } else if (typeof value === "number" && Number.isFinite(value)) {
     return Object.is(value, -0) && extension === stored ? "-0" : numberText(value);
@@ -158,7 +182,7 @@ function hasNamedMembers(value: object): boolean {
 
 function kindAndContentOf(value: unknown): [string, unknown] {
   if (value === undefined || typeof value === "number" || typeof value === "bigint") {
-    return [typeof value, String(value)];
+    return [typeof value, Object.is(value, -0) ? "-0" : String(value)];
   } else if (isPlainObject(value)) {
     refuseSymbolKeys(value);
     return [Object.getPrototypeOf(value) ? "Object" : "Dictionary", Object.entries(value)];

@@ -1,5 +1,6 @@
-import { RoundedFraction, WholeDecimal } from "./decode.js";
+import { parseJson, RoundedFraction, WholeDecimal } from "./decode.js";
 import { describePath, isPlainObject, MOST_DEPTH } from "./encode.js";
+import { setMember } from "./fit.js";
 
 /** The part of JSON Schema that the build makes from TypeScript's types. `{}` is any JSON. */
 export interface Schema {
@@ -9,6 +10,8 @@ export interface Schema {
   enum?: (string | number | boolean)[];
   /** The only value of a `bigint` literal, which `enum` could not hold. */
   "x-digits"?: string;
+  /** For an object: the JSON of each required member's `@ifAbsent`. */
+  "x-if-absent"?: Record<string, string>;
   anyOf?: Schema[];
   $ref?: string;
   prefixItems?: Schema[];
@@ -183,7 +186,10 @@ class Reading {
     for (const name in properties) {
       const member = properties[name]!;
       if (!Object.hasOwn(value, name)) {
-        if (required.includes(name)) {
+        const initial = unknown === "dropIfNull" ? initialOf(schema, name) : undefined;
+        if (initial !== undefined) {
+          setMember(result, name, this.#readPart(member, initial, name, unknown, depth));
+        } else if (required.includes(name)) {
           throw at(name, new Misfit("is missing"));
         }
       } else if (value[name] === null && !required.includes(name) && !this.#takesNull(member)) {
@@ -233,6 +239,11 @@ class Reading {
       throw error instanceof Misfit ? at(step, error) : error;
     }
   }
+}
+
+/** What a required member is in arguments that earlier code has sent without it. */
+function initialOf({ "x-if-absent": texts = {} }: Schema, name: string): unknown {
+  return Object.hasOwn(texts, name) ? parseJson(texts[name]!) : undefined;
 }
 
 /** All that a member must fit which is not among the `properties`. The narrowest comes first. */

@@ -3,9 +3,10 @@
 import type { Effect } from "../effects.js";
 import type { Alarm, EffectResult, Failure, Undelivered } from "../hooks.js";
 import type { Json } from "../types.js";
-import { fromStored, parseArguments, parseJson, repeatedNameIn } from "../values/decode.js";
+import { parseArguments, parseJson, repeatedNameIn } from "../values/decode.js";
 import { isPlainObject } from "../values/encode.js";
 import { Misfit, type Schema, schemasOfOther } from "../values/schema.js";
+import { decodeForEffect } from "./effect-values.js";
 import { types } from "./registry.js";
 
 /** The arguments do not fit the method, which therefore does not run. */
@@ -127,10 +128,12 @@ function effectResultIn(report: Report): EffectResult {
   const result: EffectResult = {
     key: report.key,
     name: report.name,
-    input: fromStored(report.input),
+    input: decodeForEffect(report.name, "input", report.input),
     of: <I, V>(effect: Effect<I, V>) =>
       effect.name === report.name ? (result as EffectResult<I, V>) : undefined,
-    ...(report.failure ? { failure: failureIn(report) } : { value: fromStored(report.value!) }),
+    ...(report.failure
+      ? { failure: failureIn(report) }
+      : { value: decodeForEffect(report.name, "result", report.value!) }),
   };
   return result;
 }

@@ -37,10 +37,9 @@ export function runBatch(request: string[], then: () => void): void {
       break;
     }
   }
-  const hasLeftTimer = leftovers.cancelTimers();
   leftovers.watchForLeftovers(false);
   setImmediate(() => {
-    finish(runs, hasLeftTimer);
+    finish(runs);
     then();
   });
   leftovers.watchForLeftovers(true);
@@ -73,9 +72,9 @@ function runCall(index: number, call: string[], inputs: string[]): Turn {
 }
 
 /** By now the promises that the runs have left are settled, and may have failed those runs. */
-function finish(runs: Map<number, Turn>, hasLeftTimer: boolean): void {
+function finish(runs: Map<number, Turn>): void {
   leftovers.watchForLeftovers(false);
-  const isVoid = leftovers.cancelTimers() || hasLeftTimer;
+  const isVoid = leftovers.cancelTimers();
   const givenUp: string[] = [];
   for (const [index, turn] of runs) {
     turn.isOver = true;
@@ -83,6 +82,6 @@ function finish(runs: Map<number, Turn>, hasLeftTimer: boolean): void {
       givenUp.push(String(index));
     }
   }
-  toHost.add([leftovers.hasLeftSomethingOpen() || isBloated(), givenUp]);
+  toHost.add([isVoid || leftovers.hasLeftSomethingOpen() || isBloated(), givenUp]);
   toHost.send();
 }

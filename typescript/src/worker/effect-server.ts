@@ -6,8 +6,8 @@ import { AsyncLocalStorage, createHook } from "node:async_hooks";
 import { Socket } from "node:net";
 import type { EffectContext } from "../effects.js";
 import { Violation } from "../errors.js";
-import { fromStored } from "../values/decode.js";
-import { toSentOrBytes, toStored } from "../values/encode.js";
+import { toSentOrBytes } from "../values/encode.js";
+import { decodeForEffect, encodeForEffect } from "./effect-values.js";
 import { endingFor, traceOf } from "./failures.js";
 import { type Field, FROM_HOST, fromHost, quit, toHost } from "./frames.js";
 import { effects } from "./registry.js";
@@ -46,10 +46,16 @@ class EffectRun {
       config: (wanted, fallback) => settingIn(settings, wanted, fallback),
       emit: (data) => this.#emit(toSentOrBytes(data, "the event")),
     };
+    let given: unknown;
+    try {
+      given = decodeForEffect(name, "input", input);
+    } catch (error) {
+      return this.end(["unreadable", (error as Error).message.toWellFormed()]);
+    }
     try {
       report(this.id);
-      const value = await code(fromStored(input), context);
-      this.end(["returned", toStored(value, "the effect's result")]);
+      const value = await code(given, context);
+      this.end(["returned", encodeForEffect(name, "result", value)]);
     } catch (error) {
       this.end(endingFor(error));
     }

@@ -1,5 +1,6 @@
 // A turn's timers and sockets would otherwise run their code in the middle of another object's turn.
-// They could not write there, but could take that turn's time and memory.
+// They could not write there, but could take that turn's time and memory. So a turn that leaves a
+// timer fails, and its process is replaced.
 //
 // Timers that are marked by `unref` stay, since packages keep their caches right with them. Nor can
 // promises or work in Node's thread pool be cancelled. The guard watches the code that follows them.
@@ -21,7 +22,6 @@ let immediates: NodeJS.Immediate[] = [];
 let hasOpenedOthers = false;
 let usualResources = 0;
 let hasKeptTimer = false;
-let hasCancelledTimer = false;
 let isAwaitingTheLoop = false;
 
 /**
@@ -97,19 +97,12 @@ export function cancelTimers(): boolean {
   immediates.forEach((immediate) => clearImmediate(immediate));
   timeouts = [];
   immediates = [];
-  const wasWaiting = process.getActiveResourcesInfo().length < before;
-  hasCancelledTimer ||= wasWaiting;
-  return wasWaiting;
+  return process.getActiveResourcesInfo().length < before;
 }
 
 /** Whether any turn of this process has left a timer that was not cancelled. */
 export function hasEverKeptTimer(): boolean {
   return hasKeptTimer;
-}
-
-/** If so, a module may hold a lock or a queue that only that timer would have released. */
-export function hasEverCancelledTimer(): boolean {
-  return hasCancelledTimer;
 }
 
 /** Whether the turn has left something open that only the end of the process would close. */

@@ -10,12 +10,14 @@ import { guardProcess } from "./guard.js";
 import { watchForMissingFiles } from "./missing-files.js";
 import { types } from "./registry.js";
 import { turns } from "./running.js";
+import { offerSiteMark } from "./sites.js";
 import { forbidFetch, printInTurn, serveTurns } from "./turn-server.js";
 import { adaptWebClassesOnFirstUse } from "./web.js";
 
 const [role, hostPid] = process.argv.slice(-2);
 guardProcess(Number(hostPid), role === "turns" ? printInTurn : printInEffect);
 Error.stackTraceLimit = 30;
+offerSiteMark();
 if (role === "turns") {
   forbidFetch();
   adaptWebClassesOnFirstUse();

@@ -3,13 +3,13 @@
 import type { EffectContext } from "../effects.js";
 import { Violation } from "../errors.js";
 import type {
-  FieldDescription,
+  EffectDescription,
   Manifest,
   MethodDescription,
   TypeDescription,
 } from "../manifest.js";
-import { FieldType } from "../values/field-type.js";
 import { Schemas } from "../values/schema.js";
+import { DeclaredFields } from "./declared-fields.js";
 import { refusal } from "./running.js";
 
 type ObjectClass = new () => object;
@@ -19,7 +19,7 @@ export interface LoadedType {
   readonly description: TypeDescription;
   readonly objectClass: ObjectClass;
   readonly methods: ReadonlyMap<string, MethodDescription>;
-  readonly fields: ReadonlyMap<RegExp, FieldDescription>;
+  readonly fields: DeclaredFields;
 }
 
 class Types {
@@ -33,10 +33,11 @@ class Types {
     for (const [name, description] of Object.entries(manifest.types)) {
       const objectClass = exported[description.exportedAs] as ObjectClass;
       const methods = new Map(Object.entries(description.methods));
-      const fields = new Map(description.fields.map((each) => [new RegExp(each.pattern), each]));
+      const fields = new DeclaredFields(manifest, name);
       this.#byName.set(name, { description, objectClass, methods, fields });
       this.#names.set(objectClass, name);
     }
+    effects.load(manifest);
     this.isLoaded = true;
     return this.#byName;
   }
@@ -47,10 +48,6 @@ class Types {
 
   method(type: string, method: string): MethodDescription | undefined {
     return this.#byName.get(type)?.methods.get(method);
-  }
-
-  field(type: string, field: string): FieldType {
-    return new FieldType(field, this.#byName.get(type)!.fields);
   }
 
   nameOf(objectClass: ObjectClass): string {
@@ -64,6 +61,19 @@ class Types {
 
 class Effects {
   readonly #byName = new Map<string, EffectCode>();
+
+  /** The numbers of the calls that have declared them. A compiled package's have none. */
+  readonly sites = new Map<string, number>();
+  #descriptions: EffectDescription[] = [];
+
+  load({ places }: Manifest): void {
+    this.#descriptions = places.filter((place) => "part" in place);
+  }
+
+  descriptionOf(name: string, part: EffectDescription["part"]): EffectDescription | undefined {
+    const site = this.sites.get(name);
+    return this.#descriptions.find((each) => each.site === site && each.part === part);
+  }
 
   declare(name: string, code: EffectCode): void {
     if (types.isLoaded) {

@@ -28,7 +28,6 @@ interface Run {
 }
 
 const instances = new KeptInstances();
-const warnedMethods = new Set<string>();
 let running: Run | undefined;
 
 export function serveTurns(): void {
@@ -41,11 +40,6 @@ export function serveTurns(): void {
 }
 
 function endStuckTurn(): void {
-  if (leftovers.hasEverCancelledTimer()) {
-    // The fault may be an earlier turn's. This way the call can be repeated in another process.
-    console.warn("A turn may be waiting for a timer that ended with an earlier turn.");
-    quit();
-  }
   fail(running!, new Violation("the method awaits something that can never happen"));
 }
 
@@ -99,11 +93,12 @@ function check([, type, method, reading, json]: string[]): Field[] {
   }
 }
 
-/** Whether the code could have read the values that a turn has replaced unseen. */
-function checkStored([, type, ...fieldsAndTexts]: string[]): Field[] {
+/** Whether the code could read some values. Each comes as its field, a fingerprint and its text. */
+function checkStored([, type, ...values]: string[]): Field[] {
   try {
-    for (let at = 0; at < fieldsAndTexts.length; at += 2) {
-      types.field(type!, fieldsAndTexts[at]!).decode(fieldsAndTexts[at + 1]!);
+    const { fields } = types.named(type!)!;
+    for (let at = 0; at < values.length; at += 3) {
+      fields.requireReadable(values[at]!, Number(values[at + 1]), values[at + 2]!);
     }
     return ["fits"];
   } catch (error) {
@@ -208,7 +203,6 @@ function close(run: Run): void {
     run.turn.isOpen = false;
     clearInterval(run.hurrying);
     run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
-    cancelTimers(run);
     leftovers.watchForLeftovers(false);
     setImmediate(finish, run);
     leftovers.watchForLeftovers(true);
@@ -218,11 +212,19 @@ function close(run: Run): void {
 function finish(run: Run): void {
   const { turn, type } = run;
   leftovers.watchForLeftovers(false);
-  cancelTimers(run);
+  const hasLeftTimer = leftovers.cancelTimers();
+  if (hasLeftTimer) {
+    turn.fail(
+      new Violation(
+        `${type}.${run.method} has left a timer running, and a timer cannot outlast its turn. Await it, clear it, or set an alarm. If a package has started it, close that package's cache or pool within the turn, or use it in an effect`,
+      ),
+    );
+  }
   if (turn.failure) {
     instances.drop(type, turn.owner.name);
   }
-  reportEnd(run, leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated());
+  // A module may hold a cache, a lock or a queue that only the timer would have released.
+  reportEnd(run, hasLeftTimer || leftovers.hasLeftSomethingOpen() || turn.isTorn || isBloated());
   turn.isOver = true;
   startNext();
 }
@@ -243,15 +245,6 @@ function endingOf({ turn, result, isDisturbed }: Run): Field[] {
     return ["disturbed", why, why, -1];
   }
   return turn.failure ? endingFor(turn.failure.error, turn.hostErrors) : ["returned", ...result];
-}
-
-function cancelTimers({ turn, type, method }: Run): void {
-  if (leftovers.cancelTimers() && !turn.failure && !warnedMethods.has(`${type}.${method}`)) {
-    warnedMethods.add(`${type}.${method}`);
-    console.warn(
-      `${type}.${method} left a timer, which ended with its turn. Use an alarm instead.`,
-    );
-  }
 }
 
 /** An error that nothing has caught fails its own turn, and no other. */

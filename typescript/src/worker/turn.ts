@@ -1,7 +1,9 @@
 import { CallFailed, Rejected, SqlError, Violation } from "../errors.js";
 import type { Json } from "../types.js";
 import { parseJson } from "../values/decode.js";
+import type { FieldType } from "../values/field-type.js";
 import { type Field, fromHost, toHost } from "./frames.js";
+import { types } from "./registry.js";
 import { turns } from "./running.js";
 
 /** Stands for one instance of a class. Its cells, maps and references work only in its turns. */
@@ -41,8 +43,8 @@ export class Turn {
   /** The cells whose values this run has checked against their types. */
   readonly checkedCells = new Set<string>();
 
-  /** The names of the fields so far, while the class is being constructed. */
-  #declared: string[] | undefined;
+  /** The fields so far, by their names, while the class is being constructed. */
+  #declared: Map<string, FieldType> | undefined;
   #isOwnerOffered = false;
   #requests = 0;
   #firstRetryMillis: number | undefined;
@@ -78,13 +80,15 @@ export class Turn {
   }
 
   /** Also says whether the constructor has needed the host. */
-  construct<T>(objectClass: new () => T): [instance: T, hasUsedHost: boolean] {
+  construct<T extends object>(objectClass: new () => T): [instance: T, hasUsedHost: boolean] {
     this.tell("construct");
     const requestsBefore = this.#requests;
-    this.#declared = [];
+    this.#declared = new Map();
     this.#isOwnerOffered = true;
     try {
-      return [new objectClass(), this.#requests > requestsBefore];
+      const instance = new objectClass();
+      types.named(this.owner.type)!.fields.describeHidden(instance, this.#declared);
+      return [instance, this.#requests > requestsBefore];
     } finally {
       this.#declared = undefined;
     }
@@ -97,16 +101,17 @@ export class Turn {
     return isOffered;
   }
 
-  declare(name: string): string {
+  declare<F extends { readonly type: FieldType }>(name: string, make: () => F): F {
     if (this.#declared === undefined) {
       throw new Violation("cells, maps and logs must be declared while the object is constructed");
     } else if (typeof name !== "string") {
       throw new Violation("a cell, a map or a log needs a name");
-    } else if (this.#declared.includes(name)) {
+    } else if (this.#declared.has(name)) {
       throw new Violation(`two fields are named '${name}'`);
     }
-    this.#declared.push(name);
-    return name;
+    const field = make();
+    this.#declared.set(name, field.type);
+    return field;
   }
 
   /** Makes a request that has no answer. If the host refuses it, the turn fails. */

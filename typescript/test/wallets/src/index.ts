@@ -1,5 +1,7 @@
 import { DurableObject } from "tenure-objects";
 
+export { After, Before } from "./changes.js";
+
 /** Its subclasses stand for versions of one type, and Java's StoredScriptValuesTest gives them one state. */
 abstract class Wallet<Amount> extends DurableObject {
   #cell = this.cell<Amount>("cell");
@@ -57,4 +59,35 @@ export class Renamed extends Wallet<{ cents: number }> {
   protected amount() {
     return { cents: 700 };
   }
+}
+
+/** The next version of `First`. */
+export class Migrated extends DurableObject {
+  #cell = this.cell<{ cents: number }>("cell").migrate(1, toCents);
+  #map = this.map<{ cents: number }>("map").migrate(1, toCents);
+  #log = this.log<{ cents: number }>("log").migrate(1, toCents);
+
+  setCell() {
+    this.#cell.set({ cents: 1 });
+  }
+
+  setMap() {
+    this.#map.set("key", { cents: 1 });
+  }
+
+  getCell() {
+    return this.#cell.get();
+  }
+
+  getMap() {
+    return this.#map.withPrefix("k").all().get("key");
+  }
+
+  getLog() {
+    return this.#log.get(0);
+  }
+}
+
+function toCents(old: { euros: number }) {
+  return { cents: old.euros * 100 };
 }

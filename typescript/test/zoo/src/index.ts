@@ -1,3 +1,4 @@
+export { Cabinet } from "./cabinet.js";
 export { Errand, fetchText } from "./errand.js";
 export { Form } from "./form.js";
 export { Lobby } from "./lobby.js";

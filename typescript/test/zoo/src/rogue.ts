@@ -90,6 +90,17 @@ export class Rogue extends DurableObject {
     return wasCached;
   }
 
+  async addInTime() {
+    const limit = setTimeout(loop, 60_000);
+    const adding = Promise.resolve().then(() => this.add());
+    void adding
+      .then()
+      .then()
+      .then()
+      .finally(() => clearTimeout(limit));
+    return adding;
+  }
+
   async queueTask({ fails }: { fails: boolean }) {
     lastTask = lastTask.then(() => sleep(50));
     if (fails) {

@@ -25,6 +25,7 @@ import io.tenure.wire.Receiver;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.Rejections;
 import io.tenure.wire.Reply;
+import io.tenure.wire.ShapeOffer;
 import io.tenure.wire.SignedBundle;
 import io.tenure.wire.SignedDeployment;
 import io.tenure.wire.Status;
@@ -32,7 +33,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -63,7 +63,7 @@ public final class CodeFollower implements CodeSource, Receiver {
   private static final long REPLY_NANOS = Duration.ofMillis(700).toNanos();
 
   private static final int CALL_MILLIS = 5000;
-  private static final long PIECE_PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Context context;
   private final CallRouter router;
@@ -78,7 +78,7 @@ public final class CodeFollower implements CodeSource, Receiver {
   private boolean isReading;
 
   private List<SignedBundle> preparing = List.of();
-  private CompletableFuture<List<Set<String>>> prepared;
+  private CompletableFuture<List<CodeReply.Types>> prepared;
 
   private volatile Optional<String> trouble = Optional.empty();
 
@@ -91,6 +91,10 @@ public final class CodeFollower implements CodeSource, Receiver {
     this.asker = new GroupClient(context);
     context.loop().every(TICK, asker::tick);
     context.loop().every(POLL_INTERVAL, this::poll);
+    loader.admitThrough(this::admit);
+    if (loader.present().deployment() == CodeVersion.UNADMITTED) {
+      context.loop().after(RETRY_NANOS, this::poll);
+    }
   }
 
   /** Why the host cannot run the cluster's deployment, if it cannot. Any thread may ask. */
@@ -116,7 +120,7 @@ public final class CodeFollower implements CodeSource, Receiver {
   }
 
   private void poll() {
-    if (!isReading && present().deployment() > 0) {
+    if (!isReading && present().deployment() != 0) {
       read();
     }
   }
@@ -148,8 +152,9 @@ public final class CodeFollower implements CodeSource, Receiver {
         caughtUp();
         return;
       }
-      Deployment deployment = trust.open(signed);
-      if (!mayBeOurs(deployment.getCluster(), context.layout().map())) {
+      Deployment deployment =
+          current.isEmpty() ? Deployment.getDefaultInstance() : trust.open(signed);
+      if (!current.isEmpty() && !mayBeOurs(deployment.getCluster(), context.layout().map())) {
         throw new CodeRefused("it was made for another cluster");
       }
       whenDone(loader.install(deployment, this::fetch), _ -> caughtUp(), this::failed);
@@ -186,29 +191,51 @@ public final class CodeFollower implements CodeSource, Receiver {
   }
 
   private CompletableFuture<ByteString> fetch(Bundle bundle, int index) {
-    var content = new CompletableFuture<ByteString>();
     BundlePiece wanted =
         BundlePiece.newBuilder().setSha256(bundle.getSha256()).setIndex(index).build();
-    context
-        .loop()
-        .execute(() -> fetchUntil(context.nanoTime() + PIECE_PATIENCE_NANOS, wanted, content));
-    return content;
+    return insist(RegistryCalls.PIECE, wanted)
+        .thenApply(reply -> valueOf(reply, "cannot fetch the bundle: "));
   }
 
-  private void fetchUntil(
-      long deadlineNanos, BundlePiece wanted, CompletableFuture<ByteString> content) {
+  private CompletableFuture<?> admit(ShapeOffer offer) {
+    return insist(RegistryCalls.ADMIT, offer)
+        .thenApply(
+            reply ->
+                valueOf(
+                    reply,
+                    reply.getStatus() == Status.REJECTED ? "" : "cannot record its shapes: "));
+  }
+
+  private static ByteString valueOf(Reply reply, String startOfRefusal) {
+    if (reply.getStatus() != Status.OK) {
+      throw new CodeRefused(startOfRefusal + Rejections.decode(reply.getValue()).getDetail());
+    }
+    return reply.getValue();
+  }
+
+  /** Repeats a call until the registry has decided on it, or for too long. Any thread may call. */
+  private CompletableFuture<Reply> insist(String method, Message argument) {
+    var last = new CompletableFuture<Reply>();
+    context
+        .loop()
+        .execute(() -> insistUntil(context.nanoTime() + PATIENCE_NANOS, method, argument, last));
+    return last;
+  }
+
+  private void insistUntil(
+      long deadlineNanos, String method, Message argument, CompletableFuture<Reply> last) {
     ask(
-        RegistryCalls.PIECE,
-        wanted.toByteString(),
+        method,
+        argument.toByteString(),
         reply -> {
-          if (reply.getStatus() == Status.OK) {
-            content.complete(reply.getValue());
-          } else if (reply.getStatus() == Status.REJECTED
+          if (reply.getStatus() == Status.OK
+              || reply.getStatus() == Status.REJECTED
               || context.nanoTime() - deadlineNanos > 0) {
-            String why = Rejections.decode(reply.getValue()).getDetail();
-            content.completeExceptionally(new CodeRefused("cannot fetch the bundle: " + why));
+            last.complete(reply);
           } else {
-            context.loop().after(RETRY_NANOS, () -> fetchUntil(deadlineNanos, wanted, content));
+            context
+                .loop()
+                .after(RETRY_NANOS, () -> insistUntil(deadlineNanos, method, argument, last));
           }
         });
   }
@@ -220,7 +247,7 @@ public final class CodeFollower implements CodeSource, Receiver {
             .setMethod(method)
             .setArguments(argument)
             .setTimeLeftMillis(CALL_MILLIS)
-            .setOrigin(ObjectOrigin.newBuilder().setReadOnly(true));
+            .setOrigin(ObjectOrigin.newBuilder().setReadOnly(!method.equals(RegistryCalls.ADMIT)));
     router.route(call.build(), () -> true, then);
   }
 
@@ -270,15 +297,9 @@ public final class CodeFollower implements CodeSource, Receiver {
         };
     whenDone(
         prepared,
-        types -> report.accept(replyWith(types)),
+        types -> report.accept(CodeReply.newBuilder().addAllTypes(types)),
         why -> report.accept(CodeReply.newBuilder().setRefusal(why)));
     pending.replyAtTheLatest(() -> {});
-  }
-
-  private static CodeReply.Builder replyWith(List<Set<String>> types) {
-    CodeReply.Builder reply = CodeReply.newBuilder();
-    types.forEach(names -> reply.addTypes(CodeReply.Types.newBuilder().addAllNames(names)));
-    return reply;
   }
 
   private void follow(Pending pending) {

@@ -3,10 +3,11 @@ package io.tenure.code;
 import com.google.protobuf.ByteString;
 import io.tenure.host.code.CodeVersion;
 import io.tenure.wire.Bundle;
+import io.tenure.wire.CodeReply;
 import io.tenure.wire.Deployment;
+import io.tenure.wire.ShapeOffer;
 import io.tenure.wire.SignedBundle;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Turns bundles into types. The work is slow, so its results come later, on any thread. */
@@ -16,11 +17,19 @@ public interface CodeLoader {
     CompletableFuture<ByteString> fetch(Bundle bundle, int index);
   }
 
+  /** Offers shapes to the registry, and fails with its refusal. Any thread may use it. */
+  interface Admission {
+    CompletableFuture<?> request(ShapeOffer offer);
+  }
+
+  /** This comes before all but {@link #present}. A loader whose code has no shapes ignores it. */
+  default void admitThrough(Admission admission) {}
+
   CodeVersion present();
 
-  /** Loads the bundles without running them, and gives the names of each one's types. */
-  CompletableFuture<List<Set<String>>> prepare(List<SignedBundle> bundles, Pieces pieces);
+  /** Loads the bundles without running them, and describes each one's types. */
+  CompletableFuture<List<CodeReply.Types>> prepare(List<SignedBundle> bundles, Pieces pieces);
 
-  /** Loads what the deployment runs, and then makes that the present version. */
+  /** Loads what the deployment runs, has its shapes admitted, and makes it the present version. */
   CompletableFuture<?> install(Deployment deployment, Pieces pieces);
 }

@@ -18,6 +18,7 @@ import io.tenure.wire.Question;
 import io.tenure.wire.Receiver;
 import io.tenure.wire.Role;
 import io.tenure.wire.SignedBundle;
+import io.tenure.wire.StoredWork;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,14 +45,14 @@ public final class DeployRelay implements Receiver {
 
   private final Context context;
   private final GroupClient asker;
-  private final BiFunction<Context, GroupClient, CompletableFuture<Set<String>>> storedTypes;
+  private final BiFunction<Context, GroupClient, CompletableFuture<StoredWork>> storedTypes;
   private final Map<Long, BiConsumer<String, CodeReply>> awaitingReplies = new HashMap<>();
   private long lastId;
 
   /** {@code storedTypes} finds the types that have objects, or fails in bounded time. */
   public DeployRelay(
       Context context,
-      BiFunction<Context, GroupClient, CompletableFuture<Set<String>>> storedTypes) {
+      BiFunction<Context, GroupClient, CompletableFuture<StoredWork>> storedTypes) {
     this.storedTypes = storedTypes;
     this.context = context;
     this.asker = new GroupClient(context);
@@ -176,9 +177,9 @@ public final class DeployRelay implements Receiver {
           storedTypes
               .apply(context, asker)
               .whenComplete(
-                  (types, failure) -> {
+                  (stored, failure) -> {
                     if (failure == null) {
-                      result.complete(report.addAllStoredTypes(types).build());
+                      result.complete(report.setStored(stored).build());
                     } else {
                       giveUp("the shards do not all list their objects");
                     }

@@ -11,6 +11,7 @@ import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Deployment;
 import io.tenure.wire.MissingPieces;
 import io.tenure.wire.RegistryCalls;
+import io.tenure.wire.ShapeOffer;
 import io.tenure.wire.SignedBundle;
 import io.tenure.wire.SignedDeployment;
 import java.nio.ByteBuffer;
@@ -29,7 +30,7 @@ import java.util.stream.IntStream;
  *
  * <p>It keeps the present deployment, the bundles which that names, and one further bundle that is
  * being uploaded. A piece is taken only if it has the hash that the deployer signed, so a stored
- * bundle never changes.
+ * bundle never changes. It also keeps the {@link RecordedShapes}.
  */
 public final class Registry implements ObjectType {
   private static final Set<String> READS =
@@ -41,6 +42,8 @@ public final class Registry implements ObjectType {
           RegistryCalls.STAGE,
           RegistryCalls.PUT,
           RegistryCalls.ACTIVATE,
+          RegistryCalls.ADMIT,
+          RegistryCalls.FORGET,
           RegistryCalls.CONFIRM,
           RegistryCalls.CONFIRMED);
 
@@ -99,10 +102,27 @@ public final class Registry implements ObjectType {
       case RegistryCalls.PUT -> put(Bundles.parse(BundlePiece.parser(), argument), state);
       case RegistryCalls.ACTIVATE ->
           activate(Bundles.parse(SignedDeployment.parser(), argument), state);
+      case RegistryCalls.ADMIT -> admit(Bundles.parse(ShapeOffer.parser(), argument), state);
+      case RegistryCalls.FORGET -> forget(Bundles.parse(ShapeOffer.parser(), argument), state);
       case RegistryCalls.CONFIRM -> confirm(argument, state);
       case RegistryCalls.CONFIRMED -> row(CONFIRMED, state);
       default -> throw new CodeRefused("the registry has no method " + method);
     };
+  }
+
+  /** The shapes of code that a deploy has replaced meanwhile must not be recorded again. */
+  private static ByteString admit(ShapeOffer offer, TurnState state) {
+    if (offer.getDeployment() == present(state).getNumber()) {
+      new RecordedShapes(state).admit(offer);
+    } else if (!offer.getIsDeployed()) {
+      throw new CodeRefused("a deploy has come in between");
+    }
+    return ByteString.EMPTY;
+  }
+
+  private static ByteString forget(ShapeOffer offer, TurnState state) {
+    new RecordedShapes(state).forget(offer.getForgottenList());
+    return ByteString.EMPTY;
   }
 
   private static ByteString confirm(ByteString argument, TurnState state) {
@@ -170,8 +190,9 @@ public final class Registry implements ObjectType {
       throw new CodeRefused(
           "another deploy has come in between. See ./tenure status, and try again");
     }
+    new RecordedShapes(state).admit(signed.getShapes());
     deleteAllBut(kept, Deployments.kept(present), state);
-    state.put(DEPLOYMENT, signed.toByteString());
+    state.put(DEPLOYMENT, signed.toBuilder().clearShapes().build().toByteString());
     return ByteString.EMPTY;
   }
 

@@ -15,6 +15,7 @@ import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Names;
 import io.tenure.wire.Question;
+import io.tenure.wire.StoredWork;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -87,9 +88,9 @@ public final class ObjectLister {
   }
 
   /** For a caller that has no {@link Lane}. */
-  public static CompletableFuture<Set<String>> storedTypes(
+  public static CompletableFuture<StoredWork> storedTypes(
       Context context, GroupClient groupClient) {
-    return new ObjectLister(context, groupClient).types();
+    return new ObjectLister(context, groupClient).storedWork();
   }
 
   /**
@@ -98,13 +99,25 @@ public final class ObjectLister {
    * until the deploy that asks this.
    */
   public CompletableFuture<Set<String>> types() {
+    return storedWork().thenApply(stored -> new TreeSet<>(stored.getTypesList()));
+  }
+
+  private CompletableFuture<StoredWork> storedWork() {
     var lister = new ObjectLister(context, groupClient, /* awaitsVerdicts= */ false);
     Set<String> types = new TreeSet<>();
+    Set<String> senders = new TreeSet<>();
     return CompletableFuture.allOf(
             lister.addTypes(ListNames.newBuilder(), types),
             lister.addTypes(ListNames.newBuilder().setHasDeadLetters(true), types),
-            lister.addTypes(ListNames.newBuilder().setWakesSoon(true), types))
-        .thenApply(_ -> types);
+            lister.addTypes(ListNames.newBuilder().setWakesSoon(true), senders))
+        .thenApply(
+            _ -> {
+              types.addAll(senders);
+              return StoredWork.newBuilder()
+                  .addAllTypes(types)
+                  .setHasPendingWork(!senders.isEmpty())
+                  .build();
+            });
   }
 
   private CompletableFuture<Void> addTypes(ListNames.Builder wanted, Set<String> types) {

@@ -29,6 +29,12 @@ public final class RegistryCalls {
   /** Gives the highest deployment that has been confirmed, as a {@link CodeRequest}. */
   public static final String CONFIRMED = "confirmed";
 
+  /** Compares and records the shapes of a {@link ShapeOffer}, whose code a host is about to run. */
+  public static final String ADMIT = "admit";
+
+  /** Drops the recorded shapes that a {@link ShapeOffer} names as forgotten. */
+  public static final String FORGET = "forget";
+
   /** A host that cannot take up what the registry gave it reports this, followed by the reason. */
   public static final String CANNOT_RUN = "this host cannot run the cluster's deployment: ";
 

@@ -18,6 +18,7 @@ import io.tenure.runtime.Jars;
 import io.tenure.wire.Address;
 import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.CodeReply;
 import io.tenure.wire.Deployment;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -34,7 +35,6 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -293,12 +293,18 @@ class CodeFollowerTest {
   /** Waits for the loading, since no other thread may use a manual loop. */
   private final class AwaitedLoader implements CodeLoader {
     @Override
+    public void admitThrough(Admission admission) {
+      code.admitThrough(_ -> CompletableFuture.completedFuture(null));
+    }
+
+    @Override
     public CodeVersion present() {
       return code.present();
     }
 
     @Override
-    public CompletableFuture<List<Set<String>>> prepare(List<SignedBundle> bundles, Pieces pieces) {
+    public CompletableFuture<List<CodeReply.Types>> prepare(
+        List<SignedBundle> bundles, Pieces pieces) {
       throw new UnsupportedOperationException();
     }
 

@@ -35,7 +35,7 @@ class StoredScriptValuesTest {
     assertThat(as("grown", first).call("get" + field)).isEqualTo("{'euros':5}");
     assertThat(as("renamed", first).run("get" + field))
         .asString()
-        .contains("has 'euros' and lacks 'cents'", "Another jar may succeed");
+        .contains("lacks 'cents'", "Another jar may succeed");
   }
 
   @ParameterizedTest
@@ -59,6 +59,41 @@ class StoredScriptValuesTest {
 
     assertThat(renamed.call("getMap")).isEqualTo("{'cents':700}");
     assertThat(as("first", renamed).run("setMap")).asString().contains("lacks 'euros'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Cell", "Map", "Log"})
+  void fieldHasAMigration_itsOlderValueIsConverted(String field) {
+    assertThat(as("migrated", withValueIn(field)).call("get" + field)).isEqualTo("{'cents':500}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Cell", "Map"})
+  void migratedValueIsWritten_itIsNotConvertedAgain_andOlderCodeRefusesIt(String field) {
+    TestObject migrated = as("migrated", withValueIn(field));
+
+    migrated.call("set" + field);
+
+    assertThat(migrated.call("get" + field)).isEqualTo("{'cents':1}");
+    assertThat(as("renamed", migrated).run("get" + field)).asString().contains("of version 2");
+    assertThat(as("renamed", migrated).run("set" + field)).asString().contains("of version 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Cell", "Map", "Log"})
+  void rowsAreCheckedWithoutATurn_justThoseThatTheCodeCannotReadAreNamed(String field) {
+    TestObject first = withValueIn(field);
+
+    assertThat(unreadableRows("grown", first)).isEmpty();
+    assertThat(unreadableRows("migrated", first)).isEmpty();
+    assertThat(unreadableRows("renamed", first)).singleElement().asString().contains("'cents'");
+  }
+
+  private List<String> unreadableRows(String name, TestObject stored) {
+    ObjectType type = application.type(name).orElseThrow();
+    return stored.state.entries().entrySet().stream()
+        .flatMap(row -> type.whyUnreadable(name + "/x", row.getKey(), row.getValue()).stream())
+        .toList();
   }
 
   private TestObject withValueIn(String field) {

@@ -11,6 +11,7 @@ import io.tenure.loop.Loop;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
+import io.tenure.wire.CodeReply;
 import io.tenure.wire.Deployment;
 import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.SignedBundle;
@@ -53,13 +54,17 @@ final class SimCodeLoader implements CodeLoader {
   }
 
   @Override
-  public CompletableFuture<List<Set<String>>> prepare(List<SignedBundle> bundles, Pieces pieces) {
+  public CompletableFuture<List<CodeReply.Types>> prepare(
+      List<SignedBundle> bundles, Pieces pieces) {
     return CompletableFuture.allOf(
             bundles.stream()
                 .filter(it -> !loaded.containsKey(it))
                 .map(it -> load(it, pieces))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> Collections.nCopies(bundles.size(), Set.of("step")));
+        .thenApply(
+            _ ->
+                Collections.nCopies(
+                    bundles.size(), CodeReply.Types.newBuilder().addNames("step").build()));
   }
 
   private CompletableFuture<?> load(SignedBundle bundle, Pieces pieces) {

@@ -82,6 +82,16 @@ public final class DeployCommand implements Callable<Integer> {
           "Go ahead although the code lacks this type, which has stored objects. They are kept.")
   List<String> droppedTypes = List.of();
 
+  // Lets a type change freely once its old values are gone. Off because no node can know that, and
+  // values that are left would be refused or misread. See journal/recorded-shapes.md.
+  @Option(
+      names = "--forget",
+      paramLabel = "TYPE[.FIELD]",
+      description =
+          "Your word that no values of its earlier shapes are stored. Without a PATH, only that is"
+              + " noted, as a host with a changed --app needs.")
+  List<String> forgotten = List.of();
+
   @Option(
       names = "--key",
       paramLabel = "FILE",
@@ -115,12 +125,13 @@ public final class DeployCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (Stream.of(!jars.isEmpty(), rollsBack, onlyWaits, newKeyFile != null)
+    if (Stream.of(!jars.isEmpty(), rollsBack, onlyWaits, newKeyFile != null, onlyForgets())
             .filter(it -> it)
             .count()
         != 1) {
       throw new CommandLine.ParameterException(
-          spec.commandLine(), "give exactly one of a jar, --rollback, --wait and --new-key");
+          spec.commandLine(),
+          "give exactly one of a jar, --rollback, --wait, --forget and --new-key");
     } else if (percent < 1
         || percent > Deployments.ALL_NAMES
         || (percent < Deployments.ALL_NAMES && jars.isEmpty())) {
@@ -134,6 +145,13 @@ public final class DeployCommand implements Callable<Integer> {
         out.printf(
             "Keep %s secret, and start each host with --accept-deploys %s%n",
             newKeyFile, DeployKeys.publicFileOf(newKeyFile));
+      } else if (onlyForgets()) {
+        try (var edge = new EdgeClient(url, credentials, timeout)) {
+          new Deployer(edge, Signer.NOBODY, _ -> false, out::println)
+              .forgetting(forgotten)
+              .forget();
+        }
+        out.printf("The cluster has forgotten the shapes of %s.%n", String.join(", ", forgotten));
       } else {
         out.printf("Every call now runs %s.%n", Deployments.describe(run(out)));
       }
@@ -146,6 +164,10 @@ public final class DeployCommand implements Callable<Integer> {
     return 1;
   }
 
+  private boolean onlyForgets() {
+    return !forgotten.isEmpty() && jars.isEmpty() && !rollsBack;
+  }
+
   private Deployment run(PrintWriter out) throws IOException, GeneralSecurityException {
     jars = ScriptProject.buildAll(jars);
     for (Path jar : jars) {
@@ -153,7 +175,8 @@ public final class DeployCommand implements Callable<Integer> {
     }
     try (var edge = new EdgeClient(url, credentials, timeout)) {
       Signer signer = keyFile == null ? Signer.NOBODY : Signer.of(DeployKeys.readPrivate(keyFile));
-      var deployer = new Deployer(edge, signer, droppedTypes::contains, out::println);
+      var deployer =
+          new Deployer(edge, signer, droppedTypes::contains, out::println).forgetting(forgotten);
       if (onlyWaits) {
         Deployment present = deployer.present();
         deployer.settle(present);

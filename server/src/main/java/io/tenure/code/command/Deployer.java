@@ -13,6 +13,7 @@ import io.tenure.wire.DeployReport;
 import io.tenure.wire.Deployment;
 import io.tenure.wire.MissingPieces;
 import io.tenure.wire.RegistryCalls;
+import io.tenure.wire.ShapeOffer;
 import io.tenure.wire.SignedBundle;
 import io.tenure.wire.SignedDeployment;
 import io.tenure.yjs.Yjs;
@@ -41,6 +42,7 @@ public final class Deployer {
   private final Signer signer;
   private final Predicate<String> mayLack;
   private final Consumer<String> progress;
+  private List<String> forgotten = List.of();
 
   /** {@code mayLack} says of a type with stored objects whether the new code may do without it. */
   public Deployer(
@@ -49,6 +51,18 @@ public final class Deployer {
     this.signer = signer;
     this.mayLack = mayLack;
     this.progress = progress;
+  }
+
+  /** Takes the operator's word that these types or places hold no values of an earlier shape. */
+  public Deployer forgetting(List<String> names) {
+    forgotten = List.copyOf(names);
+    return this;
+  }
+
+  /** Has the registry drop those shapes, without a deploy. */
+  public void forget() {
+    ShapeOffer offer = ShapeOffer.newBuilder().addAllForgotten(forgotten).build();
+    var _ = edge.send(RegistryCalls.FORGET, offer.toByteString());
   }
 
   public Deployment present() {
@@ -120,7 +134,7 @@ public final class Deployer {
         .setNumber(Math.max(next.getReplaces(), report.getHighestMark()) + 1);
     Deployment deployment = next.setLastRollback(awaitsConfirmation ? next.getNumber() : 0).build();
     try {
-      deployment = store(deployment);
+      deployment = store(deployment, offerFor(deployment, report));
       settle(deployment);
     } catch (EdgeClient.NoAnswer e) {
       throw new EdgeClient.NoAnswer(
@@ -128,6 +142,16 @@ public final class Deployer {
               .formatted(e.getMessage(), deployment.getNumber()));
     }
     return new Done(deployment, types, report.getHostsMap().keySet().stream().sorted().toList());
+  }
+
+  /** During a rollout the earlier code goes on writing, also to places that are empty so far. */
+  private ShapeOffer offerFor(Deployment deployment, DeployReport report) {
+    ShapeOffer.Builder offer = ShapeOffer.newBuilder().addAllForgotten(forgotten);
+    report.getHostsMap().values().stream()
+        .map(host -> host.getTypesList().getLast().getShapes())
+        .distinct()
+        .forEach(offer::addShapes);
+    return (deployment.getPercent() == 0 ? offer.setStored(report.getStored()) : offer).build();
   }
 
   /**
@@ -153,9 +177,10 @@ public final class Deployer {
    * Returns the deployment that is now stored. That is another's if it has come in between with the
    * very same code, as {@code dev} does when this command has built the project that it watches.
    */
-  private Deployment store(Deployment wanted) {
+  private Deployment store(Deployment wanted, ShapeOffer shapes) {
     try {
-      var _ = edge.send(RegistryCalls.ACTIVATE, signer.sign(wanted).toByteString());
+      SignedDeployment signed = signer.sign(wanted).toBuilder().setShapes(shapes).build();
+      var _ = edge.send(RegistryCalls.ACTIVATE, signed.toByteString());
       return wanted;
     } catch (CodeRefused e) {
       Deployment other = present();
@@ -202,7 +227,7 @@ public final class Deployer {
 
   private void requireStoredTypes(DeployReport report, List<String> types) {
     List<String> lacking =
-        report.getStoredTypesList().stream()
+        report.getStored().getTypesList().stream()
             .filter(type -> !type.startsWith(".") && !type.equals(Yjs.TYPE))
             .filter(type -> !types.contains(type) && !mayLack.test(type))
             .toList();

@@ -1,5 +1,6 @@
 package io.tenure.code.local;
 
+import com.google.protobuf.ByteString;
 import io.tenure.code.Bundles;
 import io.tenure.code.CodeLoader;
 import io.tenure.code.CodeRefused;
@@ -12,8 +13,10 @@ import io.tenure.runtime.Environment;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.loading.UnpackedLibraries;
 import io.tenure.wire.Bundle;
+import io.tenure.wire.CodeReply;
 import io.tenure.wire.Deployment;
 import io.tenure.wire.RegistryCalls;
+import io.tenure.wire.ShapeOffer;
 import io.tenure.wire.SignedBundle;
 import io.tenure.yjs.Yjs;
 import java.io.File;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -55,7 +59,11 @@ public final class LoadedCode implements CodeLoader {
   private final ObjectType registry;
   private final ObjectType yjs;
 
-  /** Only the worker uses these four. */
+  private volatile Admission admission;
+
+  /** Only the worker uses these five. */
+  private final AdmittedShapes admitted;
+
   private final Map<Bundle, Application> loaded = new HashMap<>();
 
   /** Their configuration is out of date, but they may run until the next deployment. */
@@ -78,7 +86,18 @@ public final class LoadedCode implements CodeLoader {
     this.applications = applications;
     this.registry = registry;
     this.yjs = yjs;
-    this.state = stateOf(Deployment.getDefaultInstance(), List.of(own));
+    this.admitted = new AdmittedShapes(folder.resolveSibling("admitted-shapes"));
+    this.state = initialState();
+  }
+
+  private State initialState() {
+    long number = admitted.includes(own) ? 0 : CodeVersion.UNADMITTED;
+    return stateOf(Deployment.getDefaultInstance(), number, List.of(own));
+  }
+
+  @Override
+  public void admitThrough(Admission admission) {
+    this.admission = admission;
   }
 
   @Override
@@ -104,14 +123,30 @@ public final class LoadedCode implements CodeLoader {
   }
 
   @Override
-  public CompletableFuture<List<Set<String>>> prepare(List<SignedBundle> bundles, Pieces pieces) {
+  public CompletableFuture<List<CodeReply.Types>> prepare(
+      List<SignedBundle> bundles, Pieces pieces) {
     return CompletableFuture.supplyAsync(
         () -> {
           prepared = bundles;
           dropUnused();
-          return bundles.stream().map(bundle -> load(bundle, pieces).typeNames()).toList();
+          return bundles.stream().map(bundle -> typesOf(load(bundle, pieces))).toList();
         },
         worker);
+  }
+
+  private CodeReply.Types typesOf(Application application) {
+    return CodeReply.Types.newBuilder()
+        .addAllNames(application.typeNames())
+        .setShapes(shapesOf(application))
+        .build();
+  }
+
+  private ByteString shapesOf(Application application) {
+    try {
+      return admitted.shapesOf(application);
+    } catch (ApplicationException e) {
+      throw new CodeRefused(e.getMessage(), e);
+    }
   }
 
   @Override
@@ -135,17 +170,52 @@ public final class LoadedCode implements CodeLoader {
   public void reload(Application next) {
     Runnable change =
         () -> {
+          boolean isWaiting = present().deployment() == CodeVersion.UNADMITTED;
+          if (!isWaiting && running().contains(own)) {
+            admitOrRetire(next);
+          }
           List<Application> replaced = new ArrayList<>(loaded.values());
           replaced.add(own);
           own = next;
           loaded.clear();
-          run(
-              state.deployment(),
-              (_, _) ->
-                  CompletableFuture.failedFuture(new CodeRefused("a bundle's copy is damaged")));
+          if (isWaiting) {
+            state = initialState();
+          } else {
+            run(
+                state.deployment(),
+                (_, _) ->
+                    CompletableFuture.failedFuture(new CodeRefused("a bundle's copy is damaged")));
+          }
           replaced.forEach(this::retireLater);
         };
-    CompletableFuture.runAsync(change, worker).join();
+    try {
+      CompletableFuture.runAsync(change, worker).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof CodeRefused refused ? refused : e;
+    }
+  }
+
+  private void admitOrRetire(Application next) {
+    try {
+      admit(next, state.deployment(), /* isDeployed= */ false);
+      admitted.replaceWith(Stream.concat(Stream.of(next), running().stream()).toList());
+    } catch (RuntimeException e) {
+      next.retire();
+      throw e;
+    }
+  }
+
+  /** A deploy has recorded its bundles' shapes already, unless an earlier release has made it. */
+  private void admit(Application application, Deployment deployment, boolean isDeployed) {
+    ShapeOffer offer =
+        ShapeOffer.newBuilder()
+            .addShapes(shapesOf(application))
+            .setDeployment(deployment.getNumber())
+            .setIsDeployed(isDeployed)
+            .build();
+    if (!admitted.includes(application)) {
+      admission.request(offer).join();
+    }
   }
 
   private void run(Deployment deployment, Pieces pieces) {
@@ -154,7 +224,9 @@ public final class LoadedCode implements CodeLoader {
     if (Bundles.isOwnJars(deployment.getBase())) {
       requireOwnTypes(deployment.getOwnTypesList(), running.getLast());
     }
-    state = stateOf(deployment, running);
+    running.forEach(it -> admit(it, deployment, /* isDeployed= */ !it.equals(own)));
+    admitted.replaceWith(running);
+    state = stateOf(deployment, deployment.getNumber(), running);
   }
 
   /** The candidate would get every name of a type that this host alone lacks in its base. */
@@ -172,7 +244,7 @@ public final class LoadedCode implements CodeLoader {
     }
   }
 
-  private State stateOf(Deployment deployment, List<Application> running) {
+  private State stateOf(Deployment deployment, long number, List<Application> running) {
     Application base = running.getFirst();
     Application candidate = running.getLast();
     int percent = deployment.getPercent();
@@ -180,7 +252,7 @@ public final class LoadedCode implements CodeLoader {
         Map.of(ApplicationDescription.TYPE, new ApplicationDescription(base), Yjs.TYPE, yjs);
     var version =
         new CodeVersion(
-            deployment.getNumber(),
+            number,
             (typeName, object) -> {
               Optional<ObjectType> type =
                   (Deployments.isAmong(percent, object) ? candidate : base).type(typeName);

@@ -9,6 +9,12 @@ import java.util.function.BiFunction;
  * identity.
  */
 public final class CodeVersion {
+  /**
+   * Stands for the deployment while the registry has yet to accept the shapes of a host's own jars.
+   * It is below every mark of a shard, so the host runs nothing until it has caught up.
+   */
+  public static final long UNADMITTED = Long.MIN_VALUE;
+
   private final long deployment;
   private final BiFunction<String, String, Optional<ObjectType>> types;
 

@@ -164,7 +164,11 @@ public final class DeploymentFence {
 
   /** Whether the host has lacked the cluster's code for so long that others should take over. */
   public boolean isStuck() {
-    return isBehind() && (!hasBeenReady || context.nanoTime() - notBehindNanos > PATIENCE_NANOS);
+    // A host that only awaits the admission of its own jars has nothing to download.
+    boolean startsWithoutCode =
+        !hasBeenReady && marks.values().stream().anyMatch(mark -> mark.number > 0);
+    return isBehind()
+        && (startsWithoutCode || context.nanoTime() - notBehindNanos > PATIENCE_NANOS);
   }
 
   /**
@@ -172,7 +176,8 @@ public final class DeploymentFence {
    */
   public Optional<String> obstacle() {
     hasBeenReady = hasBeenReady || isCurrent();
-    boolean isStarting = !hasBeenReady && agreed == null;
+    boolean isStarting =
+        !hasBeenReady && (agreed == null || present().deployment() == CodeVersion.UNADMITTED);
     return Optional.of("this host is fetching the cluster's code")
         .filter(_ -> isStarting || isStuck());
   }

@@ -116,6 +116,9 @@ final class EffectWorkers {
       case "unknown" -> {
         return Outcome.notRun("this code lacks the effect");
       }
+      case "unreadable" -> {
+        return Outcome.notRun(Limits.shorten(in.text()));
+      }
       default -> throw ScriptRun.failureIn(kind, in, List.of());
     }
     return null;

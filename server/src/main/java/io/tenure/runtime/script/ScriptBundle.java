@@ -5,11 +5,14 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.ObjectType;
+import io.tenure.runtime.shapes.Place;
+import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.runtime.sql.TypeSql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -47,6 +50,7 @@ public final class ScriptBundle {
     this.manifest = manifest;
     this.workers = new Workers(program);
     this.effects = new EffectWorkers(program, environment);
+    List<Place> places = ShapeBytes.placesIn(manifest.path("places"));
     for (var type : manifest.path("types").properties()) {
       types.put(
           type.getKey(),
@@ -54,11 +58,19 @@ public final class ScriptBundle {
               type.getKey(),
               type.getValue(),
               manifest.path("definitions"),
+              manifest.has("places")
+                  ? Optional.of(placesOf(type.getKey(), places))
+                  : Optional.empty(),
               environment,
               sql,
               workers,
               effects));
     }
+  }
+
+  /** Any type may start the bundle's effects. */
+  private static List<Place> placesOf(String type, List<Place> all) {
+    return all.stream().filter(it -> it.type().equals(type) || it.type().isEmpty()).toList();
   }
 
   /**

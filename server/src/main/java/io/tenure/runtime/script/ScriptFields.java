@@ -25,7 +25,7 @@ final class ScriptFields {
   private static final int MOST_KEPT = 1_024;
 
   /** A map's value that a run has replaced, and that may not be of the map's declared type. */
-  record Replaced(String field, ByteString json) {}
+  record Replaced(String field, long fingerprint, ByteString json) {}
 
   private final ScriptObject object;
   private final Fields maker;
@@ -185,12 +185,15 @@ final class ScriptFields {
             : keep(
                 key,
                 maker.map(
-                    object, field.substring(1), fingerprint, json -> noteReplaced(field, json))));
+                    object,
+                    field.substring(1),
+                    fingerprint,
+                    json -> noteReplaced(new Replaced(field, fingerprint, json)))));
   }
 
-  private void noteReplaced(String field, ByteString json) {
+  private void noteReplaced(Replaced value) {
     replaced = replaced.isEmpty() ? new ArrayList<>() : replaced;
-    replaced.add(new Replaced(field, json));
+    replaced.add(value);
   }
 
   @SuppressWarnings("unchecked")

@@ -116,7 +116,7 @@ final class ScriptObject extends UserObject {
         var question = new Frame.Builder("checkStored").add(type.name);
         for (int bytes = 0; bytes < Limits.VALUE_BYTES && rest.hasNext(); ) {
           ScriptFields.Replaced value = rest.next();
-          question.add(value.field()).add(value.json());
+          type.addStored(question, value.field(), value.fingerprint(), value.json());
           bytes += value.json().size();
         }
         requireFit(worker, question);
@@ -129,7 +129,7 @@ final class ScriptObject extends UserObject {
     }
   }
 
-  private static void requireFit(Worker worker, Frame.Builder question) throws IOException {
+  static void requireFit(Worker worker, Frame.Builder question) throws IOException {
     Frame answer = null;
     try {
       worker.send(question);

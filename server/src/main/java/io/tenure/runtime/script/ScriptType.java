@@ -1,6 +1,8 @@
 package io.tenure.runtime.script;
 
+import com.google.protobuf.ByteString;
 import io.tenure.payload.WebCalls;
+import io.tenure.runtime.ApplicationException;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Environment;
 import io.tenure.runtime.Exposure;
@@ -10,10 +12,13 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.TypeServices;
+import io.tenure.runtime.Violation;
 import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.fields.Fields;
+import io.tenure.runtime.fields.StateEntry;
 import io.tenure.runtime.outgoing.EffectRun;
 import io.tenure.runtime.outgoing.Invocations;
+import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.sql.TypeSql;
 import java.io.IOException;
 import java.util.HashMap;
@@ -63,6 +68,10 @@ final class ScriptType implements TypeServices {
   private final Exposure exposure;
   private final ScriptParameters parameters;
   private final boolean hasPlainFields;
+
+  /** Empty if its bundle was built before shapes were recorded. */
+  private final Optional<List<Place>> places;
+
   private volatile Invocations invocations = new Invocations(Map.of(), Map.of());
   private volatile Set<String> scriptTypes = Set.of();
 
@@ -70,12 +79,14 @@ final class ScriptType implements TypeServices {
       String name,
       JsonNode description,
       JsonNode definitions,
+      Optional<List<Place>> places,
       Environment environment,
       TypeSql sql,
       Workers workers,
       EffectWorkers effects) {
     this.name = name;
     this.parameters = new ScriptParameters(description.path("methods"), definitions);
+    this.places = places;
     this.environment = environment;
     this.sql = sql;
     this.workers = workers;
@@ -195,6 +206,49 @@ final class ScriptType implements TypeServices {
       workers.giveBack(method.title, worker);
     }
     return Optional.empty();
+  }
+
+  @Override
+  public List<Place> places() {
+    return places.orElse(List.of());
+  }
+
+  /** It runs no migration, and only holds the value to the type that the migration takes. */
+  @Override
+  public Optional<String> whyUnreadable(String objectName, ByteString key, ByteString value) {
+    StateEntry entry = StateEntry.of(key, value);
+    boolean isEntry = entry.key() != null && List.of("map", "log").contains(entry.kind());
+    if (!isEntry && !entry.kind().equals("cell")) {
+      return Optional.empty();
+    } else if (places.isEmpty()) {
+      throw new ApplicationException("build the project with this release's tenure-objects first");
+    } else if (!value.isValidUtf8() || value.byteAt(0) < ' ') {
+      return Optional.of(
+          "the %s '%s' holds a value that Java has stored".formatted(entry.kind(), entry.field()));
+    }
+    var question = new Frame.Builder("checkStored").add(name);
+    addStored(question, entry.kind().charAt(0) + entry.field(), 0, value);
+    Worker worker = workers.take(name, null);
+    if (worker == null) {
+      throw new ApplicationException("cannot start a Node process");
+    }
+    try {
+      ScriptObject.requireFit(worker, question);
+      return Optional.empty();
+    } catch (Violation e) {
+      return Optional.of(e.getMessage());
+    } catch (IOException e) {
+      throw new ApplicationException("a Node process has ended: " + e.getMessage(), e);
+    } finally {
+      workers.giveBack(name, worker);
+    }
+  }
+
+  /** Adds a value to a "checkStored". The fingerprint of its field's type is 0 if it is unknown. */
+  void addStored(Frame.Builder question, String field, long fingerprint, ByteString json) {
+    question.add(field);
+    places.ifPresent(_ -> question.add(fingerprint));
+    question.add(json);
   }
 
   @Override

@@ -1,0 +1,116 @@
+package io.tenure.code;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.Limits;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.shapes.Objection;
+import io.tenure.runtime.shapes.Place;
+import io.tenure.runtime.shapes.ShapeBytes;
+import io.tenure.runtime.shapes.ShapeHistory;
+import io.tenure.runtime.shapes.Written;
+import io.tenure.wire.ShapeOffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * The registry's record of all shapes with which the cluster's code has written. Comparing and
+ * recording are one turn, so no two versions can both be accepted without having been compared.
+ */
+final class RecordedShapes {
+  private static final ByteString ROW = ByteString.copyFromUtf8("~shapes");
+
+  /** A host shortens a refusal that is much longer. */
+  private static final int MOST_NAMED = 2;
+
+  private final TurnState state;
+  private final ShapeHistory history;
+
+  RecordedShapes(TurnState state) {
+    this.state = state;
+    ByteString stored = Objects.requireNonNullElse(state.get(ROW), ByteString.EMPTY);
+    this.history = read(() -> ShapeBytes.historyIn(stored));
+  }
+
+  /** Records the shapes of code that is about to run, or throws {@link CodeRefused}. */
+  void admit(ShapeOffer offer) {
+    List<Place> places =
+        offer.getShapesList().stream()
+            .flatMap(bytes -> read(() -> ShapeBytes.placesIn(bytes)).stream())
+            .distinct()
+            .toList();
+    List<Objection> objections = offer.getIsDeployed() ? List.of() : history.objectionsTo(places);
+    List<Objection> binding =
+        objections.stream().filter(it -> mayHaveValues(it.earlier(), offer)).toList();
+    if (!binding.isEmpty()) {
+      throw new CodeRefused(refusalFor(binding));
+    }
+    Set<Written> waived = objections.stream().map(Objection::earlier).collect(Collectors.toSet());
+    save(history.without(waived::contains).with(places));
+  }
+
+  /** Each name is that of a type, or the label of a place. */
+  void forget(List<String> names) {
+    for (String name : names) {
+      if (history.entries().stream().noneMatch(it -> isAmong(it, List.of(name)))) {
+        throw new CodeRefused("the cluster has recorded no shape of " + name);
+      }
+    }
+    save(history.without(it -> isAmong(it, names)));
+  }
+
+  private static boolean mayHaveValues(Written earlier, ShapeOffer offer) {
+    if (isAmong(earlier, offer.getForgottenList())) {
+      return false;
+    } else if (!offer.hasStored()) {
+      return true;
+    }
+    return earlier.isPendingWork()
+        ? offer.getStored().getHasPendingWork()
+        : offer.getStored().getTypesList().contains(earlier.type());
+  }
+
+  private static boolean isAmong(Written written, List<String> names) {
+    return names.contains(written.label()) || names.contains(written.type());
+  }
+
+  private static String refusalFor(List<Objection> objections) {
+    Map<String, String> byLabel = new LinkedHashMap<>();
+    objections.forEach(it -> byLabel.putIfAbsent(it.earlier().label(), it.text()));
+    var text = new StringBuilder("the meaning of stored values would not be certain.");
+    byLabel.values().stream().limit(MOST_NAMED).forEach(it -> text.append("\n  ").append(it));
+    if (byLabel.size() > MOST_NAMED) {
+      text.append("\n  There are %d more.".formatted(byLabel.size() - MOST_NAMED));
+    }
+    return text
+        + "\nIf you know that no such values are stored, say so with ./tenure deploy --forget '%s'"
+            .formatted(byLabel.keySet().iterator().next().replace("'", "'\\''"));
+  }
+
+  private void save(ShapeHistory next) {
+    if (next.equals(history)) {
+      return;
+    }
+    ByteString bytes = ShapeBytes.of(next);
+    if (bytes.size() > Limits.VALUE_BYTES) {
+      throw new CodeRefused(
+          "the record of shapes would exceed %d MiB. Drop those of unused types with ./tenure deploy --forget TYPE"
+              .formatted(Limits.VALUE_BYTES >> 20));
+    }
+    // A record that could not be read again would refuse all later code.
+    var _ = read(() -> ShapeBytes.historyIn(bytes));
+    state.put(ROW, bytes);
+  }
+
+  private static <T> T read(Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (IllegalArgumentException e) {
+      throw new CodeRefused(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.tenure.runtime.shapes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.runtime.Application;
+import io.tenure.runtime.script.Projects;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the shapes that the TypeScript build makes of two versions of many fields. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ChangedShapesTest {
+  private final List<Place> places;
+
+  ChangedShapesTest() throws IOException, InterruptedException {
+    var application = Application.load(List.of(Projects.build("../typescript/test/wallets")));
+    places = ShapeBytes.placesIn(ShapeBytes.of(application.places()));
+    application.retireScripts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "addedOptional",
+        "addedWithDefault",
+        "madeRequiredWithDefault",
+        "removedMember",
+        "replacedWithDefault",
+        "widened",
+        "formerTypeKept",
+        "addedConstant",
+        "removedText",
+        "removedVariant",
+        "madeJson",
+        "recursive"
+      })
+  void changeIsCertain_thereIsNoObjection(String field) {
+    assertThat(objection("before", "after", field)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          addedRequired      | its 'a[]' has gained 'c', which has no default. Give it ? or /** @ifAbsent
+          madeRequired       | its 'a' was stored as undefined
+          renamedOptional    | has lost 'a' and gained 'b'
+          renamedWithDefault | has lost 'a' and gained 'b'
+          renamedBesideIndex | has lost 'a' and gained 'b'
+          renamedText        | has lost the constant b and gained the constant c
+          renamedVariant     | has lost the variant b and gained the variant c
+          renamedTag         | has lost 'kind' and gained 'type'
+          changedVariant     | its 'n' was stored as string, and is now declared as number
+          retyped            | add .migrate(1, (old: Former) => …)
+          retypedRecursive   | its 'leaf' was stored as string
+          longerTuple        | now needs 2 elements
+          removedNumber      | has stored C as 2
+          renumbered         | has stored A as 0
+          """)
+  void changeIsNotCertain_theObjectionSaysWhatHasChanged(String field, String words) {
+    assertThat(objection("before", "after", field)).singleElement().asString().contains(words);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cell", "map", "log"})
+  void renamedMemberHasAMigration_thereIsNoObjection(String field) {
+    assertThat(objection("first", "renamed", field)).isNotEmpty();
+    assertThat(objection("first", "migrated", field)).isEmpty();
+  }
+
+  private List<String> objection(String before, String after, String field) {
+    return Objection.between(Written.by(place(before, field)), place(after, field)).stream()
+        .map(Objection::text)
+        .toList();
+  }
+
+  private Place place(String type, String field) {
+    return places.stream()
+        .filter(it -> it.type().equals(type) && it.name().equals(field))
+        .findFirst()
+        .orElseThrow();
+  }
+}

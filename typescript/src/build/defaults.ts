@@ -1,0 +1,87 @@
+// A member's default is declared in a comment before it: /** @ifAbsent 0 */. The compiler's own reader
+// of such tags misses one that follows other code on its line, so this looks at the comments itself.
+
+import ts from "typescript";
+import { parseJson } from "../values/decode.js";
+import { Contradiction, notesFor } from "../values/fit.js";
+import type { Shape } from "../values/shape.js";
+import { BuildProblem } from "./problem.js";
+
+const TAG = /@ifAbsent\b(.*?)(?:\*\/)?$/m;
+
+/** The text of a member's `@ifAbsent`, which is JSON or `undefined`. */
+export function ifAbsentOf(member: ts.Symbol): string | undefined {
+  return taggedDeclarationOf(member)?.text;
+}
+
+/** @param shape the position of the member's type in the table */
+export function requireFittingDefault(member: ts.Symbol, shape: number, table: Shape[]): void {
+  const { declaration, text } = taggedDeclarationOf(member)!;
+  const value = text === "undefined" ? undefined : parseJson(text);
+  const why = notesFor(value, table.with(0, { kind: "union", options: [shape] }));
+  if (why instanceof Contradiction) {
+    throw BuildProblem.at(
+      declaration,
+      `the @ifAbsent of '${member.name}' is not of its type: ${why}. What JSON cannot say needs a migration`,
+    );
+  }
+}
+
+/** A tag that stands anywhere but before a member would be passed over, or go to the wrong one. */
+export function requireAttachedDefaults(file: ts.SourceFile): void {
+  const visit = (node: ts.Node): void => {
+    const isMember =
+      ts.isPropertySignature(node) ||
+      ts.isPropertyDeclaration(node) ||
+      ts.isObjectLiteralElement(node);
+    const trailing = ts.getTrailingCommentRanges(file.text, node.pos)?.at(-1);
+    const endsAnotherLine = trailing && tagIn(file, trailing) && isAtEndOfLine(file, trailing);
+    if (node.pos !== node.parent.pos && (endsAnotherLine || (!isMember && tagBefore(node)))) {
+      throw BuildProblem.at(node, "@ifAbsent belongs directly before a member of a stored type");
+    }
+    node
+      .getChildren()
+      .flatMap((child) => (child.kind === ts.SyntaxKind.SyntaxList ? child.getChildren() : [child]))
+      .filter((child) => !ts.isJSDoc(child))
+      .forEach(visit);
+  };
+  if (file.text.includes("@ifAbsent")) {
+    file.statements.forEach(visit);
+  }
+}
+
+function taggedDeclarationOf(member: ts.Symbol) {
+  const declaration = member.declarations?.find((each) => each.pos >= 0 && tagBefore(each));
+  if (!declaration) {
+    return undefined;
+  }
+  const text = tagBefore(declaration)![1]!.trim();
+  try {
+    if (text !== "undefined") {
+      parseJson(text);
+    }
+    return { declaration, text };
+  } catch {
+    throw BuildProblem.at(
+      declaration,
+      'the rest of the line after @ifAbsent must be JSON, such as 0, "new" or [], or else undefined',
+    );
+  }
+}
+
+function tagBefore(node: ts.Node): RegExpExecArray | undefined {
+  const file = node.getSourceFile();
+  return [ts.getTrailingCommentRanges, ts.getLeadingCommentRanges]
+    .flatMap((find) => find(file.text, node.pos) ?? [])
+    .map((comment) => tagIn(file, comment))
+    .find((tag) => tag !== undefined);
+}
+
+function tagIn(file: ts.SourceFile, { pos, end }: ts.CommentRange): RegExpExecArray | undefined {
+  const comment = file.text.slice(pos, end);
+  return (comment.startsWith("/*") && TAG.exec(comment)) || undefined;
+}
+
+function isAtEndOfLine(file: ts.SourceFile, { end }: ts.CommentRange): boolean {
+  return file.text.slice(end, file.getLineEndOfPosition(end)).trim() === "";
+}
