@@ -59,6 +59,13 @@ public final class StateKeys {
   /** Its value is a {@link RestoreHead}. The key of each {@link RestorePiece} starts with it. */
   public static final ByteString RESTORE_HEAD = ByteString.copyFrom(new byte[] {(byte) 0xfc});
 
+  /** The key of each change of presence that has failed, and is to be told again, starts so. */
+  public static final ByteString SAVED_PRESENCE = ByteString.copyFrom(new byte[] {(byte) 0xfd, 0});
+
+  /** The key of an empty row, which says that the object has sent a message to some socket. */
+  public static final ByteString HAS_SENT_TO_SOCKETS =
+      ByteString.copyFrom(new byte[] {(byte) 0xfd, 1});
+
   /** Its value counts the closes of sockets. Every key after it is that of a recent close. */
   public static final ByteString CLOSED_SOCKETS = ByteString.copyFrom(new byte[] {(byte) 0xfe});
 

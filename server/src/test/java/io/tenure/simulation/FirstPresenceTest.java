@@ -2,6 +2,10 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tenure.runtime.Application;
+import io.tenure.edge.Result;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Presence;
@@ -17,18 +21,31 @@ import tools.jackson.databind.JsonNode;
 
 /** No code of an activation runs before its first change of presence. */
 class FirstPresenceTest {
-  /** The first change of "a-b-c" calls "b-c", and those of "ping" and "pong" call each other. */
+  /** The hook of a hall with a name such as "sends-X" or "calls-X" does that to X. */
   public static final class Hall extends DurableObject {
     private final DurableLog<String> turns = log("turns", String.class);
 
     @Override
     protected void onPresence(Presence change) {
       note("first");
-      if (name().contains("-")) {
-        invite(name().split("-", 2)[1]);
-      } else if (name().equals("ping") || name().equals("pong")) {
-        invite(name().equals("ping") ? "pong" : "ping");
+      String[] parts = name().split("-", 2);
+      switch (parts[0]) {
+        case "sends" -> object(Hall.class, parts[1]).send(Hall::note, "message");
+        case "calls" -> invite(parts[1]);
+        case "reads" -> object(Hall.class, parts[1]).independently().call(Hall::turns);
+        case "catches" -> {
+          try {
+            invite(parts[1]);
+          } catch (Throwable _) {
+            note("caught");
+          }
+        }
+        default -> {}
       }
+    }
+
+    public void tell(String name) {
+      object(Hall.class, name).send(Hall::note, "message");
     }
 
     @Override
@@ -54,48 +71,59 @@ class FirstPresenceTest {
     }
   }
 
-  private final Workbench bench = new Workbench(1, Hall.class);
+  interface Mended {
+    final class Hall extends DurableObject {
+      private final DurableLog<String> turns = log("turns", String.class);
 
-  @Test
-  void aCallWakesAnObjectWhoseHookCalls_itWaitsForTheHook() {
-    bench.call("hall/waker", "invite", Map.of("name", "room-lobby"));
+      public void note(String text) {
+        turns.append(text);
+      }
 
-    assertThat(turnsOf("room-lobby")).containsExactly("first", "call");
-  }
-
-  /** The wanted order is the other one. Each turn waits for the other, and the older wins. */
-  @Test
-  void theHookCallsTheObjectThatWokeIt_itComesFirst_expectedToFail() {
-    bench.call("hall/waker", "invite", Map.of("name", "room-waker"));
-
-    assertThat(turnsOf("room-waker")).containsExactly("call", "first");
-  }
-
-  @Test
-  void theHookReachesTheWakerThroughAThirdObject_noCallTimesOut() {
-    bench.call("hall/waker", "note", Map.of("text", "awake"));
-
-    assertThat(
-            bench.await("hall/waker", "invite", Map.of("name", "room-floor-waker"), "key").code())
-        .isEqualTo(Code.OK);
-  }
-
-  @Test
-  void oneHookWakesAnothersObject_itWaitsToo() {
-    for (int i = 0; i < 8; i++) {
-      bench.call("hall/room-floor" + i + "-lobby", "note", Map.of("text", "awake"));
-
-      assertThat(turnsOf("floor" + i + "-lobby")).containsExactly("first", "call");
+      @ReadOnly
+      public List<String> turns() {
+        return turns.last(100);
+      }
     }
   }
 
-  @Test
-  void twoHooksCallEachOthersObjects_bothTakeEffectInTheEnd() {
-    bench.send("hall/ping", "turns", Map.of(), "key", _ -> {});
-    bench.world.runFor(30_000);
+  private final Workbench bench = new Workbench(1, Hall.class);
 
-    assertThat(turnsOf("ping")).containsExactlyInAnyOrder("first", "call");
-    assertThat(turnsOf("pong")).containsExactlyInAnyOrder("first", "call");
+  @Test
+  void theHookSendsToTheObjectThatWokeIt_itComesFirst() {
+    bench.call("hall/waker", "invite", Map.of("name", "sends-waker"));
+    bench.world.runFor(5000);
+
+    assertThat(turnsOf("sends-waker")).startsWith("first", "call");
+    assertThat(turnsOf("waker")).contains("message");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"calls-waker", "calls-lobby", "reads-lobby", "catches-waker"})
+  void theFirstChangeCalls_noCodeRunsAndEveryCallerIsToldWhy(String room) {
+    Result ofObject = bench.await("hall/waker", "invite", Map.of("name", room), "a");
+    Result ofClient = bench.await("hall/" + room, "note", Map.of("text", "call"), "b");
+
+    assertThat(List.of(ofObject, ofClient))
+        .allSatisfy(
+            result -> {
+              assertThat(result.code()).isEqualTo(Code.OBJECT_FAILED);
+              assertThat(result.value().toStringUtf8()).contains("Use send in place of call");
+            });
+    assertThat(turnsOf("waker")).doesNotContain("call");
+    assertThat(turnsOf("lobby")).doesNotContain("call");
+  }
+
+  @Test
+  void theFirstChangeCalls_aMessageWaitsForMendedCode() {
+    bench.call("hall/waker", "tell", Map.of("name", "calls-lobby"));
+    bench.world.runFor(10_000);
+
+    Application mended = Application.of(Mended.Hall.class);
+    bench.cluster.otherTypes = mended::type;
+    bench.restartHosts();
+    bench.world.runFor(60_000);
+
+    assertThat(turnsOf("calls-lobby")).containsExactly("message");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
@@ -33,10 +34,6 @@ class PresenceFailuresTest {
 
     @Override
     protected void onPresence(Presence change) {
-      if (change.first() && name().equals("first")) {
-        at("gate").call(Foyer::lookUp, "all");
-        note("first");
-      }
       for (String id : change.left()) {
         if (name().equals("both-ways")) {
           register(id + " left");
@@ -56,8 +53,9 @@ class PresenceFailuresTest {
     private String welcome(String id) {
       ObjectRef<Foyer> book = at("book").independently();
       switch (name()) {
-        case "note" -> book.call(Foyer::note, id + " " + now() + " " + randomId());
-        case "throw-after-time" -> book.call(Foyer::note, id + " " + now());
+        case "note" -> book.call(Foyer::note, id + " " + randomId());
+        case "throw-after-random" -> book.call(Foyer::note, id + " " + randomId());
+        case "throw-in-callee" -> at("porter").call(Foyer::book, id + " " + randomId());
         case "both-ways" -> register(id);
         case "throw-after-id" -> book.call(Foyer::note, id);
         case "throw-after-ticket" -> book.call(Foyer::note, "ticket");
@@ -71,6 +69,10 @@ class PresenceFailuresTest {
       }
       at("gate").call(Foyer::lookUp, id);
       return randomId();
+    }
+
+    public void book(String text) {
+      at("book").independently().call(Foyer::note, text);
     }
 
     private void register(String text) {
@@ -155,20 +157,9 @@ class PresenceFailuresTest {
     assertThatItKnowsWhoIsHere();
   }
 
-  @Test
-  void theFirstChangeTimesOut_itIsToldAgain() {
-    open("first");
-    holdLookUpsOf(_ -> true);
-    letAllIn();
-    holdLookUpsOf(_ -> false);
-
-    assertThatItKnowsWhoIsHere();
-    assertThat(ask("notes")).containsExactly("first");
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"throw-after-id", "throw-after-ticket"})
-  void theHookThrowsAfterIndependentCalls_thePartsRepeatThem(String room) {
+  @ValueSource(strings = {"throw-after-id", "throw-after-ticket", "throw-after-random", "throw-in-callee"})
+  void theHookWouldThrowAfterABatchsIndependentCalls_eachAppliesOnce(String room) {
     open(room);
     letAllIn();
 
@@ -215,9 +206,8 @@ class PresenceFailuresTest {
     assertThat(ask("booked")).hasSize(4 + 1 + 4 + 4);
   }
 
-  /** The wanted outcome is that the others are told, as they are without the independent call. */
   @Test
-  void aCallAlwaysTimesOutAfterAnIndependentOne_laterChangesAreTold_expectedToFail() {
+  void aCallAlwaysTimesOutAfterAnIndependentOne_laterChangesAreTold() {
     open("note");
     holdLookUpsOf(_ -> true);
     Visitor slow = party.join(0, false);
@@ -227,30 +217,10 @@ class PresenceFailuresTest {
     party.world.runFor(60_000);
 
     assertThat(party.here()).hasSize(2);
-    assertThat(ask("booked")).hasSize(1);
-    assertThat(ask("ids")).isEmpty();
+    assertThat(ask("ids")).containsExactly(party.here().getLast().id());
     holdLookUpsOf(_ -> false);
     assertThatItKnowsWhoIsHere();
-  }
-
-  /** The wanted outcome is an answer. But no code may run before the first change. */
-  @Test
-  void aCallOfTheFirstChangeAlwaysTimesOut_theObjectTakesCalls_expectedToFail() {
-    open("first");
-    holdLookUpsOf(_ -> true);
-    letAllIn();
-
-    assertThat(party.call("count").code()).isEqualTo(Code.OVERLOADED);
-  }
-
-  /** The wanted outcome is one note for each. A part does not get the readings of its own ids. */
-  @Test
-  void theHookThrowsAfterCallsThatPassTheTime_noneAppliesTwice_expectedToFail() {
-    open("throw-after-time");
-    letAllIn();
-
-    assertThatItKnowsWhoIsHere();
-    assertThat(ask("booked")).hasSizeGreaterThan(VISITORS);
+    assertThat(ask("booked")).hasSize(2);
   }
 
   @Test

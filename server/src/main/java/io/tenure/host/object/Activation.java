@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tenure.wire.DeadLetter;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.AlarmOwner;
 import io.tenure.host.calls.CallingObject;
@@ -477,16 +478,18 @@ public final class Activation extends Resident
     enqueue(Request.ofHost(call, new Work.Planned(plan), then));
   }
 
-  @Override
-  public void enqueueHook(Call call, Consumer<Reply.Builder> then) {
-    Request request = Request.ofHost(call, new Work.TellPresence(presenceHook()), then);
-    presenceHook().history().ifPresent(request::follow);
-    enqueue(request);
+  /** Null unless the type has that hook, and the object has been called. */
+  private PresenceHook presenceHook() {
+    return attached.presence == null ? null : attached.presence.hook();
   }
 
-  /** Null unless the type has that hook, and the object has been called. */
-  PresenceHook presenceHook() {
-    return attached.presence == null ? null : attached.presence.hook();
+  Optional<Outcome.Failed> presenceRefusal() {
+    return presenceHook() == null ? Optional.empty() : presenceHook().refusal();
+  }
+
+  @Override
+  public void resendPresence(Turn turn, DeadLetter letter) {
+    presenceHook().resend(turn, letter);
   }
 
   @Override

@@ -590,6 +590,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private void callOut(Request request, Turn turn) {
+    Outcome barred = request.work.refusalOfCalls();
+    if (barred != null) {
+      commit(turn, barred);
+      return;
+    }
     if (request.calls() == null) {
       request.setCalls(CallingTurn.begun(activation, request, turn.callJournal()));
     }
@@ -604,9 +609,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return;
     }
     if (calls.takeNeedForNotice()) {
-      if (request.senderCheck != null) {
+      Outcome ending = request.work.refusalOfIndependentCalls(request);
+      if (ending != null) {
         request.beginAnotherTurn();
-        commit(turn, request.senderCheck.endAtIndependentCall());
+        commit(turn, ending);
         return;
       } else if (request.hasDecoyKey()) {
         // What cannot be rolled back needs the keys that a retry will have.
@@ -614,15 +620,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         request.setCalls(null);
         request.setDecoyKey(null);
         return;
-      } else if (request.work instanceof Work.TellPresence(var hook) && hook.isTooLarge()) {
-        request.beginAnotherTurn();
-        commit(turn, PresenceHook.TOO_LARGE);
-        return;
       }
       calls.saveNotice();
     }
     phase = Phase.CALLING;
-    woundWait().watchFirstPresence();
     calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
   }
 

@@ -95,6 +95,16 @@ public sealed interface Work {
     return outcome instanceof Outcome.Returned;
   }
 
+  /** How the turn ends if it comes to a call of another object. Null if it may call. */
+  default Outcome refusalOfCalls() {
+    return null;
+  }
+
+  /** The same, for an independent call that may write, be it the turn's own or a callee's. */
+  default Outcome refusalOfIndependentCalls(Request request) {
+    return null;
+  }
+
   /** The keys that are the same in every attempt at this turn, on any host. They may be empty. */
   default TurnKeys keys(Request request) {
     if (request.standInKey() != null) {
@@ -134,7 +144,7 @@ public sealed interface Work {
   }
 
   private static Start runUnlessQuarantined(Request request, Activation activation) {
-    Optional<Outcome> refusal = activation.quarantineRefusal();
+    Optional<Outcome> refusal = activation.quarantineRefusal().or(activation::presenceRefusal);
     return refusal.isPresent()
         ? new Start.End(refusal.get())
         : runAfterFirstPresence(request, activation);
@@ -152,15 +162,17 @@ public sealed interface Work {
    * things, so only a turn that the last owner had begun may come before it.
    */
   private static Start runAfterFirstPresence(Request request, Activation activation) {
-    PresenceHook hook = activation.presenceHook();
-    boolean isLastOwners = request.alarm() != null && request.alarm().isOnlyForInterrupted();
-    if (isLastOwners || !activation.awaitsFirstPresence()) {
+    if (!activation.awaitsFirstPresence()
+        || (request.alarm() != null && request.alarm().isOnlyForInterrupted())
+        || (request.work instanceof Planned(TurnPlan plan) && plan.precedesAllCode())) {
       return Start.RUN_CODE;
     }
     return new Start.End(
-        hook != null && hook.awaitsUpgrade()
-            ? CallingTurn.AWAITS_UPGRADE
-            : Outcome.notRun("the object's onPresence has to run first"));
+        Outcome.notRun(
+            activation
+                .presenceRefusal()
+                .map(Outcome.Failed::detail)
+                .orElse("the object's onPresence has to run first")));
   }
 
   /** A method that a client or a plain call asks for, or a hook for sockets. */
@@ -201,6 +213,11 @@ public sealed interface Work {
     }
 
     @Override
+    public Outcome refusalOfIndependentCalls(Request request) {
+      return request.senderCheck == null ? null : request.senderCheck.endAtIndependentCall();
+    }
+
+    @Override
     public void record(
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
       if (request.senderCheck != null && !(outcome instanceof Outcome.Unavailable)) {
@@ -218,30 +235,6 @@ public sealed interface Work {
           && !request.isReadOnly()
           && !request.isInMidTurn()
           && activation.tenancy.shared.messaging().areCallsAtomic();
-    }
-  }
-
-  /** The hook that hears of sockets which have opened or closed. */
-  record TellPresence(PresenceHook hook) implements Work {
-    @Override
-    public Start prepare(Request request, Activation activation, Turn turn) {
-      if (request.mistake() != null) {
-        hook.setRefused(false);
-        return Start.answer(request.mistake());
-      }
-      hook.setRefused(activation.quarantineRefusal().isPresent());
-      return runOrPostpone(request, activation);
-    }
-
-    @Override
-    public OutboxAllowance outboxAllowance(Request request) {
-      return hook.isTellingFirst() ? OutboxAllowance.FIRST_PRESENCE : OutboxAllowance.NEW_WORK;
-    }
-
-    @Override
-    public void record(
-        Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
-      hook.turnEnded(outcome, request.calls());
     }
   }
 
@@ -492,11 +485,28 @@ public sealed interface Work {
     @Override
     public void record(
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
-      if (!(outcome instanceof Outcome.Unavailable)) {
+      if (!(outcome instanceof Outcome.Unavailable why)) {
         plan.record(turn, outcome, reply);
-      } else if (!outcome.isAttempt()) {
+      } else if (why.isAttempt()) {
+        plan.cutShort(turn, why);
+      } else {
         plan.heldBack();
       }
+    }
+
+    @Override
+    public boolean isOverAfter(Outcome outcome) {
+      return plan.isOverAfter(outcome);
+    }
+
+    @Override
+    public Outcome refusalOfCalls() {
+      return plan.refusalOfCalls();
+    }
+
+    @Override
+    public Outcome refusalOfIndependentCalls(Request request) {
+      return plan.refusalOfIndependentCalls();
     }
 
     @Override

@@ -23,10 +23,6 @@ import java.util.function.Predicate;
  * one <em>wounds</em> it: the holder is aborted, and starts afresh with the age that it had. So
  * every wait is for an older transaction, and there can be no cycle. A holder that has prepared, or
  * that is gathering votes, is spared, because it waits for no further lock.
- *
- * <p>The call that has woken an object is older than its first change of presence, but should
- * follow it. So that turn is wounded only after a while, unless it calls an object which such a
- * call holds.
  */
 record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
   private static final Comparator<TurnAge> OLDEST_FIRST =
@@ -37,10 +33,6 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
    * less.
    */
   private static final long WARNING_NANOS = Duration.ofMillis(600).toNanos();
-
-  private static final long FIRST_PRESENCE_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final long TIMER_SLACK_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Whether the call belongs to the holder or would wound it. Such a call is never shed. */
   boolean passesQueue(Request request) {
@@ -144,52 +136,7 @@ record WoundWait(Activation activation, TurnRunner runner, CallQueue waiting) {
       return activation.participant().isPrepared() ? null : activation.participant().holdersAge();
     }
     CallingTurn turn = waiting.isEmpty() ? null : waiting.first().calls();
-    return turn != null && turn.mayBeWounded() && !isSpared(turn) ? turn.age() : null;
-  }
-
-  /**
-   * A turn is about to wait for a call. If it is being spared, it is judged again when that ends.
-   */
-  void watchFirstPresence() {
-    CallingTurn turn = waiting.first().calls();
-    if (isSpared(turn)) {
-      Runnable judge =
-          () -> {
-            if (turn.isOpen() && !activation.isClosed()) {
-              holderChanged();
-              activation.advance();
-            }
-          };
-      activation
-          .tenancy
-          .shared
-          .context()
-          .loop()
-          .after(
-              FIRST_PRESENCE_PATIENCE_NANOS - turn.nanosSinceFirstCall() + TIMER_SLACK_NANOS,
-              judge);
-    }
-  }
-
-  private boolean isTellingFirstPresence() {
-    return !waiting.isEmpty()
-        && waiting.first().work instanceof Work.TellPresence(var hook)
-        && hook.isTellingFirst();
-  }
-
-  private boolean isSpared(CallingTurn turn) {
-    if (!isTellingFirstPresence() || turn.nanosSinceFirstCall() > FIRST_PRESENCE_PATIENCE_NANOS) {
-      return false;
-    }
-    String callee = turn.latestCallee();
-    return waiting.stream().noneMatch(it -> holds(it.call.getOrigin(), callee));
-  }
-
-  private static boolean holds(ObjectOrigin origin, String object) {
-    return origin.hasAge()
-        && (origin.getObject().equals(object)
-            || origin.getWaitingList().contains(object)
-            || origin.getTransaction().getProgress().getLockedList().contains(object));
+    return turn != null && turn.mayBeWounded() ? turn.age() : null;
   }
 
   /** A turn whose code is running goes on, and meets the older call when it next has to wait. */

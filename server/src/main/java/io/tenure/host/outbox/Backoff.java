@@ -7,13 +7,13 @@ import java.time.Duration;
  * Pauses that double up to a limit. Jitter keeps objects that failed together from retrying in
  * step.
  */
-final class Backoff {
+public final class Backoff {
   private final Context context;
   private final Duration first;
   private final Duration longest;
   private int failures;
 
-  Backoff(Context context, Duration first, Duration longest) {
+  public Backoff(Context context, Duration first, Duration longest) {
     this.context = context;
     this.first = first;
     this.longest = longest;
@@ -23,7 +23,7 @@ final class Backoff {
     failures = 0;
   }
 
-  void pauseBefore(Runnable retry) {
+  public void pauseBefore(Runnable retry) {
     double nanos =
         Math.min(Math.scalb((double) first.toNanos(), failures++), (double) longest.toNanos());
     context.loop().after((long) (nanos * (1 + context.random().nextDouble() / 4)), retry);

@@ -44,7 +44,7 @@ public record DeadLetterRows(TurnState state) {
    * <p>Numbers start at the generation's floor, as epochs do. The cluster that was backed up may
    * have gone on to number letters, and a request that names those must not take others.
    */
-  boolean add(DeadLetter letter, Layout layout) {
+  public boolean add(DeadLetter letter, Layout layout) {
     DeadLetterHead head = head();
     if (head.getIsFull()) {
       return false;

@@ -1,5 +1,6 @@
 package io.tenure.host.outbox;
 
+import io.tenure.runtime.ObjectType;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.OutboxAllowance;
@@ -56,6 +57,13 @@ public record DeadLetterWork(OutboxOwner activation, Call call) implements TurnP
     }
     List<DeadLetter> letters = pageOf(request, rows);
     if (request.getAction() == Action.RESEND && !letters.isEmpty()) {
+      if (letters.stream().anyMatch(it -> it.getItem().getIsPresenceChange())
+          && !activation.type().hasHook(ObjectType.PRESENCE_HOOK)) {
+        return Replies.error(
+            Status.BAD_REQUEST,
+            "the type has no onPresence any more, so discard its letters that are changes of"
+                + " presence");
+      }
       letters = thoseThatFit(letters, new OutboxRows(turn).head(), rows.head().getIsFull());
       if (letters.isEmpty()) {
         return Replies.error(
@@ -73,7 +81,7 @@ public record DeadLetterWork(OutboxOwner activation, Call call) implements TurnP
       case DISCARD -> rows.removeAfter(request.getAfterNumber(), letters);
       case RESEND -> {
         rows.removeAfter(request.getAfterNumber(), letters);
-        letters.forEach(letter -> activation.outbox().appendAgain(turn, letter.getItem()));
+        letters.forEach(letter -> resend(letter, turn));
       }
       case UNRECOGNIZED -> {
         return Replies.error(Status.BAD_REQUEST, "this host does not know that action");
@@ -82,6 +90,14 @@ public record DeadLetterWork(OutboxOwner activation, Call call) implements TurnP
     return Reply.newBuilder()
         .setStatus(Status.OK)
         .setValue(page.setHead(rows.head()).build().toByteString());
+  }
+
+  private void resend(DeadLetter letter, Turn turn) {
+    if (letter.getItem().getIsPresenceChange()) {
+      activation.resendPresence(turn, letter);
+    } else {
+      activation.outbox().appendAgain(turn, letter.getItem());
+    }
   }
 
   /** Letters are read one at a time, because each may be as large as the whole page. */

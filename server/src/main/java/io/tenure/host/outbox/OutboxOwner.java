@@ -1,5 +1,7 @@
 package io.tenure.host.outbox;
 
+import io.tenure.host.turn.Turn;
+import io.tenure.wire.DeadLetter;
 import io.tenure.host.turn.HostedObject;
 import io.tenure.runtime.ObjectType;
 
@@ -9,6 +11,9 @@ public interface OutboxOwner extends HostedObject {
 
   /** The outbox has nothing more to do, and may be dropped. */
   void outboxEmptied();
+
+  /** Takes over a dead letter that is a change of presence. The type must have that hook. */
+  void resendPresence(Turn turn, DeadLetter letter);
 
   ObjectType type();
 

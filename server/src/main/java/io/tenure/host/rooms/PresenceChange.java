@@ -3,44 +3,39 @@ package io.tenure.host.rooms;
 import static java.util.stream.Collectors.joining;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
+import io.tenure.api.Json;
+import io.tenure.api.Presence;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What one turn of a presence hook is told. No id is in both lists. */
 record PresenceChange(boolean isFirst, List<String> joined, List<String> left) {
   static final PresenceChange FIRST = new PresenceChange(true, List.of(), List.of());
 
-  int size() {
-    return joined.size() + left.size();
+  private record HookArguments(Presence change) {}
+
+  /** The reverse of {@link #asArguments}. */
+  static PresenceChange in(ByteString arguments) {
+    Presence change = Json.parse(arguments.toStringUtf8()).as(HookArguments.class).change();
+    return new PresenceChange(change.first(), change.joined(), change.left());
   }
 
-  int countAfter(int countBefore) {
-    return countBefore + joined.size() - left.size();
+  List<String> ids() {
+    return Stream.concat(left.stream(), joined.stream()).toList();
   }
 
-  /** Its ids in changes of at most this size, the leaves first. */
-  List<PresenceChange> inPartsOf(int most) {
-    List<PresenceChange> parts = new ArrayList<>();
-    for (int from = 0; from < size(); from += most) {
-      parts.add(part(from, most));
-    }
-    return parts;
+  /** One change for each id, the leaves first. */
+  List<PresenceChange> oneByOne() {
+    return Stream.concat(
+            left.stream().map(id -> new PresenceChange(false, List.of(), List.of(id))),
+            joined.stream().map(id -> new PresenceChange(false, List.of(id), List.of())))
+        .toList();
   }
 
-  PresenceChange part(int from, int most) {
-    return new PresenceChange(
-        false, slice(joined, from - left.size(), most), slice(left, from, most));
-  }
-
-  private static List<String> slice(List<String> ids, int from, int length) {
-    return ids.subList(
-        Math.clamp(from, 0, ids.size()), Math.clamp((long) from + length, 0, ids.size()));
-  }
-
-  ByteString asArguments(int countBefore) {
+  ByteString asArguments(int count) {
     return ByteString.copyFromUtf8(
         "{\"change\":{\"first\":%b,\"joined\":%s,\"left\":%s,\"count\":%s}}"
-            .formatted(isFirst, asJson(joined), asJson(left), countAfter(countBefore)));
+            .formatted(isFirst, asJson(joined), asJson(left), count));
   }
 
   /** Edges make the ids, of hexadecimal digits. */

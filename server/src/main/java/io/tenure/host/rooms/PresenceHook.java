@@ -1,320 +1,371 @@
 package io.tenure.host.rooms;
 
-import io.tenure.host.calls.CallHistory;
-import io.tenure.host.calls.CallingTurn;
+import com.google.protobuf.ByteString;
+import io.tenure.cluster.Context;
+import io.tenure.host.outbox.Backoff;
+import io.tenure.host.turn.OutboxAllowance;
+import io.tenure.host.turn.Turn;
+import io.tenure.host.turn.TurnPlan;
 import io.tenure.loop.Pacer;
+import io.tenure.runtime.Arguments;
+import io.tenure.runtime.Limits;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
-import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.DeadLetter;
 import io.tenure.wire.PresenceReport;
 import io.tenure.wire.Reply;
-import io.tenure.wire.SocketIds;
-import io.tenure.wire.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.Queue;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Every socket's id, for an object with a presence hook. The hook has at most one turn under way,
- * and what happens meanwhile goes into the next, so a storm of joins cannot crowd out calls.
+ * Tells an object's hook of its sockets. The hook has at most one turn under way, and what happens
+ * meanwhile goes into the next, so a storm of joins cannot crowd out calls.
  *
- * <p>A change whose turn fails is told again in parts. Only an id for which the hook throws alone,
- * or is stopped alone, is lost. A call's timeout loses nothing.
+ * <p>There are three kinds of turn. The {@link First} may not call, so nothing has to overtake it.
+ * A {@link Batch} may do only what can be rolled back, so one that fails leaves no trace. Each of
+ * its ids is then a {@link Single}, which has a key, retries and a dead letter, as a message has.
  */
 public final class PresenceHook {
+  private static final Logger log = LoggerFactory.getLogger(PresenceHook.class);
+
   /** So that a hook which writes for each id stays well within a turn's limits. */
-  private static final int MOST_PER_TURN = 1000;
+  private static final int MOST_PER_BATCH = 1000;
 
-  /** How a turn ends before its first independent call, if its change {@link #isTooLarge}. */
-  public static final Outcome TOO_LARGE = new Outcome.Failed("the change is told in parts");
-
-  /** With fewer, a hook on a slow cluster could not keep up with any crowd. */
-  private static final int LEAST_SAFE_SIZE = 4;
-
-  private static final Duration SAFE_TIME = Duration.ofSeconds(5);
-  private static final int SAFE_CALLS = CallJournal.MAX_CALLS / 2;
+  /** As for an effect. */
+  private static final int MOST_THROWS = 5;
 
   private static final Duration PAUSE = Duration.ofMillis(20);
-  private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
+  private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMillis(250);
+  private static final Duration FIRST_BACKOFF = Duration.ofSeconds(1);
   private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(30);
 
+  private static final Outcome.Failed CALLS_IN_FIRST =
+      new Outcome.Failed(
+          "onPresence may not call another object in a first change, so this object runs no code."
+              + " Use send in place of call there, or skip the call if the change is the first");
+
+  private static final Outcome NEEDS_SINGLES = new Outcome.Failed("it is told one id at a time");
+
   private final RoomOwner activation;
-
+  private final Context context;
   private final Pacer pacer;
-  private final Map<Address, Set<String>> lanes = new HashMap<>();
+  private final SocketRoll roll = new SocketRoll();
+  private final SavedChanges saved;
+  private final First first = new First();
 
-  /** Not yet told. No id is in both. */
-  private final SequencedSet<String> joined = new LinkedHashSet<>();
+  /** The ids that have a single. It is in one of the queues, or pauses, or is being told. */
+  private final Set<String> singled = new HashSet<>();
 
-  private final SequencedSet<String> left = new LinkedHashSet<>();
+  private final Queue<Single> untried = new ArrayDeque<>();
+  private final Queue<Single> retries = new ArrayDeque<>();
 
-  /** Ids whose turns have timed out alone. Each is tried again when nothing else is to be told. */
-  private final SequencedSet<String> slowJoins = new LinkedHashSet<>();
+  /** The one that is queued, or that has to be queued again. Null if there is none. */
+  private Telling current = first;
 
-  private final SequencedSet<String> slowLeaves = new LinkedHashSet<>();
-
-  /** The change that is being told, and then the other parts of the one that it was split from. */
-  private final Deque<PresenceChange> due = new ArrayDeque<>(List.of(PresenceChange.FIRST));
-
-  /** Null unless a turn for those ids has made an independent call. */
-  private CallHistory history;
-
-  /** How the change's turn has ended, until its reply comes. Null if it has had none. */
-  private Outcome outcome;
-
-  /** Most hooks do other work for a join than for a leave. */
-  private int safeJoins = LEAST_SAFE_SIZE;
-
-  private int safeLeaves = LEAST_SAFE_SIZE;
-  private long backoffNanos = LONG_PAUSE.toNanos();
-  private boolean isBackingOff;
-  private boolean prefersSlowJoin;
-  private boolean isTellingFirst = true;
-
-  /** The change has to be told again, since its host would not run it. The first begins so. */
-  private boolean isRefused = true;
-
-  private boolean awaitsUpgrade;
   private boolean isQueued;
-  private boolean isInLongPause;
-  private int count;
+  private boolean isBatchUnsaved;
+  private long lastNumber;
 
   /** The first change is due at once: whatever the object has stored of its sockets is stale. */
   public PresenceHook(RoomOwner activation) {
     this.activation = activation;
-
-    this.pacer = new Pacer(activation.tenancy().context().loop(), PAUSE, this::tell);
+    this.context = activation.tenancy().context();
+    this.pacer = new Pacer(context.loop(), PAUSE, this::tell);
+    this.saved = new SavedChanges(activation);
   }
 
   boolean isEmpty() {
-    return lanes.isEmpty() && left.isEmpty() && slowLeaves.isEmpty() && due.isEmpty();
+    boolean isIdle = current == null && !roll.hasNews() && singled.isEmpty() && !saved.isBusy();
+    return !roll.hasSockets() && (isIdle || first.isBarred);
   }
 
   /** Returns how many sockets the lane has now. */
   int reported(Address lane, PresenceReport report) {
-    Set<String> here = lanes.computeIfAbsent(lane, _ -> new LinkedHashSet<>());
-    List<String> gone = new ArrayList<>(report.getLeftList());
-    if (report.getWhole()) {
-      Set<String> staying = new HashSet<>(report.getJoinedList());
-      here.stream().filter(id -> !staying.contains(id)).forEach(gone::add);
-    }
-    for (String id : gone) {
-      if (here.remove(id) && !joined.remove(id) && !slowJoins.remove(id)) {
-        left.add(id);
-      }
-    }
-    for (String id : report.getJoinedList()) {
-      if (SocketIds.isWellFormed(id)
-          && here.add(id)
-          && !left.remove(id)
-          && !slowLeaves.remove(id)) {
-        joined.add(id);
-      }
-    }
-    if (here.isEmpty()) {
-      lanes.remove(lane);
-    }
     pacer.request();
-    return here.size();
+    return roll.reported(lane, report);
   }
 
-  void tell() {
-    if (due.isEmpty()) {
-      nextChange().ifPresent(due::add);
-    }
-    if (!due.isEmpty() && !isQueued && !activation.isClosed()) {
-      isQueued = true;
-      Call call =
-          Call.newBuilder()
-              .setObject(activation.object())
-              .setMethod(ObjectType.PRESENCE_HOOK)
-              .setArguments(due.getFirst().asArguments(count))
-              .build();
-      activation.enqueueHook(call, this::ended);
-    }
-  }
-
-  /** What the change's turn has to follow, if earlier ones have made independent calls. */
-  public Optional<CallHistory> history() {
-    return Optional.ofNullable(history);
-  }
-
-  public boolean isTellingFirst() {
-    return isTellingFirst;
-  }
-
-  /** Whether the first change has not had its turn yet, or needs another. */
+  /** Until this is false, no other code may run. */
   public boolean isFirstDue() {
-    return isTellingFirst && isRefused;
+    return first.equals(current);
   }
 
-  /** The change's turn says this at once, since its reply may wait while further turns run. */
-  public void setRefused(boolean isRefused) {
-    this.isRefused = isRefused;
+  /** What every call gets instead of running, if the first change can never take effect. */
+  public Optional<Outcome.Failed> refusal() {
+    return first.isBarred ? Optional.of(CALLS_IN_FIRST) : Optional.empty();
   }
 
-  /** Whether its last turn was given up at a call that has to wait for the cluster's upgrade. */
-  public boolean awaitsUpgrade() {
-    return awaitsUpgrade;
-  }
-
-  /** The calls are null unless the turn has made any. */
-  public void turnEnded(Outcome ending, CallingTurn calls) {
-    outcome = ending;
-    isRefused = ending instanceof Outcome.Unavailable(_, boolean hasCalledOut, _) && !hasCalledOut;
-    awaitsUpgrade = ending.equals(CallingTurn.AWAITS_UPGRADE);
-    // No other code may run until the first change has been told.
-    isRefused |= isTellingFirst && ending instanceof Outcome.Unavailable;
-    if (calls != null && (history != null || !isOver())) {
-      history = calls.history(isOver());
-    }
-    if (calls != null && calls.callsIndependently() && ending instanceof Outcome.Returned) {
-      learnSafeSizeFrom(calls);
-    }
-  }
-
-  /**
-   * Whether the change might fail by its size alone. It is then split before its turn does what
-   * cannot be undone.
-   */
-  public boolean isTooLarge() {
-    // Joins and leaves share one turn's limits, so their fractions of the safe sizes add up.
-    PresenceChange change = due.getFirst();
-    return change.joined().size() * safeLeaves + change.left().size() * safeJoins
-        > safeJoins * safeLeaves;
-  }
-
-  private void learnSafeSizeFrom(CallingTurn calls) {
-    long nanos = calls.nanosSinceFirstCall();
-    int made = Math.max(calls.journal().answeredCalls(), calls.writingCalls());
-    double room =
-        Math.min(
-            (double) SAFE_CALLS / Math.max(made, 1),
-            (double) SAFE_TIME.toNanos() / Math.max(nanos, 1));
-    safeJoins = safeSize(due.getFirst().joined(), room, safeJoins);
-    safeLeaves = safeSize(due.getFirst().left(), room, safeLeaves);
-  }
-
-  private static int safeSize(List<String> told, double factor, int before) {
-    return told.isEmpty()
-        ? before
-        : Math.clamp((long) (told.size() * factor), LEAST_SAFE_SIZE, MOST_PER_TURN);
-  }
-
-  private boolean isOver() {
-    return switch (outcome) {
-      case null -> true;
-      case Outcome.Returned _ -> true;
-      case Outcome.Unavailable _ -> false;
-      default -> due.getFirst().size() <= 1;
-    };
-  }
-
-  private void ended(Reply.Builder reply) {
-    isQueued = false;
-    // A reply without an epoch comes from no turn: the change was turned away before that.
-    isRefused |= reply.getEpoch() == 0 || reply.getStatus() == Status.OVERLOADED;
-    boolean hasTimedOut = reply.getStatus() == Status.CALLEE_TIMED_OUT;
-    // Only the very same change is certain to repeat the independent calls that it has made.
-    boolean isToldAgain = isRefused || (hasTimedOut && history != null);
-    if (!isToldAgain) {
-      moveOn();
-    }
-    outcome = null;
-    if (reply.getStatus() == Status.POSTPONED || awaitsUpgrade || (isToldAgain && hasTimedOut)) {
-      tellAfterLongPause();
-    } else {
+  /** Tells a dead letter's change again, unless a later one has made that needless. */
+  public void resend(Turn turn, DeadLetter letter) {
+    var change = PresenceChange.in(letter.getItem().getJson());
+    if (change.isFirst()) {
+      if (first.hasFailed) {
+        // Only a new activation can have its first change come before all other code.
+        context.loop().execute(activation::retire);
+      }
+    } else if (!roll.isOvertaken(change) && !isBeingTold(change.ids().getFirst())) {
+      var single = new Single(change);
+      single.isSaved = true;
+      saved.save(turn, single.number, letter);
+      add(single);
       pacer.request();
     }
   }
 
-  private void moveOn() {
-    boolean isOver = isOver();
-    PresenceChange change = due.removeFirst();
-    isTellingFirst = false;
-    if (isOver) {
-      count = change.countAfter(count);
-    } else if (outcome.equals(TOO_LARGE)) {
-      int leaves = change.left().size();
-      int size = leaves > 0 ? Math.min(leaves, safeLeaves) : safeJoins;
-      due.addFirst(change.part(size, change.size()));
-      due.addFirst(change.part(0, size));
-    } else if (change.size() > 1) {
-      // Each stop earns a strike, so halving would end in a long quarantine.
-      int most = outcome instanceof Outcome.Harmed ? 1 : Math.ceilDiv(change.size(), 2);
-      change.inPartsOf(most).reversed().forEach(due::addFirst);
-    } else {
-      setAside(change.joined(), slowJoins, left);
-      setAside(change.left(), slowLeaves, joined);
-      backOff();
+  private boolean isBeingTold(String id) {
+    return singled.contains(id) || (current != null && current.change.ids().contains(id));
+  }
+
+  void tell() {
+    if (isQueued || first.isBarred || activation.isClosed()) {
+      return;
     }
-    history = history == null || due.isEmpty() ? null : history.forAnotherTurn();
-    if (slowJoins.isEmpty() && slowLeaves.isEmpty()) {
-      backoffNanos = LONG_PAUSE.toNanos();
+    Telling telling = current != null ? current : next();
+    if (telling != null) {
+      current = telling;
+      isQueued = true;
+      telling.arguments = telling.change.asArguments(roll.countAfter(telling.change));
+      Call.Builder call = Call.newBuilder().setMethod(ObjectType.PRESENCE_HOOK);
+      activation.enqueue(
+          call.setObject(activation.object()).build(), telling, _ -> replied(telling));
     }
   }
 
-  private void backOff() {
-    if (!isBackingOff) {
-      isBackingOff = true;
-      Runnable again =
-          () -> {
-            isBackingOff = false;
-            tell();
-          };
-      activation.tenancy().context().loop().after(backoffNanos, again);
-      backoffNanos = Math.min(2 * backoffNanos, LONGEST_BACKOFF.toNanos());
+  /** Retries come last, since each may hold the object until a call has timed out. */
+  private Telling next() {
+    for (Single single; (single = untried.poll()) != null; ) {
+      if (single.isSaved || roll.isTrue(single.change)) {
+        return single;
+      }
+      singled.remove(single.id);
     }
-  }
-
-  private void tellAfterLongPause() {
-    if (!isInLongPause) {
-      isInLongPause = true;
-      Runnable again =
-          () -> {
-            isInLongPause = false;
-            tell();
-          };
-      activation.tenancy().context().loop().after(LONG_PAUSE.toNanos(), again);
-    }
-  }
-
-  /** An id that has done the opposite meanwhile needs no telling. */
-  private static void setAside(List<String> ids, Set<String> slow, Set<String> opposite) {
-    for (String id : ids) {
-      if (!opposite.remove(id)) {
-        slow.add(id);
+    if (!isBatchUnsaved && singled.size() < Limits.OUTBOX_ITEMS) {
+      PresenceChange news = roll.takeNews(MOST_PER_BATCH, singled::contains);
+      if (!news.ids().isEmpty()) {
+        return new Batch(news);
       }
     }
+    return retries.poll();
   }
 
-  private Optional<PresenceChange> nextChange() {
-    List<String> leaves = take(left, MOST_PER_TURN);
-    List<String> joins = take(joined, MOST_PER_TURN - leaves.size());
-    if (leaves.isEmpty() && joins.isEmpty() && !isBackingOff) {
-      prefersSlowJoin = !prefersSlowJoin;
-      leaves = take(slowLeaves, prefersSlowJoin && !slowJoins.isEmpty() ? 0 : 1);
-      joins = take(slowJoins, 1 - leaves.size());
-    }
-    return Optional.of(new PresenceChange(false, joins, leaves)).filter(it -> it.size() > 0);
+  private void add(Single single) {
+    singled.add(single.id);
+    untried.add(single);
   }
 
-  private static List<String> take(SequencedSet<String> ids, int most) {
-    List<String> taken = new ArrayList<>();
-    while (taken.size() < most && !ids.isEmpty()) {
-      taken.add(ids.removeFirst());
+  /** The next turn need not wait until this one is saved. */
+  private void moveOn() {
+    current = null;
+    isQueued = false;
+    context.loop().execute(this::tell);
+  }
+
+  private void replied(Telling telling) {
+    if (telling.equals(current)) {
+      isQueued = false;
+      pacer.restFor(PAUSE_AFTER_REFUSAL);
+    } else {
+      telling.afterCommit();
     }
-    return taken;
+    pacer.request();
+  }
+
+  /** Unless its turn {@linkplain #moveOn moves on}, it keeps its place and is queued again. */
+  private abstract static class Telling implements TurnPlan {
+    final PresenceChange change;
+    ByteString arguments = ByteString.EMPTY;
+
+    Telling(PresenceChange change) {
+      this.change = change;
+    }
+
+    abstract void afterCommit();
+
+    @Override
+    public Reply.Builder prepare(Turn turn) {
+      return null;
+    }
+
+    @Override
+    public Arguments arguments() {
+      return new Arguments(arguments, /* fromQuery= */ false);
+    }
+
+    /** Only independent calls need one. */
+    @Override
+    public String callKey() {
+      return "";
+    }
+
+    @Override
+    public boolean hasChainedKeys() {
+      return true;
+    }
+  }
+
+  /** It is not tried again after a throw, because the object's calls are waiting for it. */
+  private final class First extends Telling {
+    boolean isBarred;
+    boolean hasFailed;
+
+    First() {
+      super(PresenceChange.FIRST);
+    }
+
+    @Override
+    public boolean precedesAllCode() {
+      return true;
+    }
+
+    @Override
+    public OutboxAllowance outboxAllowance() {
+      return OutboxAllowance.FIRST_PRESENCE;
+    }
+
+    /** The callee might be waiting for this object, and one of the two would have to give way. */
+    @Override
+    public Outcome refusalOfCalls() {
+      return CALLS_IN_FIRST;
+    }
+
+    @Override
+    public void record(Turn turn, Outcome outcome, Reply.Builder reply) {
+      if (outcome.equals(CALLS_IN_FIRST)) {
+        isBarred = true;
+        log.error(
+            "{}: {}", activation.object().replaceAll("\\p{Cntrl}", "?"), CALLS_IN_FIRST.detail());
+        return;
+      }
+      hasFailed = !(outcome instanceof Outcome.Returned);
+      if (hasFailed) {
+        saved.save(turn, 0, arguments, outcome);
+        saved.giveUp(0);
+      }
+      moveOn();
+    }
+
+    @Override
+    void afterCommit() {
+      saved.giveUpThoseOfEarlierOwners();
+    }
+  }
+
+  private final class Batch extends Telling {
+    Batch(PresenceChange change) {
+      super(change);
+    }
+
+    @Override
+    public Outcome refusalOfIndependentCalls() {
+      return NEEDS_SINGLES;
+    }
+
+    @Override
+    public void record(Turn turn, Outcome outcome, Reply.Builder reply) {
+      end(outcome);
+    }
+
+    @Override
+    public void cutShort(Turn turn, Outcome.Unavailable why) {
+      end(why);
+    }
+
+    private void end(Outcome outcome) {
+      if (outcome instanceof Outcome.Returned) {
+        roll.tookEffect(change);
+      } else {
+        change.oneByOne().forEach(one -> add(new Single(one)));
+      }
+      isBatchUnsaved = true;
+      moveOn();
+    }
+
+    @Override
+    void afterCommit() {
+      isBatchUnsaved = false;
+    }
+  }
+
+  /** One socket's join or leave. Other sockets' changes pass it while it pauses. */
+  private final class Single extends Telling {
+    final String id;
+    final long number = ++lastNumber;
+    boolean isSaved;
+
+    private final Backoff backoff = new Backoff(context, FIRST_BACKOFF, LONGEST_BACKOFF);
+    private int throwsLeft = MOST_THROWS;
+    private boolean isOver;
+
+    Single(PresenceChange change) {
+      super(change);
+      this.id = change.ids().getFirst();
+    }
+
+    @Override
+    public String callKey() {
+      return "presence %s %s".formatted(activation.epoch(), number);
+    }
+
+    @Override
+    public boolean isOverAfter(Outcome outcome) {
+      return isOver;
+    }
+
+    @Override
+    public void record(Turn turn, Outcome outcome, Reply.Builder reply) {
+      if (outcome instanceof Outcome.Returned) {
+        if (isSaved) {
+          saved.remove(turn, number);
+        }
+        roll.tookEffect(change);
+        end();
+      } else {
+        save(turn, outcome);
+        // Each stop earns a strike, so retries would end in a quarantine.
+        if (--throwsLeft == 0 || outcome instanceof Outcome.Harmed) {
+          saved.giveUp(number);
+          end();
+        }
+      }
+      moveOn();
+    }
+
+    /** After a timeout others may pass. A full outbox would hold them up just the same. */
+    @Override
+    public void cutShort(Turn turn, Outcome.Unavailable why) {
+      if (why.hasCalledOut()) {
+        save(turn, why);
+        moveOn();
+      }
+    }
+
+    private void save(Turn turn, Outcome failure) {
+      isSaved = true;
+      saved.save(turn, number, arguments, failure);
+    }
+
+    private void end() {
+      isOver = true;
+      singled.remove(id);
+    }
+
+    @Override
+    void afterCommit() {
+      if (!isOver) {
+        backoff.pauseBefore(
+            () -> {
+              retries.add(this);
+              tell();
+            });
+      }
+    }
   }
 }

@@ -16,6 +16,6 @@ public interface RoomOwner extends HostedObject {
   /** An edge asks that the object emit no more events than this. */
   void paceAsked(Subscriptions.Id edge, int eventsPerSecond);
 
-  /** Queues a turn that runs one of the object's hooks for sockets. */
-  void enqueueHook(Call call, Consumer<Reply.Builder> then);
+  /** Has the host let it go, once its running turn has ended. */
+  void retire();
 }

@@ -44,4 +44,30 @@ public interface TurnPlan {
 
   /** Its code had no fair run, so the turn does not count as a failure. */
   default void heldBack() {}
+
+  /**
+   * In place of {@link #record}, if the code has run but could not finish, as when a call has timed
+   * out. The turn is an empty one, and cannot be read.
+   */
+  default void cutShort(Turn turn, Outcome.Unavailable why) {}
+
+  /** Whether the work is never tried again. It is asked after the outcome has been recorded. */
+  default boolean isOverAfter(Outcome outcome) {
+    return outcome instanceof Outcome.Returned;
+  }
+
+  /** Whether this is the turn for which all other code of the activation waits. */
+  default boolean precedesAllCode() {
+    return false;
+  }
+
+  /** How the turn ends if it comes to a call of another object. Null if it may call. */
+  default Outcome refusalOfCalls() {
+    return null;
+  }
+
+  /** The same, for an independent call that may write, be it the turn's own or a callee's. */
+  default Outcome refusalOfIndependentCalls() {
+    return null;
+  }
 }
