@@ -12,19 +12,13 @@ The waking call's transaction is always the older one, so it aborted the hook an
 
 ## Fix
 
-An older call waits for up to 2 s before it aborts a `first` change. It does not wait if the hook calls an object that its own transaction holds, since the hook could not finish.
+A `first` change may not call, so it never waits for another object, and nothing aborts it. See [the design](../presence-as-saved-work.md).
 
 ## What was tried
 
 The hook's turn was first made older than any other. A tester of that change showed how much worse it was. A lobby that names a new room by the time was aborted by that room's hook, chose another name, and so opened 860 rooms (`rooms/opening-a-room-never-ends-and-leaves-ghosts`). Two hooks could also deadlock over a third object. That was undone.
 
-## Cost
-
-A hook that reaches the waking turn only through a third object delays it by 2 s.
-
-## What is open
-
-The call still comes first if the hook needs an object that the call's turn holds, or calls for over 2 s. `FirstPresenceTest` has an expected failure for the former.
+Then an older call waited for up to 2 s before it aborted a `first` change. It still came first if the hook needed an object that the call's turn held, or called for longer.
 
 ## Tests
 

@@ -178,7 +178,10 @@ export abstract class DurableObject<Event = unknown> {
   /** Runs as a turn before a socket gets any event. Throw `Rejected` to refuse the socket. */
   protected onConnect(_connection: Connection): void | Promise<void> {}
 
-  /** Runs as a turn shortly after sockets have opened or closed. */
+  /**
+   * Runs as a turn shortly after sockets have opened or closed. If it throws, it is tried again,
+   * and in the end the change is a dead letter. The `first` change may send, but may not call.
+   */
   protected onPresence(_change: Presence): void | Promise<void> {}
 
   /** Runs as a turn for a message that was not applied. Without it, that becomes a dead letter. */

@@ -90,8 +90,8 @@ public abstract class DurableObject {
   /**
    * Override this to hear of sockets that open and close. It runs as an ordinary turn, so it may
    * write and emit, but no client can call it. Changes come in batches, shortly after the fact. One
-   * that throws is rolled back, and is told again in smaller ones, unless it has only one id or has
-   * made an independent call.
+   * that throws is rolled back, and its ids are told one at a time, with retries and a dead letter.
+   * The {@linkplain Presence#first first} change may send messages, but may not call.
    */
   protected void onPresence(Presence change) {}
 

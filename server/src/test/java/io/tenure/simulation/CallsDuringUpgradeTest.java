@@ -6,9 +6,6 @@ import static io.tenure.simulation.Actor.deed;
 import static io.tenure.simulation.FirstFormat.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.api.Cell;
-import io.tenure.api.DurableObject;
-import io.tenure.api.Presence;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.simulation.Actor.Deed;
@@ -17,7 +14,6 @@ import io.tenure.wire.Formats;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,22 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** At the first format, a turn is given up at its first writing call that should be atomic. */
 class CallsDuringUpgradeTest {
-  public static final class Foyer extends DurableObject {
-    static final AtomicInteger RUNS = new AtomicInteger();
-
-    private final Cell<Long> visits = cell("visits", 0L);
-
-    @Override
-    protected void onPresence(Presence change) {
-      RUNS.incrementAndGet();
-      object(Actor.class, "desk").call(Actor::addMany, (long) change.joined().size());
-    }
-
-    public void count(long more) {
-      visits.update(it -> it + more);
-    }
-  }
-
   private final Stage stage = new Stage();
 
   @BeforeEach
@@ -182,22 +162,5 @@ class CallsDuringUpgradeTest {
 
     assertThat(nested.code()).isEqualTo(Code.TIMEOUT);
     assertThat(stage.totals()).isEqualTo("0 1 0 0");
-  }
-
-  @Test
-  void presenceHookCalls_itWaitsWithoutSpinning_andTheTurnsBehindItAreToldWhy() {
-    var bench = new Workbench(1, Foyer.class, Actor.class);
-    FirstFormat.enter(bench);
-    Foyer.RUNS.set(0);
-    var _ = new Visitor(bench.cluster, bench.cluster.edges.getFirst(), "foyer/hall", false);
-    bench.world.runFor(10_000);
-    assertThat(Foyer.RUNS.get()).isBetween(1, 25);
-    assertRefused(bench.await("foyer/hall", "count", Map.of("more", 1), "key"));
-    assertThat(bench.call("actor/desk", "total", Map.of()).asLong()).isZero();
-
-    FirstFormat.leave(bench);
-    bench.world.runFor(5000);
-
-    assertThat(bench.call("actor/desk", "total", Map.of()).asLong()).isOne();
   }
 }

@@ -2,21 +2,21 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tenure.runtime.Application;
-import io.tenure.edge.Result;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Presence;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Undelivered;
 import io.tenure.edge.Code;
+import io.tenure.edge.Result;
+import io.tenure.runtime.Application;
 import io.tenure.wire.Call;
 import io.tenure.wire.WakeUp;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** No code of an activation runs before its first change of presence. */

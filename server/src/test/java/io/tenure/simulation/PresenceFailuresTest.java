@@ -2,7 +2,6 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Instant;
 import io.tenure.api.Cell;
 import io.tenure.api.DurableLog;
 import io.tenure.api.DurableMap;
@@ -11,7 +10,6 @@ import io.tenure.api.ObjectRef;
 import io.tenure.api.Presence;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.spi.JsonMapping;
-import io.tenure.edge.Code;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.TurnState;
 import io.tenure.wire.Call;
@@ -158,7 +156,8 @@ class PresenceFailuresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"throw-after-id", "throw-after-ticket", "throw-after-random", "throw-in-callee"})
+  @ValueSource(
+      strings = {"throw-after-id", "throw-after-ticket", "throw-after-random", "throw-in-callee"})
   void theHookWouldThrowAfterABatchsIndependentCalls_eachAppliesOnce(String room) {
     open(room);
     letAllIn();

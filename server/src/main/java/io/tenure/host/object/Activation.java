@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tenure.wire.DeadLetter;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.AlarmOwner;
 import io.tenure.host.calls.CallingObject;
@@ -28,6 +27,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
+import io.tenure.wire.DeadLetter;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RegistryCalls;

@@ -11,7 +11,6 @@ import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.EventRateLimiter;
-import io.tenure.host.rooms.PresenceHook;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.IntrusiveList;
 import io.tenure.host.turn.OutboxAllowance;

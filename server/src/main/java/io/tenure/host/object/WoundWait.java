@@ -7,7 +7,6 @@ import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.Participant;
 import io.tenure.host.reply.Replies;
 import io.tenure.wire.MessageIds;
-import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Status;
 import io.tenure.wire.TransactionId;
 import io.tenure.wire.TurnAge;

@@ -1,12 +1,12 @@
 package io.tenure.host.outbox;
 
-import io.tenure.runtime.ObjectType;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.OutboxRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
+import io.tenure.runtime.ObjectType;
 import io.tenure.wire.Call;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterPage;

@@ -1,9 +1,9 @@
 package io.tenure.host.outbox;
 
-import io.tenure.host.turn.Turn;
-import io.tenure.wire.DeadLetter;
 import io.tenure.host.turn.HostedObject;
+import io.tenure.host.turn.Turn;
 import io.tenure.runtime.ObjectType;
+import io.tenure.wire.DeadLetter;
 
 /** What an outbox needs of the object whose messages and effects it holds. */
 public interface OutboxOwner extends HostedObject {

@@ -39,6 +39,8 @@ public final class PresenceHook {
   /** So that a hook which writes for each id stays well within a turn's limits. */
   private static final int MOST_PER_BATCH = 1000;
 
+  private static final int CROWD = 100;
+
   /** As for an effect. */
   private static final int MOST_THROWS = 5;
 
@@ -240,8 +242,7 @@ public final class PresenceHook {
     public void record(Turn turn, Outcome outcome, Reply.Builder reply) {
       if (outcome.equals(CALLS_IN_FIRST)) {
         isBarred = true;
-        log.error(
-            "{}: {}", activation.object().replaceAll("\\p{Cntrl}", "?"), CALLS_IN_FIRST.detail());
+        log.error("{}: {}", activation.printableName(), CALLS_IN_FIRST.detail());
         return;
       }
       hasFailed = !(outcome instanceof Outcome.Returned);
@@ -283,6 +284,13 @@ public final class PresenceHook {
         roll.tookEffect(change);
       } else {
         change.oneByOne().forEach(one -> add(new Single(one)));
+        if (outcome.equals(NEEDS_SINGLES) && untried.size() >= CROWD) {
+          log.warn(
+              "{} hears of {} sockets one at a time, because its onPresence calls independently."
+                  + " A hook that sends a message instead hears of them together",
+              activation.printableName(),
+              untried.size());
+        }
       }
       isBatchUnsaved = true;
       moveOn();

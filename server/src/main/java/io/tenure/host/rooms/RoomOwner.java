@@ -1,13 +1,15 @@
 package io.tenure.host.rooms;
 
 import io.tenure.host.turn.HostedObject;
-import io.tenure.wire.Call;
-import io.tenure.wire.Reply;
-import java.util.function.Consumer;
 
 /** What subscriptions and presence need of the object that their sockets are connected to. */
 public interface RoomOwner extends HostedObject {
   HostPresence audience();
+
+  /** A client chose the name, so it must not be able to start a line of the log. */
+  default String printableName() {
+    return object().replaceAll("\\p{Cntrl}", "?");
+  }
 
   void subscribed(Subscriptions.Id id);
 

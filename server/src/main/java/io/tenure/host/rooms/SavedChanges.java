@@ -137,7 +137,7 @@ final class SavedChanges {
         log.warn(
             "{} keeps {} of its changes of presence as dead letters, because onPresence has failed"
                 + " for them; see ./tenure dead-letters",
-            activation.object().replaceAll("\\p{Cntrl}", "?"),
+            activation.printableName(),
             count);
       }
       return Replies.ok();
