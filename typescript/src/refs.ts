@@ -33,8 +33,14 @@ export interface ObjectRef<Methods = AnyMethods> {
   /** The same object, for calls that wait so many milliseconds instead of 5,000. */
   within(timeoutMs: number): ObjectRef<Methods>;
 
-  /** The same object, for calls that are saved at once, and stay done even if this turn throws. */
-  independently(): ObjectRef<Methods>;
+  /**
+   * The same object, for calls that are saved at once, and stay done even if this turn throws.
+   *
+   * If the turn is retried, a call with the same callee, method and name is applied once, and gets
+   * its first answer whatever its arguments are. A second such call in one turn fails that turn.
+   * Without a name the arguments tell calls apart, so the turn must not have read `now()`.
+   */
+  independently(...callName: [] | [name: string]): ObjectRef<Methods>;
 }
 
 const USUAL_TIMEOUT_MS = 5_000;
@@ -47,6 +53,7 @@ export class Reference {
     readonly name: string,
     private readonly timeoutMs = USUAL_TIMEOUT_MS,
     private readonly isIndependent = false,
+    private readonly callName = "",
   ) {}
 
   call(method: string, args: unknown = {}): unknown {
@@ -62,6 +69,7 @@ export class Reference {
       method,
       fields,
       fit,
+      ...(this.callName ? [this.callName] : []),
     );
     const result = text ? parseJson(text) : null;
     const declared = types.method(type, method)?.result;
@@ -82,12 +90,17 @@ export class Reference {
   }
 
   within(timeoutMs: number): Reference {
-    const { owner, type, name, isIndependent } = this;
-    return new Reference(owner, type, name, Math.ceil(timeoutMs), isIndependent);
+    const { owner, type, name, isIndependent, callName } = this;
+    return new Reference(owner, type, name, Math.ceil(timeoutMs), isIndependent, callName);
   }
 
-  independently(): Reference {
-    return new Reference(this.owner, this.type, this.name, this.timeoutMs, true);
+  independently(...given: unknown[]): Reference {
+    // A name that turns out undefined must not quietly make the arguments part of the key.
+    const [callName = ""] = given;
+    if (typeof callName !== "string" || (given.length > 0 && callName === "")) {
+      throw refusal("the name of an independent call must be a string that is not empty");
+    }
+    return new Reference(this.owner, this.type, this.name, this.timeoutMs, true, callName);
   }
 
   toString(): string {

@@ -212,6 +212,15 @@ describe("other objects", () => {
     expect(await balances()).toEqual([100n, 130n]);
   });
 
+  test("each name serves one independent call of a turn", async () => {
+    await ann.call("tip", { to: "bob", names: ["cook", "waiter"] });
+    const twice = ann.call("tip", { to: "bob", names: ["cook", "cook"] });
+
+    await expect(twice).rejects.toThrow('independently("cook") twice');
+    await expect(ann.call("tip", { to: "bob", names: [""] })).rejects.toThrow("not empty");
+    expect(await balances()).toEqual([100n, 103n]);
+  });
+
   test("a callee's rejection can be caught, or else reaches the client whole", async () => {
     const call = { type: "wallet", method: "receive", args: { amount: 60 } };
 

@@ -27,6 +27,17 @@ export class Wallet extends DurableObject<string> {
     return `${typeof theirs} ${theirs}`;
   }
 
+  /** Pays one to the other wallet under each name, and catches all that it can. */
+  tip({ to, names }: { to: string; names: string[] }): void {
+    for (const name of names) {
+      try {
+        this.object(Wallet, to).independently(name).within(3000).call("receive", { amount: 1n });
+      } catch {
+        this.emit("caught");
+      }
+    }
+  }
+
   post({ to, amount }: Payment): void {
     this.#balance.update((balance) => balance - amount);
     this.object(Wallet, to).send("receive", { amount });

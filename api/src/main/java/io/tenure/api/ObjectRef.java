@@ -32,8 +32,11 @@ public final class ObjectRef<T extends DurableObject> {
   private final Duration timeout;
   private final boolean isIndependent;
 
+  /** Empty unless its calls are independent, and have a name. */
+  private final String callName;
+
   ObjectRef(ObjectContext context, Class<T> javaType, String type, String name) {
-    this(context, javaType, type, name, USUAL_TIMEOUT, /* isIndependent= */ false);
+    this(context, javaType, type, name, USUAL_TIMEOUT, /* isIndependent= */ false, "");
   }
 
   private ObjectRef(
@@ -42,7 +45,9 @@ public final class ObjectRef<T extends DurableObject> {
       String type,
       String name,
       Duration timeout,
-      boolean isIndependent) {
+      boolean isIndependent,
+      String callName) {
+    this.callName = callName;
     this.isIndependent = isIndependent;
     this.context = context;
     this.javaType = javaType;
@@ -62,7 +67,7 @@ public final class ObjectRef<T extends DurableObject> {
 
   /** The same object, for calls that wait so long instead of 5 s. */
   public ObjectRef<T> within(Duration newTimeout) {
-    return new ObjectRef<>(context, javaType, type, name, newTimeout, isIndependent);
+    return new ObjectRef<>(context, javaType, type, name, newTimeout, isIndependent, callName);
   }
 
   /**
@@ -74,9 +79,31 @@ public final class ObjectRef<T extends DurableObject> {
    * and gets its first answer. Any other call is a new one, and so are the calls of an alarm's next
    * attempt after it has thrown. A call to an object that this turn has locked fails with {@code
    * cycle}.
+   *
+   * <p>A retry reads another time, so such a call fails the turn once that has read {@code now()}.
+   * Use {@link #independently(String)} there.
    */
   public ObjectRef<T> independently() {
-    return new ObjectRef<>(context, javaType, type, name, timeout, /* isIndependent= */ true);
+    return new ObjectRef<>(context, javaType, type, name, timeout, /* isIndependent= */ true, "");
+  }
+
+  /**
+   * The same object, for an independent call with this name. If the turn is retried, a call with
+   * the same callee, method and name is applied once, and gets its first answer whatever its
+   * arguments are. So it may pass the time, or state that changes.
+   *
+   * <p>A second call from this object with the same callee, method and name fails the whole turn,
+   * and that cannot be caught. In a loop, put what tells the calls apart into the name, as in
+   * {@code independently("charge " + item.id())}.
+   *
+   * @param callName the same in every attempt at this turn, and not empty
+   */
+  public ObjectRef<T> independently(String callName) {
+    if (Objects.requireNonNull(callName, "callName").isEmpty()) {
+      throw new IllegalArgumentException("the name of an independent call must not be empty");
+    }
+    return new ObjectRef<>(
+        context, javaType, type, name, timeout, /* isIndependent= */ true, callName);
   }
 
   /** Sends a message by the method's name. It suits any number of arguments. */
@@ -107,7 +134,8 @@ public final class ObjectRef<T extends DurableObject> {
         this,
         context.invocationByName(javaType, type(), method, arguments),
         timeout,
-        isIndependent);
+        isIndependent,
+        callName);
   }
 
   /** Calls the method that a reference names, as in {@code call(Counter::get)}. */
@@ -150,7 +178,7 @@ public final class ObjectRef<T extends DurableObject> {
   }
 
   private <R> R invoke(Serializable method, Object... values) {
-    return context.call(this, request(method, values), timeout, isIndependent);
+    return context.call(this, request(method, values), timeout, isIndependent, callName);
   }
 
   private ObjectContext.Invocation request(Serializable method, Object... values) {

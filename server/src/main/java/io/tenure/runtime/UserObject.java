@@ -208,9 +208,10 @@ public abstract class UserObject implements ObjectType.Instance, ObjectContext {
 
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-  public <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent) {
+  public <R> R call(
+      ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent, String name) {
     requireMethod("call another object");
-    return (R) type.invocations().call(state(), callee, call, timeout, isIndependent);
+    return (R) type.invocations().call(state(), callee, call, timeout, isIndependent, name);
   }
 
   @Override

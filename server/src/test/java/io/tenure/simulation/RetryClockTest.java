@@ -243,21 +243,6 @@ class RetryClockTest {
     assertThat(notesOf("book")).hasSize(2);
   }
 
-  @Test
-  void aTurnNeedsOverHalfOfItsTimeBeforeTheCall_aRetryFinishesIt() {
-    bench.call("clerk/x", "note", Map.of("text", "near"));
-    bench.home = "c";
-    bench.call("clerk/far", "note", Map.of("text", "far"));
-    holdCallsTo("gate");
-    assertThat(work("long")).isEqualTo(Code.TIMEOUT);
-    holdCallsTo("nobody");
-    work("long");
-    bench.world.runFor(10_000);
-
-    assertThat(work("long")).isEqualTo(Code.OK);
-    assertThat(notesOf("book")).hasSize(1);
-  }
-
   /** Returns a time between the two attempts. */
   private Instant retryAfterAWrite(String way) {
     holdCallsTo("gate");

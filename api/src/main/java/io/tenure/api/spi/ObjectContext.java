@@ -84,8 +84,10 @@ public interface ObjectContext {
 
   void send(ObjectRef<?> receiver, Invocation message);
 
+  /** The name is empty unless the call is independent, and its author has named it. */
   @SuppressWarnings("TypeParameterUnusedInFormals")
-  <R> R call(ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent);
+  <R> R call(
+      ObjectRef<?> callee, Invocation call, Duration timeout, boolean isIndependent, String name);
 
   String startEffect(Effect effect);
 

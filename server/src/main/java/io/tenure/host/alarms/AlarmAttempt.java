@@ -26,6 +26,9 @@ public final class AlarmAttempt {
   /** A stored key begins with this if the calls of the alarm's turn get chained keys. */
   private static final String CHAINED = "+";
 
+  /** Or with this, if the keys of its named calls also follow from their names. */
+  private static final String NAMED = "*";
+
   private final LongSupplier nowMillis;
   private final IntConsumer chosen;
   private final boolean isOnlyForInterrupted;
@@ -98,11 +101,16 @@ public final class AlarmAttempt {
 
   /** It changes with each attempt that throws. */
   public String independentCallKey() {
-    return alarm.callKey().substring(hasChainedKeys() ? CHAINED.length() : 0);
+    return alarm.callKey().substring(hasChainedKeys() ? 1 : 0);
   }
 
   public boolean hasChainedKeys() {
-    return alarm.callKey().startsWith(CHAINED);
+    return alarm.callKey().startsWith(CHAINED) || alarm.callKey().startsWith(NAMED);
+  }
+
+  /** False if a release without named calls has given the alarm its key. */
+  public boolean hasNamedKeys() {
+    return alarm.callKey().isEmpty() || alarm.callKey().startsWith(NAMED);
   }
 
   public String name() {
@@ -110,13 +118,13 @@ public final class AlarmAttempt {
   }
 
   /** Gives the alarm a key, and leaves it due. */
-  public void keyIn(TurnState turn, String callKey, boolean hasChainedKeys) {
-    setKey(callKey, hasChainedKeys);
+  public void keyIn(TurnState turn, String callKey) {
+    setKey(callKey);
     table.withFirstReplacedBy(alarm).writeTo(turn);
   }
 
-  private void setKey(String key, boolean hasChainedKeys) {
-    alarm = alarm.withCallKey(hasChainedKeys ? CHAINED + key : key);
+  private void setKey(String key) {
+    alarm = alarm.withCallKey(NAMED + key);
   }
 
   /**
@@ -152,7 +160,7 @@ public final class AlarmAttempt {
     if (renewsKey && runsCode && !callKey().isEmpty()) {
       // Setting the alarm again keeps its key, but counts its failures afresh.
       long number = Math.max(alarm.failures(), lastThrowNumber() + 1);
-      setKey(callKey() + AFTER_THROW + number, hasChainedKeys());
+      setKey(callKey() + AFTER_THROW + number);
     }
     table.with(alarm).writeTo(turn);
   }

@@ -11,6 +11,8 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The idempotency keys of a turn's calls. They follow from the key of whatever started the turn, so
@@ -52,6 +54,20 @@ final class CallKeys {
       TurnKeys turn, String caller, ObjectCall call, long fingerprint, long occurrence) {
     String what = String.join("\0", call.method(), Long.toString(fingerprint), call.callee());
     return derive(turn, caller, what, occurrence);
+  }
+
+  /** A digest of all that tells a named call from the others of its transaction. */
+  static String nameOf(String caller, ObjectCall call) {
+    String parts =
+        Stream.of(caller, call.callee(), call.method(), call.name())
+            .map(part -> part.length() + ":" + part)
+            .collect(Collectors.joining());
+    return HexFormat.of().formatHex(sha256(parts), 0, 16);
+  }
+
+  /** The name is a {@linkplain #nameOf digest}. The root counts, since two may have one key. */
+  static TurnKeys ofNamedCall(TurnKeys turn, String root, String name) {
+    return derive(turn, root, "(named)\0" + name, 0);
   }
 
   /** Another attempt at the turn may have had the rival key, and made the call under that. */

@@ -7,7 +7,9 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.usage.CallTrace;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.wire.Call;
+import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.TurnKeys;
 import java.util.function.Supplier;
 
@@ -24,9 +26,6 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   public abstract boolean isReadOnly();
 
   public abstract long leftNanos(long nowNanos);
-
-  /** Makes up for a run that the host has thrown away. */
-  protected abstract void extendDeadline(long nanos);
 
   /** Null unless the call is traced. */
   public abstract CallTrace trace();
@@ -116,6 +115,35 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
   @Override
   public boolean hasUsedChainedKeys() {
     return calls != null ? calls.hasChainedKeys() : earlierAttempt().getHasChainedKeys();
+  }
+
+  @Override
+  public boolean hasNamedKeys() {
+    if (alarm() != null) {
+      return alarm().hasNamedKeys();
+    } else if (call.hasOrigin()) {
+      return call.getOrigin().getHasNamedKeys() || call.getOrigin().getEnvelope().getHasNamedKeys();
+    }
+    return !earlierAttempt().getMayHaveChangedOthers() || earlierAttempt().getHasNamedKeys();
+  }
+
+  /** The journal with which the turn for a call in a transaction begins. */
+  public CallJournal firstJournal() {
+    return CalleeClocks.journalFor(call);
+  }
+
+  /**
+   * Whether the run with this journal may hold a reading of the clock that a retry would not get
+   * again. It may have taken that itself, or have it from its caller, from a callee, or from what
+   * an earlier call of the transaction has written here.
+   */
+  public boolean knowsTime(CallJournal journal) {
+    ObjectOrigin origin = call.getOrigin();
+    return journal.hasReadClock()
+        || origin.getKnowsTime()
+        || (calls != null && calls.hasTimeFromCallee())
+        || origin.getTransaction().getProgress().getStepsList().stream()
+            .anyMatch(it -> it.getKnowsTime() && it.getObject().equals(call.getObject()));
   }
 
   @Override

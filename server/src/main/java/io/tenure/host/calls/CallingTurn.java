@@ -136,6 +136,7 @@ public final class CallingTurn {
   private boolean hasMistakenAWrite;
   private boolean callsIndependently;
   private boolean hasAppliedPlainCall;
+  private boolean hasTimeFromCallee;
 
   private CallingTurn(
       CallingObject activation,
@@ -153,7 +154,8 @@ public final class CallingTurn {
     this.hasChainedKeys =
         request.history() != null
             ? request.history().hasChainedKeys()
-            : request.hasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
+            : request.hasChainedKeys(
+                request.alarm() != null || context.layout().hasFormat(Formats.FOURTH));
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =
@@ -251,6 +253,10 @@ public final class CallingTurn {
     return hasChainedKeys;
   }
 
+  boolean hasTimeFromCallee() {
+    return hasTimeFromCallee;
+  }
+
   private boolean isRoot() {
     return !origin.hasTransaction();
   }
@@ -268,8 +274,26 @@ public final class CallingTurn {
     }
     ObjectCall wanted = journal.wanted();
     latestCallee = wanted.callee();
+    if (wanted.isNamed() && isUsed(CallKeys.nameOf(activation.object(), wanted))) {
+      return refuse(
+          Limits.shorten(
+              "a turn may use each name for one call, but it called %s independently(\"%s\") twice"
+                  .formatted(wanted, wanted.name())));
+    }
     callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
     return null;
+  }
+
+  private boolean isUsed(String name) {
+    return independentCalls.stream().anyMatch(it -> it.name.equals(name))
+        || transaction.getProgress().getKeyedCallsList().stream()
+            .anyMatch(it -> it.getName().equals(name));
+  }
+
+  /** Each turn that waits for this one ends too, so no code can catch the failure. */
+  private Outcome refuse(String reason) {
+    transaction.getProgressBuilder().setRefusal(reason);
+    return new Outcome.Failed(reason);
   }
 
   private void open() {
@@ -361,7 +385,7 @@ public final class CallingTurn {
     activation.saveUnfinished(
         turn -> {
           if (alarm != null && alarm.callKey().isEmpty()) {
-            alarm.keyIn(turn, spareKey, hasChainedKeys);
+            alarm.keyIn(turn, spareKey);
           }
         });
   }
@@ -548,7 +572,9 @@ public final class CallingTurn {
     TurnKeys own = request.keys();
     if (wanted.isIndependent()) {
       outgoing.makeIndependentOf(transaction);
-      if (hasChainedKeys) {
+      if (wanted.isNamed()) {
+        outgoing.deriveKeysFromName(transaction, independentKeys());
+      } else if (hasChainedKeys) {
         outgoing.deriveKeysOfCaller(transaction, independentKeys(), independentCalls);
       } else {
         outgoing.deriveKeysFromRoot(transaction);
@@ -625,6 +651,8 @@ public final class CallingTurn {
     if (refusal != null || retryClock.wantsToStartOver()) {
       // The callee was refused a call, but its abort may have been lost.
       isAborted = true;
+    } else if (!transaction.getProgress().getRefusal().isEmpty()) {
+      refusal = refuse(transaction.getProgress().getRefusal());
     } else if (reply.getStatus() == Status.ABORTED) {
       messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
@@ -678,9 +706,6 @@ public final class CallingTurn {
         .startOver()
         .ifPresent(
             chosen -> {
-              // Otherwise a turn that needs over half of its time could never be finished.
-              request.extendDeadline(context.nanoTime() - openedNanos);
-              openedNanos = context.nanoTime();
               journal = new CallJournal(chosen.ofRoot());
               calleeClocks.replaceWith(chosen.ofCallees());
             });

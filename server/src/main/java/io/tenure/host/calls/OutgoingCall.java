@@ -7,6 +7,7 @@ import io.tenure.runtime.outgoing.CallJournal;
 import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallProgress;
+import io.tenure.wire.Hashes;
 import io.tenure.wire.KeyedCall;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.MessageId;
@@ -24,8 +25,14 @@ import java.util.stream.Stream;
 
 /** One call of a turn as it goes to its callee, and what the reply to it means. */
 final class OutgoingCall {
-  /** Stands for the method and the arguments, in whatever order a set's elements are listed. */
+  /**
+   * The callee takes a call for a repeat if this is the same. It stands for the name, or else for
+   * the method and the arguments, in whatever order a set's elements are listed.
+   */
   final long fingerprint;
+
+  /** A {@linkplain CallKeys#nameOf digest}, or empty if the call has no name. */
+  final String name;
 
   private final CallingObject caller;
   private final ObjectCall wanted;
@@ -35,7 +42,8 @@ final class OutgoingCall {
   OutgoingCall(CallingObject caller, CallingRequest request, ObjectCall wanted, boolean mayWrite) {
     this.caller = caller;
     this.wanted = wanted;
-    this.fingerprint = Fingerprints.unorderedOf(wanted);
+    this.name = wanted.isNamed() ? CallKeys.nameOf(caller.object(), wanted) : "";
+    this.fingerprint = wanted.isNamed() ? Hashes.of(name) : Fingerprints.unorderedOf(wanted);
     // A write needs no clock, so neither may any answer that it rests on.
     call.setObject(wanted.callee())
         .setMethod(wanted.method())
@@ -46,6 +54,7 @@ final class OutgoingCall {
         .setReadOnly(!mayWrite)
         .setCallNumber(caller.nextId())
         .setUnorderedFingerprint(fingerprint)
+        .setHasNamedKeys(request.hasNamedKeys())
         .setIsSavedWork(request.isSavedWork());
     request.outboxAllowance().passOn(origin);
     ObjectOrigin above = request.call.getOrigin();
@@ -166,10 +175,18 @@ final class OutgoingCall {
     origin.setHasChainedKeys(true).setSpareKey(spare.getKey());
   }
 
+  /** Gives a named call its keys, in which its arguments play no part. */
+  void deriveKeysFromName(Transaction.Builder transaction, TurnKeys own) {
+    setKeys(CallKeys.ofNamedCall(transaction.getRootKeys(), transaction.getId().getRoot(), name));
+    origin
+        .setHasChainedKeys(true)
+        .setSpareKey(CallKeys.ofNamedCall(own, caller.object(), name).getKey());
+  }
+
   /** Names the record that the callee may have of this call. */
   private KeyedCall.Builder keyed() {
     KeyedCall.Builder keyed =
-        KeyedCall.newBuilder().setCallee(wanted.callee()).setKey(call.getKey());
+        KeyedCall.newBuilder().setCallee(wanted.callee()).setKey(call.getKey()).setName(name);
     return wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed;
   }
 

@@ -110,6 +110,7 @@ public final class CallRecords {
       record.setCallLog(request.earlierAttempt().getCallLog());
     }
     record.setHasChainedKeys(request.mayHaveChangedOthers() && request.hasUsedChainedKeys());
+    record.setHasNamedKeys(request.mayHaveChangedOthers() && request.hasNamedKeys());
     return record.setMayHaveChangedOthers(request.mayHaveChangedOthers()).build();
   }
 

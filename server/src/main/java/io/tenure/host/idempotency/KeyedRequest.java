@@ -71,6 +71,9 @@ public abstract class KeyedRequest {
   /** Whether the calls of this attempt, or else those of an earlier one, have had chained keys. */
   public abstract boolean hasUsedChainedKeys();
 
+  /** False if a release without named calls may have begun its turn. */
+  public abstract boolean hasNamedKeys();
+
   /** Null unless the key has had to be looked up. */
   public StoredKeys storedKeys() {
     return storedKeys;
@@ -109,6 +112,7 @@ public abstract class KeyedRequest {
           earlierAttempt.toBuilder()
               .setMayHaveChangedOthers(true)
               .setHasChainedKeys(earlier.getHasChainedKeys())
+              .setHasNamedKeys(earlier.getHasNamedKeys())
               .build();
     }
   }

@@ -25,7 +25,6 @@ import io.tenure.wire.ObjectNames;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import io.tenure.wire.TurnKeys;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -39,8 +38,6 @@ public final class Request extends CallingRequest {
   public interface Replier {
     void finish(Address edge, Call call, Reply.Builder reply);
   }
-
-  private static final long LONGEST_EXTENSION_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** Null for a call that the host makes itself. */
   public final Address edge;
@@ -64,7 +61,6 @@ public final class Request extends CallingRequest {
   private boolean isReadOnly;
   private long keyMillis = Keys.NO_TIME;
 
-  private long extensionNanos;
   private long queuedNanos;
   private Reply.Builder refusal;
   private int home;
@@ -194,6 +190,11 @@ public final class Request extends CallingRequest {
   }
 
   @Override
+  public boolean hasNamedKeys() {
+    return work instanceof Work.Planned(var plan) ? plan.hasNamedKeys() : super.hasNamedKeys();
+  }
+
+  @Override
   protected OutboxAllowance outboxAllowance() {
     return work.outboxAllowance(this);
   }
@@ -228,18 +229,12 @@ public final class Request extends CallingRequest {
 
   /** Whether it is too late to start its turn. Any thread may ask. */
   public boolean isExpired(long nowNanos) {
-    boolean isLate = extensionNanos > 0 ? leftNanos(nowNanos) <= 0 : deadline.hasPassed(nowNanos);
-    return !isInMidTurn() && (refusal != null || isLate);
+    return !isInMidTurn() && (refusal != null || deadline.hasPassed(nowNanos));
   }
 
   @Override
   public long leftNanos(long nowNanos) {
-    return deadline.leftNanos(nowNanos - extensionNanos);
-  }
-
-  @Override
-  protected void extendDeadline(long nanos) {
-    extensionNanos = Math.min(extensionNanos + nanos, LONGEST_EXTENSION_NANOS);
+    return deadline.leftNanos(nowNanos);
   }
 
   /** The subscription that orders it among a room's calls, or null. */

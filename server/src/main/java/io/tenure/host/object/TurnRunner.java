@@ -3,7 +3,6 @@ package io.tenure.host.object;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.NodeBudget;
-import io.tenure.host.calls.CalleeClocks;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
 import io.tenure.host.commit.OutputGate;
@@ -368,7 +367,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.calls() != null) {
       turn.replay(request.calls().journal());
     } else if (request.work instanceof Work.Step) {
-      turn.replay(CalleeClocks.journalFor(request.call));
+      turn.replay(request.firstJournal());
     }
     runsOnUsedInstance = live.instance() != null;
     if (upkeep != null) {
@@ -770,6 +769,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     if (!hasReturned) {
       live.discardInstance();
+    }
+    if (request.call.getOrigin().hasCallNumber()) {
+      reply.setKnowsTime(request.knowsTime(ran.callJournal()));
     }
     if (request.work instanceof Work.Step) {
       finishStep(request, turn, reply, ran.callJournal());

@@ -143,6 +143,7 @@ final class Channel {
             .setStage(message.getStage())
             .setIsUnchecked(message.getIsUnchecked())
             .setHasChainedKeys(message.getHasChainedKeys())
+            .setHasNamedKeys(message.getHasNamedKeys())
             .setWaitsForJar(outbox.shardMillis() < message.getWaitsForJarUntilMillis())
             .setOutboxFill(outbox.fill());
     return Call.newBuilder()

@@ -158,6 +158,11 @@ final class Completion implements TurnPlan {
     return item.getHasChainedKeys();
   }
 
+  @Override
+  public boolean hasNamedKeys() {
+    return item.getHasNamedKeys();
+  }
+
   private boolean isEffect() {
     return item.getReceiver().isEmpty();
   }

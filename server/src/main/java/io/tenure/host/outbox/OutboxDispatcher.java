@@ -16,7 +16,6 @@ import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Call;
 import io.tenure.wire.ChannelPosition;
 import io.tenure.wire.Commit;
-import io.tenure.wire.Formats;
 import io.tenure.wire.OutboxHead;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.OutboxWakes;
@@ -129,7 +128,7 @@ public final class OutboxDispatcher {
   }
 
   void append(Turn turn, OutboxItem.Builder row) {
-    row.setHasChainedKeys(context.layout().hasFormat(Formats.FOURTH));
+    row.setHasChainedKeys(true).setHasNamedKeys(true);
     wakeMillis = new OutboxRows(turn).append(row, epoch(), nextWakeMillis());
     changedNanos = context.nanoTime();
     requestBookkeeping();

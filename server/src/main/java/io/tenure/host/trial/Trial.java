@@ -1,6 +1,5 @@
 package io.tenure.host.trial;
 
-import io.tenure.host.calls.CalleeClocks;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.object.Habits;
 import io.tenure.host.object.Quarantine;
@@ -139,7 +138,7 @@ final class Trial {
     Turn turn = Turn.onEmptyState();
     turn.runFor(request, trials.context);
     if (request.call.getOrigin().hasTransaction()) {
-      turn.replay(CalleeClocks.journalFor(request.call));
+      turn.replay(request.firstJournal());
     }
     trials.turns.run(
         request.kind(),
@@ -166,6 +165,9 @@ final class Trial {
       request.reply(Status.NEEDS_HOME);
     } else {
       Reply.Builder reply = Replies.of(outcome);
+      if (request.call.hasOrigin()) {
+        reply.setKnowsTime(request.knowsTime(turn.callJournal()));
+      }
       if (request.call.getOrigin().hasTransaction()) {
         reply.setProgress(CallingTurn.progressOf(request, null, turn.callJournal()));
       }

@@ -42,6 +42,11 @@ public interface TurnPlan {
     throw new UnsupportedOperationException("this turn runs no code");
   }
 
+  /** False if a release without named calls may have begun the turn. */
+  default boolean hasNamedKeys() {
+    return true;
+  }
+
   /** Its code had no fair run, so the turn does not count as a failure. */
   default void heldBack() {}
 }

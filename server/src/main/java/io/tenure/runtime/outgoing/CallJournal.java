@@ -45,6 +45,7 @@ public final class CallJournal {
 
   private int fatalCall = -1;
   private ObjectCall wanted;
+  private boolean isWantedAfterClock;
 
   public CallJournal() {
     this(List.of());
@@ -85,6 +86,11 @@ public final class CallJournal {
   public void answer(CallAnswer answer) {
     answered.add(new Answered(wanted, answer));
     rewind();
+  }
+
+  /** Whether the last run read the clock before it ended, or was cut short. */
+  public boolean hasReadClock() {
+    return wanted == null ? clock.hasBeenRead() : isWantedAfterClock;
   }
 
   /** Leaves out what a run has read after it was cut short at a call, as the next run will. */
@@ -147,6 +153,7 @@ public final class CallJournal {
 
     if (wanted == null) {
       wanted = call;
+      isWantedAfterClock = clock.hasBeenRead();
       clock.settle();
     }
     throw new TurnState.NotLoaded();

@@ -232,8 +232,9 @@ public final class Invocations {
       ObjectRef<?> callee,
       Invocation invocation,
       Duration timeout,
-      boolean isIndependent) {
-    ObjectCall call = callOf(state, callee, invocation, timeout, isIndependent);
+      boolean isIndependent,
+      String name) {
+    ObjectCall call = callOf(state, callee, invocation, timeout, isIndependent).named(name);
     if (isByName(invocation)) {
       requireAllMembers(callee, call);
     }
@@ -255,6 +256,7 @@ public final class Invocations {
         MarkedSets.encode(invocation.arguments(), arguments),
         state.isWritable(),
         isIndependent,
+        /* name= */ "",
         timeout);
   }
 
@@ -274,12 +276,7 @@ public final class Invocations {
       case CallAnswer.Failed(var code, _) when code.equals(CallAnswer.NOT_READ_ONLY) ->
           throw new Violation(
               Limits.shorten(
-                  "%s is not @ReadOnly, so %s may not call it"
-                      .formatted(
-                          call,
-                          state.isWritable()
-                              ? "until every node is upgraded, a turn that has written"
-                              : "a @ReadOnly method")));
+                  "%s is not @ReadOnly, so a @ReadOnly method may not call it".formatted(call)));
       case CallAnswer.Failed(var code, var detail) -> {
         CallFailed failure = failureOf(call, code, detail);
         if (detail.endsWith(CallAnswer.NEEDS_OTHER_JAR)

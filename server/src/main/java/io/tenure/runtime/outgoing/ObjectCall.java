@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param markedArguments the arguments as {@link MarkedSets} writes them
  * @param mayWrite false if only a read-only method may answer it
  * @param isIndependent it is to be saved at once, and not with the turn
+ * @param name if not empty, this stands for an independent call's arguments in its key
  */
 public record ObjectCall(
     String callee,
@@ -18,7 +19,17 @@ public record ObjectCall(
     ByteString markedArguments,
     boolean mayWrite,
     boolean isIndependent,
+    String name,
     Duration timeout) {
+
+  public ObjectCall named(String newName) {
+    return new ObjectCall(
+        callee, method, arguments, markedArguments, mayWrite, isIndependent, newName, timeout);
+  }
+
+  public boolean isNamed() {
+    return !name.isEmpty();
+  }
 
   /** The timeout does not count, since code may work it out from a clock. */
   boolean isSameAs(ObjectCall other) {
@@ -26,7 +37,8 @@ public record ObjectCall(
         && method.equals(other.method)
         && arguments.equals(other.arguments)
         && mayWrite == other.mayWrite
-        && isIndependent == other.isIndependent;
+        && isIndependent == other.isIndependent
+        && name.equals(other.name);
   }
 
   @Override

@@ -79,6 +79,10 @@ public final class TurnClock {
     return Math.abs(nanos - stretches.getLast().nanos) < stepNanos;
   }
 
+  boolean hasBeenRead() {
+    return taken > 0;
+  }
+
   /** The run has reached a call, which may depend on any reading so far. */
   void settle() {
     settled = Math.max(settled, taken);

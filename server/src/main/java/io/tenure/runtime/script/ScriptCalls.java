@@ -45,7 +45,11 @@ final class ScriptCalls extends DurableObject {
     ObjectCall call =
         Invocations.callOf(caller.state(), callee, invocationIn(in), timeout, isIndependent);
     Invocations invocations = caller.type().invocations();
-    ByteString json = invocations.resultOf(caller.state(), callee, call, fitsOwnBundle(in));
+    boolean fits = fitsOwnBundle(in);
+    if (in.hasMore()) {
+      call = call.named(in.text());
+    }
+    ByteString json = invocations.resultOf(caller.state(), callee, call, fits);
     answer.addNullable(invocations.decode(caller.state(), json, Json.class, call));
     answer.add(BytesJson.isBytes(json) && caller.type().isScript(callee.type()));
   }
