@@ -2,7 +2,16 @@ export { DurableObject } from "./object.js";
 export { internal, publicPaths, readOnly, typeName } from "./decorators.js";
 export { effect, type Effect, type EffectContext } from "./effects.js";
 export { CallFailed, Rejected, SqlError } from "./errors.js";
-export type { Cell, DurableLog, DurableMap, Range, Versioned, VersionedCell, VersionedLog, VersionedMap } from "./fields.js";
+export type {
+  Cell,
+  DurableLog,
+  DurableMap,
+  Range,
+  Versioned,
+  VersionedCell,
+  VersionedLog,
+  VersionedMap,
+} from "./fields.js";
 export type {
   Alarm,
   Caller,

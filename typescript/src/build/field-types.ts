@@ -9,7 +9,14 @@ import { BuildProblem } from "./problem.js";
 import type { Sites } from "./sites.js";
 import { ShapeTable, type TypeArguments } from "./type-shapes.js";
 
-export const FIELD_KINDS = { Cell: "CELL", DurableMap: "MAP", DurableLog: "LOG", VersionedCell: "CELL", VersionedMap: "MAP", VersionedLog: "LOG" } as const;
+export const FIELD_KINDS = {
+  Cell: "CELL",
+  DurableMap: "MAP",
+  DurableLog: "LOG",
+  VersionedCell: "CELL",
+  VersionedMap: "MAP",
+  VersionedLog: "LOG",
+} as const;
 
 const ANY_TEXT = "[^]*";
 
@@ -35,7 +42,9 @@ export class FieldTypes {
 
   /** Undefined unless this is the type of a cell, a map or a log. */
   kindOf(type: ts.Type): FieldDescription["kind"] | undefined {
-    return Object.entries(FIELD_KINDS).find(([name]) => this.ours.get(name) === type.getSymbol())?.[1];
+    return Object.entries(FIELD_KINDS).find(
+      ([name]) => this.ours.get(name) === type.getSymbol(),
+    )?.[1];
   }
 
   /** Whether it calls this method of one of the package's classes or interfaces. */

@@ -2,9 +2,19 @@
 
 import { DurableObject, type Json } from "tenure-objects";
 
-enum Two { A, B }
-enum Three { A, B, C }
-enum Swapped { B, A }
+enum Two {
+  A,
+  B,
+}
+enum Three {
+  A,
+  B,
+  C,
+}
+enum Swapped {
+  B,
+  A,
+}
 
 type Tree<T> = { parts: Tree<T>[] } | { leaf: T };
 

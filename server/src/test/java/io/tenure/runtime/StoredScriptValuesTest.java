@@ -91,7 +91,7 @@ class StoredScriptValuesTest {
 
   private List<String> unreadableRows(String name, TestObject stored) {
     ObjectType type = application.type(name).orElseThrow();
-    return stored.state.entries().entrySet().stream()
+    return stored.state.entries.entrySet().stream()
         .flatMap(row -> type.whyUnreadable(name + "/x", row.getKey(), row.getValue()).stream())
         .toList();
   }

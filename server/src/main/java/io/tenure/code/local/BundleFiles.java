@@ -65,8 +65,7 @@ final class BundleFiles {
     List<Path> kept = bundles.stream().map(this::folderOf).toList();
     try (Stream<Path> all = Files.walk(top)) {
       for (Path each : all.sorted(Comparator.reverseOrder()).toList()) {
-        if (!each.equals(top)
-            && kept.stream().noneMatch(each::startsWith)) {
+        if (!each.equals(top) && kept.stream().noneMatch(each::startsWith)) {
           Files.delete(each);
         }
       }

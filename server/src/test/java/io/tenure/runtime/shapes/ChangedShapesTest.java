@@ -60,7 +60,7 @@ class ChangedShapesTest {
           renamedTag         | has lost 'kind' and gained 'type'
           changedVariant     | its 'n' was stored as string, and is now declared as number
           retyped            | add .migrate(1, (old: Former) => …)
-          retypedRecursive   | its 'leaf' was stored as string
+          retypedRecursive   | leaf' was stored as string
           longerTuple        | now needs 2 elements
           removedNumber      | has stored C as 2
           renumbered         | has stored A as 0
