@@ -37,6 +37,7 @@ export function runBatch(request: string[], then: () => void): void {
       break;
     }
   }
+  leftovers.cancelTimeoutsSoon();
   leftovers.watchForLeftovers(false);
   setImmediate(() => {
     finish(runs);

@@ -18,10 +18,11 @@ interface TimeoutFields {
 
 let isWatching = false;
 let timeouts: NodeJS.Timeout[] = [];
-let immediates: NodeJS.Immediate[] = [];
+const immediates: NodeJS.Immediate[] = [];
 let hasOpenedOthers = false;
 let usualResources = 0;
 let hasKeptTimer = false;
+let hasCancelledTimer = false;
 let isAwaitingTheLoop = false;
 
 /**
@@ -81,11 +82,27 @@ export function hastenTimers(): void {
   }
 }
 
-/** Cancels the turn's timers, and says whether any was still waiting. */
-export function cancelTimers(): boolean {
-  if (timeouts.length + immediates.length === 0) {
-    return false;
+/**
+ * Cancels the turn's timeouts as soon as the promises that are due have run, since those may clear
+ * them. If this waited for the turn's end, a short one would fail its turn only now and then.
+ */
+export function cancelTimeoutsSoon(): void {
+  if (timeouts.length > 0) {
+    queueMicrotask(() => process.nextTick(cancel, []));
   }
+}
+
+/** Cancels all the turn's timers, and says whether any has been cancelled while it was waiting. */
+export function cancelTimers(): boolean {
+  if (timeouts.length + immediates.length > 0) {
+    cancel(immediates.splice(0));
+  }
+  const hasCancelled = hasCancelledTimer;
+  hasCancelledTimer = false;
+  return hasCancelled;
+}
+
+function cancel(unwanted: NodeJS.Immediate[]): void {
   const before = process.getActiveResourcesInfo().length;
   for (const timeout of timeouts) {
     if (timeout.hasRef()) {
@@ -94,10 +111,9 @@ export function cancelTimers(): boolean {
       hasKeptTimer = true;
     }
   }
-  immediates.forEach((immediate) => clearImmediate(immediate));
+  unwanted.forEach((immediate) => clearImmediate(immediate));
   timeouts = [];
-  immediates = [];
-  return process.getActiveResourcesInfo().length < before;
+  hasCancelledTimer ||= process.getActiveResourcesInfo().length < before;
 }
 
 /** Whether any turn of this process has left a timer that was not cancelled. */

@@ -203,6 +203,7 @@ function close(run: Run): void {
     run.turn.isOpen = false;
     clearInterval(run.hurrying);
     run.isDisturbed = run.hasKeptInstance && run.turn.owner.isSpoiled === true;
+    leftovers.cancelTimeoutsSoon();
     leftovers.watchForLeftovers(false);
     setImmediate(finish, run);
     leftovers.watchForLeftovers(true);
