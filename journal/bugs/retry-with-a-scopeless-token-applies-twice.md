@@ -22,10 +22,14 @@ After the key window only the key's mark is left, and refusing by that alone wou
 
 A keyed request without a scope, whose token names a subject, needs a third lookup. Unless its key is a UUIDv7, it leaves a third mark, which is kept for good like the other two. All this holds from format 4 on.
 
-## What is open
+## Renewed tokens
 
-A retry that comes after the key window, with a renewed token, to an edge that judges it the other way still applies again. An edge without the signing key cannot tell that token from a forged one, so a refusal would show strangers which keys are used.
+The twin did not help a retry with a renewed token, which an edge without the signing key cannot tell from a forged one. So an edge that has neither an issuer nor an audience to go by no longer decides. It answers a retryable 503 to a keyed request whose JWT names a subject and is not accepted.
+
+The cost is that a webhook with both a JWT of its own and a key is not served until the edges have `--jwt-issuer` or `--jwt-audience`. The error says so. We considered judging by the token's algorithm, but an operator who moves from a secret to public keys has edges of both kinds.
+
+The twin stays. It finds what earlier releases stored for such tokens, and covers a retry while the issuer or the audience is being changed.
 
 ## Tests
 
-`PublicPathsTest`, which has an expected failure for the renewed token.
+`PublicPathsTest`.

@@ -12,16 +12,14 @@ In a unit test, a key file with a certificate and a root, but no intermediate, g
 
 ## Fix
 
-It also leaves out one whose key usage allows signing certificates but not data, unless the file has no other kind of certificate.
+It ranks the remaining certificates by where they can stand in a chain: a leaf, an intermediate, a root, or a key that signs only certificates. Only the first rank that the file has counts, and the others are logged.
+
+The first fix looked only at key usage, and so let in a root that names none. Refusing every authority would not do, since OpenSSL marks any self-signed certificate as one.
 
 ## Cost
 
-Whoever signs tokens with such a key, and lists other certificates too, has to list it as a public key.
+A self-signed signer beside a signer with a chain has to be listed as a public key.
 
 ## Test
 
-`SigningKeysTest.aChainLacksItsIntermediate_aRootThatIsOnlyForCertificatesSignsNoTokens`.
-
-## What is open
-
-A root that names no key usage, or may sign data too, still counts if the intermediate is missing. Nothing in the file tells it from a second, self-signed signer, which OpenSSL marks as an authority by default. `SigningKeysTest` has a case that is expected to fail.
+`SigningKeysTest`.

@@ -18,15 +18,23 @@ That turn now makes its ordinary calls, and rolls them back. It stops only when 
 
 A repeat locks its callees for a moment. If one of them rejects it, as for a payment that it already has, the repeat gets `key_expired` and not the first response.
 
-## What is open
+## The guess goes
 
-A handler that calls independently both for a stranger and for the sender still shows the first response. Making such calls as a part of the turn was built and undone, since the handler then [answers with what it believes to be saved](repeat-gets-a-number-that-was-rolled-back.md).
-We also considered making them so only to judge the repeat, without ever showing that run's answer. But a callee that has already been charged then answers differently, and the honest sender of every such handler would be refused. Counting only 401 and 403 as refusals would miss the many webhooks that answer 400. Neither was built.
+That fix still took a write for the handler's consent. A stranger got the first response from a handler that called independently before its check, or wrote and then refused with 200. One accepted partner also got another's response, if their keys and bodies were the same.
 
-The converse is open too. If only the handler's branch for a request that it has already seen calls independently, an honest repeat with other headers gets `key_expired`. Nothing applies twice. Up to that call, the run looks just like one that records a failed login, so letting it pass would show strangers the first response.
+No sign of consent is exact, so `SenderCheck` looks for none. A repeat with other headers is shown only what the handler answers to that repeat, in a run with ids of its own. The first response is shown if that answer equals it, and then it tells nothing new.
 
-A handler that writes and then refuses with a status of 2xx still shows the first response. The host cannot tell that from a success. Comparing the bodies was considered, but an honest repeat's differs too, since the state has changed.
+| Also considered | Why not |
+|---|---|
+| Never run the handler, and refuse every such repeat | A provider that signs each attempt afresh would go on retrying an event that was applied |
+| Give the first status with no body | A client that needs the body would take it for the response |
+| Run with the first request's ids | Any other accepted sender would learn them |
+| Make independent calls a part of that run | The handler then [answers with what it believes to be saved](repeat-gets-a-number-that-was-rolled-back.md) |
+
+An honest repeat with other headers now gets `key_expired` if its response holds an id or depends on what the first attempt changed, or if its handler calls independently. A UUIDv7 avoids that.
+
+The run is rolled back, so a handler's own count of failed logins misses it. Whoever knows the key and the body of an accepted request can try other headers under them, limited only by `--max-rate-per-caller`.
 
 ## Tests
 
-`PublicPathsTest.handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing`, and three expected failures beside it.
+`PublicPathsTest`.

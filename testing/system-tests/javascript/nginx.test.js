@@ -4,8 +4,10 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:https";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { text as textOf } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -170,6 +172,24 @@ describe("behind nginx", { concurrency: true, timeout: 200_000 }, () => {
     for (let i = 0; i < 3; i++) {
       assert.equal((await post()).status, 200);
     }
+  });
+
+  test("an edge is down, and no log has a request's token", async (t) => {
+    const folder = mkdtempSync(join(tmpdir(), "tenure-logs-"));
+    t.after(() => rmSync(folder, { recursive: true }));
+    const change = (text) =>
+      `error_log ${folder}/error.log info;\n${text.replace("/var/log/nginx", folder)}`;
+    const { url: edge } = await edgeOf(t, (_, response) => response.end());
+    const edges = ["https://127.0.0.1:4", edge, edge];
+    const proxy = await startNginx(t, { ...cluster, edges, change });
+    const logOf = (name) => readFileSync(join(folder, name), "utf8");
+
+    for (let i = 0; i < 3; i++) {
+      assert.equal((await fetch(`${proxy}/yjs/notes?access_token=secret`)).status, 200);
+    }
+    await until(t, () => /"127\.0\.0\.1:4, .*"502, 200"/.test(logOf("tenure.log")));
+
+    assert.doesNotMatch(logOf("error.log") + logOf("tenure.log"), /secret/);
   });
 
   test("a handler's longest headers get through, and no admin path does", async (t) => {

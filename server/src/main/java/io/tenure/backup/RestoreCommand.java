@@ -2,7 +2,6 @@ package io.tenure.backup;
 
 import io.tenure.backup.storage.BackupStorage;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -95,13 +94,6 @@ public final class RestoreCommand implements Callable<Integer> {
   private boolean forgetsKeys;
 
   @Spec private CommandSpec command;
-
-  /**
-   * It has no effect, and is accepted because 0af4bc01 documents it. Sockets are told to reload for
-   * ever, which is as long as anybody can ask for.
-   */
-  @Option(names = "--reload-sockets-for", hidden = true)
-  Duration reloadSocketsFor;
 
   @Option(
       names = {"-h", "--help"},

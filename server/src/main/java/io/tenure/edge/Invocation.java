@@ -102,11 +102,6 @@ public record Invocation(
             object, method, arguments, fromQuery, key, home, quorum, caller, span, strings, name);
   }
 
-  public Invocation withArguments(ByteString others) {
-    return new Invocation(
-        object, method, others, fromQuery, key, home, quorum, caller, span, strings, bytesArgument);
-  }
-
   public boolean isReadersJoin() {
     return method.isEmpty() && caller.getReadOnly();
   }

@@ -19,23 +19,22 @@ import java.util.UUID;
  * has been used, and leaves a marker that is the same for all callers. A bare call is refused if it
  * finds that marker. Callers never look for it, so two of them can still use one key.
  *
- * <p>Version d105f5d5 left no markers. But a retry usually still has its token, and then the rival
+ * <p>A stored call may have no marker. But a retry usually still has its token, and then the rival
  * is that caller's own key. The token need not be checked, since it can only get its call refused.
  *
- * <p>An operator's key is always bare, as it was in d105f5d5, so it has no rival. Nor is it a
- * caller's rival, and the record's fingerprint shows whose it is. An opaque key outlasts its
- * record, so an operator's leaves a marker of its own.
+ * <p>An operator's key is always bare, so it has no rival. Nor is it a caller's rival, and the
+ * record's fingerprint shows whose it is. An opaque key outlasts its record, so an operator's
+ * leaves a marker of its own.
  *
- * <p>An HTTP request on a public path may have no scope. Up to the third format all such requests
- * shared one set of keys, and that shared form is now their rival. They leave the marker like any
- * caller, and a bare HTTP request marks the shared form in turn.
+ * <p>An HTTP request on a public path may have no scope. It leaves the marker like any caller. Its
+ * rival is one form of the key that all such requests share, which a bare HTTP request marks.
  *
- * <p>An edge that lacks a token's signing key may take it for another system's, and its holder for
- * a stranger. So a request without a scope also looks up its <em>twin</em>, the key that it would
- * have had if its token had been judged the other way. A stranger's record counts only for the very
- * same token, so nobody can use up another's key by claiming to be that subject. An opaque key
- * outlasts its record, so such a request also leaves a marker that only its token's holder can
- * name. A twin whose record has gone counts only with that marker.
+ * <p>While the edges' issuer or audience is being changed, one may accept a token that another
+ * takes for another system's. So a request without a scope also looks up its <em>twin</em>, the key
+ * that it would have had if its token had been judged the other way. A stranger's record counts
+ * only for the very same token, so nobody can use up another's key by claiming to be that subject.
+ * An opaque key outlasts its record, so such a request also leaves a marker that only its token's
+ * holder can name. A twin whose record has gone counts only with that marker.
  *
  * <p>Results are stored under these keys, so every edge and every version must agree on them.
  */
@@ -57,10 +56,9 @@ public final class CallerKeys {
    * with and without one, so that a retry finds the first attempt. Those without a token share the
    * keys of one path, so that a path which lets anybody write cannot use up those of a webhook.
    */
-  public static CallerInfo withoutScope(String subject, String path, boolean hasFourthFormat) {
+  public static CallerInfo withoutScope(String subject, String path) {
     return CallerInfo.newBuilder()
         .setKeyOwner(subject.isEmpty() ? STRANGER + path : subject)
-        .setMayMeetOlderEdges(!hasFourthFormat)
         .build();
   }
 
@@ -92,22 +90,15 @@ public final class CallerKeys {
   }
 
   private static void assignWithoutScope(Call.Builder call, CallerInfo caller, String key) {
-    String shared = scoped(STRANGER, key);
-    String own = scoped(caller.getKeyOwner(), key);
     boolean isStranger = caller.getKeyOwner().startsWith(STRANGER);
-    call.setIsKeyGuessable(isStranger && Keys.timeOf(key) == Keys.NO_TIME);
-    if (!caller.getMayMeetOlderEdges()) {
-      call.setKey(own).setRivalKey(shared).setMarkerKey(scoped("", key));
-      if (!caller.getTwinOwner().isEmpty()) {
-        call.setTwinKey(scoped(caller.getTwinOwner(), key))
-            .setUnknownTokenHash(isStranger ? caller.getTokenHash() : 0)
-            .setAcceptedTokenHash(isStranger ? 0 : caller.getTokenHash());
-      }
-    } else if (isStranger) {
-      call.setKey(shared).setRivalKey(own).setMarkerKey(scoped("", key));
-    } else {
-      // An older edge takes the shared form for a bare key, and so looks for this marker.
-      call.setKey(own).setRivalKey(shared).setMarkerKey(scoped("", shared));
+    call.setIsKeyGuessable(isStranger && Keys.timeOf(key) == Keys.NO_TIME)
+        .setKey(scoped(caller.getKeyOwner(), key))
+        .setRivalKey(scoped(STRANGER, key))
+        .setMarkerKey(scoped("", key));
+    if (!caller.getTwinOwner().isEmpty()) {
+      call.setTwinKey(scoped(caller.getTwinOwner(), key))
+          .setUnknownTokenHash(isStranger ? caller.getTokenHash() : 0)
+          .setAcceptedTokenHash(isStranger ? 0 : caller.getTokenHash());
     }
   }
 

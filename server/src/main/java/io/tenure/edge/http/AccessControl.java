@@ -102,11 +102,20 @@ public final class AccessControl {
   /**
    * Whose idempotency keys a request without a scope has. It is empty if the request has no token,
    * or another system's. One of ours that is not accepted is refused, because an earlier or later
-   * attempt with a good token would not share this one's key.
+   * attempt with a good token would not share this one's key. So is one that may be either.
    */
   String keyOwnerOf(HttpRequest request, Channel channel) throws Refusal {
     String text = bearerIn(request);
-    return isOurToken(text) ? verify(text, channel).subject() : "";
+    if (isOurToken(text)) {
+      return verify(text, channel).subject();
+    } else if (tokens != null && tokens.mayBeAcceptedElsewhere(text)) {
+      throw new Refusal(
+          Code.UNAVAILABLE,
+          "this edge does not accept the token, and cannot tell whether another edge would, so it"
+              + " does not know whose idempotency key this is. If the token is another system's,"
+              + " give the edges --jwt-issuer or --jwt-audience");
+    }
+    return "";
   }
 
   /** Lets a request without a scope find an attempt whose token another edge judged otherwise. */

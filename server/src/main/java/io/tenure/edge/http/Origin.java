@@ -2,6 +2,7 @@ package io.tenure.edge.http;
 
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,6 +15,8 @@ record Origin(String scheme, String host, String port) {
   private static final Pattern URL =
       Pattern.compile("([a-z][a-z0-9+.-]*)://([a-z0-9._-]+|\\[[0-9a-f:.]+\\])(:[0-9]{1,5})?(/.*)?");
 
+  private static final Set<String> NODE_SCHEMES = Set.of("http", "https", "ws", "wss");
+
   /** The origin of a URL. It is empty for anything else, such as the "null" of a sandboxed page. */
   static Optional<Origin> of(String url) {
     Matcher parts = URL.matcher(url.toLowerCase(Locale.ROOT));
@@ -22,7 +25,9 @@ record Origin(String scheme, String host, String port) {
     }
     String scheme = parts.group(1);
     String port = parts.group(3);
-    boolean isDefault = port == null || port.equals(scheme.equals("https") ? ":443" : ":80");
+    boolean isDefault =
+        port == null
+            || port.equals(scheme.equals("https") || scheme.equals("wss") ? ":443" : ":80");
     return Optional.of(new Origin(scheme, parts.group(2), isDefault ? "" : port));
   }
 
@@ -36,9 +41,13 @@ record Origin(String scheme, String host, String port) {
                     "'%s' is not an origin, like https://app.example:8443".formatted(text)));
   }
 
-  /** The scheme is not compared, because a proxy in front of the node may be the end of TLS. */
+  /**
+   * The scheme is not compared, because a proxy in front of the node may be the end of TLS. Some
+   * native libraries give a socket's own address as their origin, which no page can have.
+   */
   boolean isServedAt(String hostHeader) {
-    return scheme.startsWith("http") && of(scheme + "://" + hostHeader).equals(Optional.of(this));
+    return NODE_SCHEMES.contains(scheme)
+        && of(scheme + "://" + hostHeader).equals(Optional.of(this));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tenure.edge.http;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT_LANGUAGE;
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Decides which web pages may use a node, against cross-site request forgery and DNS rebinding.
@@ -42,6 +44,7 @@ public final class OriginPolicy {
   private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
   private static final AsciiString FETCH_MODE = AsciiString.cached("sec-fetch-mode");
   private static final AsciiString FETCH_DESTINATION = AsciiString.cached("sec-fetch-dest");
+  private static final Pattern PRINTABLE = Pattern.compile("\\p{Print}+");
   private static final String ADMIN = "/v1/admin/";
   private static final List<String> API = List.of("/v1/", "/yjs/");
 
@@ -100,15 +103,41 @@ public final class OriginPolicy {
     }
   }
 
-  /** The header lines that let the page read its response, an error too; or nothing. */
+  /**
+   * The header lines that let the page read its response, an error too; or nothing. A beacon always
+   * asks for credentials, and is sent only if its preflight allows them. A proxy's cookie may be
+   * among them, so only a page that is listed by name can read the answer to such a request.
+   */
   String corsHeaders(HttpRequest request) {
     String origin = request.headers().get(ORIGIN);
     if (origin == null || !(origins.contains(origin) || origins.contains(ANY))) {
       return "";
     }
-    return "access-control-allow-origin: %s\r\n".formatted(origins.contains(ANY) ? ANY : origin)
+    String allowed =
+        origins.contains(origin) || isPreflight(request)
+            ? echo("allow-origin", origin) + "access-control-allow-credentials: true\r\n"
+            : echo("allow-origin", ANY);
+    return allowed
         + "access-control-expose-headers: Tenure-Owner, Tenure-Epoch, Retry-After\r\n"
         + "vary: Origin\r\n";
+  }
+
+  /**
+   * Allows whatever it asks for. A star would not do, since a request with credentials takes that
+   * for a name.
+   */
+  static EncodedResponse answerToPreflight(HttpRequest request) {
+    HttpHeaders headers = request.headers();
+    return Responses.PREFLIGHT.with(
+        echo("allow-methods", headers.get(ACCESS_CONTROL_REQUEST_METHOD))
+            + echo("allow-headers", headers.get(ACCESS_CONTROL_REQUEST_HEADERS, "")));
+  }
+
+  /** A header line with what a client has sent, or nothing if no browser would have sent that. */
+  private static String echo(String name, String value) {
+    return PRINTABLE.matcher(value).matches()
+        ? "access-control-" + name + ": " + value + "\r\n"
+        : "";
   }
 
   /** Whether a browser is asking for leave to send the real request. */

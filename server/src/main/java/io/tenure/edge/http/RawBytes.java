@@ -11,7 +11,6 @@ import io.tenure.payload.BytesJson;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Lets a client send one argument, and get a result, as plain bytes. An edge translates them from
@@ -34,11 +33,6 @@ final class RawBytes {
       throw Refusal.badRequest("'" + bodyName + "' is given twice");
     }
     return plus(Inputs.argumentsIn(query, nulls), bodyName, body);
-  }
-
-  static ByteString withoutNulls(ByteString arguments) {
-    var members = (ObjectNode) Responses.JSON.readTree(arguments.newInput());
-    return UnsafeByteOperations.unsafeWrap(Responses.JSON.writeValueAsBytes(members.removeNulls()));
   }
 
   /** Adds a member to arguments that are empty, or a sound JSON object without space around it. */

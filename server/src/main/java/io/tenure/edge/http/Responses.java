@@ -39,17 +39,10 @@ public final class Responses {
   private static final EncodedResponse SHED =
       EncodedResponse.of(FIRST_LINES.get(Code.OVERLOADED), encode(Result.SHED));
 
-  /**
-   * For an origin that is allowed. Browsers keep this answer for two hours at most. The star allows
-   * whatever else a page's libraries add, such as the headers of their tracing.
-   */
+  /** For an origin that is allowed. Browsers keep this answer for two hours at most. */
   static final EncodedResponse PREFLIGHT =
       EncodedResponse.of(
           EncodedResponse.firstLines(200, "text/plain")
-              + "access-control-allow-methods: GET, HEAD, POST\r\n"
-              + "access-control-allow-headers: Authorization, Content-Type, Idempotency-Key,"
-              + " Tenure-Home, Tenure-Read, Tenure-Strings, Tenure-Path, traceparent,"
-              + " tracestate, baggage, *\r\n"
               + "access-control-allow-private-network: true\r\n"
               + "access-control-max-age: 7200\r\n",
           new byte[0]);

@@ -25,7 +25,6 @@ import io.tenure.edge.metering.CryptoQueue;
 import io.tenure.edge.metering.Holdings;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.CallerInfo;
-import io.tenure.wire.Formats;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** Says what each path means, for the connections of one event loop. */
@@ -101,7 +99,7 @@ final class Routes {
     }
     origins.check(request, access.asksForTokens());
     if (OriginPolicy.isPreflight(request)) {
-      client.respond(Responses.PREFLIGHT);
+      client.respond(OriginPolicy.answerToPreflight(request));
       return;
     }
     String uri = request.uri();
@@ -314,9 +312,6 @@ final class Routes {
     boolean isPost = request.method().equals(POST);
     String key = Inputs.key(headers.get(KEY));
     String bodyName = isPost ? headers.get(RawBytes.BODY) : null;
-    if (bodyName != null) {
-      requireThirdFormat(edge, "Tenure-Body");
-    }
     var invocation =
         new Invocation(
             object,
@@ -332,29 +327,7 @@ final class Routes {
             spanFor(headers, edge.tracing()),
             Inputs.strings(isPost ? stringsOfPost(headers, bodyName) : headers.get(STRINGS)),
             bodyName == null ? "" : Inputs.decode(bodyName));
-    Consumer<Result> answer = RawBytes.expectAnswer(headers, client);
-    boolean mayRepeatNulls =
-        isPost && !key.isEmpty() && headers.contains(NULLS) && !edge.hasFormat(Formats.FOURTH);
-    edge.call(
-        client.share,
-        invocation,
-        mayRepeatNulls ? orWithoutNulls(edge, invocation, client, answer) : answer);
-  }
-
-  /**
-   * An edge of 0.3.0 ignores Tenure-Nulls, so it may have passed this very request on without its
-   * nulls. The key is taken, so asking in that form cannot apply anything a second time.
-   */
-  private static Consumer<Result> orWithoutNulls(
-      Lane edge, Invocation invocation, HttpConnection client, Consumer<Result> answer) {
-    return result -> {
-      if (result.code() == Code.KEY_REUSED) {
-        ByteString fewer = RawBytes.withoutNulls(invocation.arguments());
-        edge.call(client.share, invocation.withArguments(fewer), answer);
-      } else {
-        answer.accept(result);
-      }
-    };
+    edge.call(client.share, invocation, RawBytes.expectAnswer(headers, client));
   }
 
   private static ByteString argumentsOfPost(FullHttpRequest request, String query, String bodyName)
@@ -367,17 +340,6 @@ final class Routes {
           "a POST takes its arguments as a JSON object in its body, and not in its query");
     }
     return bodyOf(request);
-  }
-
-  /** An edge that has just started knows no format yet, so the client is to try again. */
-  static void requireThirdFormat(Lane edge, String feature) throws Refusal {
-    if (!edge.hasFormat(Formats.THIRD)) {
-      throw new Refusal(
-          Code.UNAVAILABLE,
-          edge.canServe()
-              ? feature + " works only once every node runs release 0.3.0 or later"
-              : "this edge does not know its cluster yet");
-    }
   }
 
   /** Naming a string tells the host that a POST's arguments are to be read as a query's. */

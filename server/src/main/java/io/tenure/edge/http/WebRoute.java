@@ -18,7 +18,6 @@ import io.tenure.payload.WebCall;
 import io.tenure.payload.WebCalls;
 import io.tenure.wire.CallerInfo;
 import io.tenure.wire.CallerKeys;
-import io.tenure.wire.Formats;
 import io.tenure.wire.KeySpellings;
 import java.util.Locale;
 import java.util.Map;
@@ -33,18 +32,17 @@ import java.util.Map;
 record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConnection client) {
   static final String PREFIX = "/v1/http/";
 
-  private static final EncodedResponse PREFLIGHT =
-      Responses.PREFLIGHT.with("access-control-allow-methods: *\r\n");
-
   void serve(FullHttpRequest request) throws Refusal {
     if (OriginPolicy.isPreflight(request)) {
       origins.check(request, access.asksForTokens());
-      client.respond(PREFLIGHT);
+      client.respond(OriginPolicy.answerToPreflight(request));
       return;
     }
     origins.checkHost(request.headers(), access.asksForTokens());
-    // A host of an earlier release would tell a stranger which types and methods there are.
-    Routes.requireThirdFormat(edge, "/v1/http");
+    if (!edge.canServe()) {
+      // It would take every region for unknown.
+      throw new Refusal(Code.UNAVAILABLE, "this edge does not know its cluster yet");
+    }
     String[] target = request.uri().split("\\?", 2);
     SentPath.check(request, target[0]);
     call(request, target[0], target.length > 1 ? target[1] : "");
@@ -81,9 +79,7 @@ record WebRoute(Lane edge, AccessControl access, OriginPolicy origins, HttpConne
       if (!key.isEmpty()) {
         key = KeySpellings.usual(key);
         String decodedPath = "/" + Inputs.decode(rest);
-        caller =
-            CallerKeys.withoutScope(
-                access.keyOwnerOf(request, channel), decodedPath, edge.hasFormat(Formats.FOURTH));
+        caller = CallerKeys.withoutScope(access.keyOwnerOf(request, channel), decodedPath);
         caller = AccessControl.withTokenOf(request, caller, decodedPath);
       }
     }

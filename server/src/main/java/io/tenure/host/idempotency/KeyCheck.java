@@ -1,7 +1,6 @@
 package io.tenure.host.idempotency;
 
 import com.google.protobuf.ByteString;
-import io.tenure.payload.WebCalls;
 import io.tenure.wire.Call;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
@@ -31,7 +30,8 @@ public final class KeyCheck {
                   .setValue(
                       ByteString.copyFromUtf8(
                           "the idempotency key was used before tokens were turned on or off,"
-                              + " before an upgrade, or at an edge with other signing keys, and its result cannot be shown")))
+                              + " before an upgrade, or at an edge with other rules for tokens, and its"
+                              + " result cannot be shown")))
           .build();
 
   private final List<EarlierHome> earlierHomes;
@@ -113,9 +113,7 @@ public final class KeyCheck {
       long horizonMillis) {
     FoundKey own = checkKey(request, keys.getKey(), millis, stored, recent, horizonMillis);
     String rivalKey = keys.getRivalKey();
-    if (own != null && isMarker(request, own)) {
-      return RIVAL_WAS_USED;
-    } else if (own == null || rivalKey.isEmpty() || isAnswerTo(request, own)) {
+    if (own == null || rivalKey.isEmpty() || isAnswerTo(request, own)) {
       return own;
     }
     FoundKey rival = checkKey(request, rivalKey, millis, storedRival, recent, horizonMillis);
@@ -128,14 +126,6 @@ public final class KeyCheck {
     }
     boolean wasUsed = rival.hasRecord() ? isUsedByAClient(rival.getRecord()) : rival.getExpired();
     return wasUsed ? RIVAL_WAS_USED : own;
-  }
-
-  /** Before the fourth format, a bare HTTP request's marker is a stranger's own key. */
-  private static boolean isMarker(KeyedRequest request, FoundKey own) {
-    return own.hasRecord()
-        && request.call.getMethod().equals(WebCalls.WRITE)
-        && own.getRecord().getStatus() == Status.OK
-        && own.getRecord().getValue().isEmpty();
   }
 
   private static boolean isUsedByAClient(KeyRecord record) {

@@ -59,16 +59,11 @@ public final class StrangersKeys {
         && first.getHeadersFingerprint() == WebCalls.fingerprintOfHeaders(call.getArguments());
   }
 
-  /**
-   * Whether the call repeats one that was accepted, but may come from somebody else. A refusal is
-   * simply repeated, or a stranger could try passwords in turns that are never counted.
-   */
+  /** Whether the call repeats the one that has this record, but may come from somebody else. */
   public static boolean mayHaveAnotherSender(KeyRecord first, Call call) {
-    return first.getStatus() == Status.OK
+    return call.getIsKeyGuessable()
         && first.getHeadersFingerprint() != 0
-        && call.getIsKeyGuessable()
         && first.getFingerprint() == Fingerprints.of(call)
-        && !isOfCopy(first, call)
-        && WebCalls.answerIn(first.getValue()).map(it -> it.getStatus() / 100 != 4).orElse(true);
+        && !isOfCopy(first, call);
   }
 }

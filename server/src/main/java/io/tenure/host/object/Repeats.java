@@ -53,12 +53,9 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
       request.takeOver(first);
       return null;
     }
-    if (request.mistake() == null && StrangersKeys.mayHaveAnotherSender(first, request.call)) {
+    if (StrangersKeys.mayHaveAnotherSender(first, request.call)) {
       request.releaseLookupPermit();
-      if (request.senderCheck == null) {
-        request.senderCheck = new SenderCheck(request, first);
-      }
-      return null;
+      return SenderCheck.begin(request, first);
     }
     KeptAnswers.addIfMissing(turn, request.call, first);
     return new Start.Answer(

@@ -5,6 +5,7 @@ import io.tenure.host.turn.Turn;
 import io.tenure.payload.WebAnswer;
 import io.tenure.payload.WebCalls;
 import io.tenure.runtime.Outcome;
+import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -12,30 +13,51 @@ import java.util.function.Supplier;
 
 /**
  * Decides what a stranger is told who repeats an applied HTTP request with other headers. That may
- * be its sender, who signs each attempt afresh, or somebody who is after the first response. So the
- * handler runs again, in a turn that is always rolled back, and the first response is shown only if
- * the handler would have acted on the repeat too. Its calls are rolled back with it. An independent
- * call that writes could not be, so the run ends there.
+ * be its sender, who signs each attempt afresh, or somebody who is after the first response. A host
+ * cannot tell whether a handler has accepted a sender, so a repeat is shown only what the handler
+ * itself answers to it.
+ *
+ * <p>The handler runs again, with ids of its own, in a turn that is rolled back with its calls. Its
+ * answer is given if it is still true after that: it equals the first response, or it rests on no
+ * write and holds no id.
  */
 final class SenderCheck {
   private static final Outcome ROLL_BACK = new Outcome.Rejected("the request is a repeat");
   private static final ByteString WITHHELD =
       ByteString.copyFromUtf8(
-          "a request with this idempotency key was applied, and its response cannot be shown"
-              + " because the handler does not accept this repeat of it");
+          "a request with this idempotency key was applied, and its response is shown only to a"
+              + " repeat with the same headers, unless the key is a UUIDv7");
+
+  /** An answer that may hold an id, and the key from which the ids of its run followed. */
+  private record Doubtful(ByteString response, String decoyKey) {}
 
   private final Request repeat;
   private final KeyRecord first;
 
-  /** Null unless the handler's latest run has accepted the repeat. */
+  /** Null unless the answer of the handler's latest run may be shown. */
   private volatile ByteString response;
 
-  /** Null unless a run with the first request's ids has given an answer that may hold one. */
-  private volatile ByteString doubtful;
+  private volatile Doubtful doubtful;
 
-  SenderCheck(Request repeat, KeyRecord first) {
+  private SenderCheck(Request repeat, KeyRecord first) {
     this.repeat = repeat;
     this.first = first;
+  }
+
+  /**
+   * Returns the repeat's answer, or null if its handler is to run. It does not run after a refusal,
+   * or a stranger could use a refused request's key to try passwords in turns that are never saved.
+   */
+  static Start begin(Request repeat, KeyRecord first) {
+    boolean wasRefused =
+        first.getStatus() != Status.OK || answerIn(first.getValue()).getStatus() / 100 == 4;
+    if (wasRefused || repeat.mistake() != null) {
+      return Start.answer(withhold(Reply.newBuilder()));
+    } else if (repeat.senderCheck == null) {
+      repeat.senderCheck = new SenderCheck(repeat, first);
+      repeat.setDecoyKey(RandomIds.newKey());
+    }
+    return null;
   }
 
   /** A run of the handler that notes how it has ended, and whose outcome saves nothing. */
@@ -52,57 +74,52 @@ final class SenderCheck {
   }
 
   private void judge(ByteString fresh, boolean hasActed) {
-    if (hasActed) {
-      response = areAlike(statusOf(fresh), statusOf(first.getValue())) ? first.getValue() : null;
-    } else if (repeat.hasDecoyKey()) {
-      response = fresh.equals(doubtful) ? fresh : null;
-    } else if (statusOf(fresh) < 400) {
-      // The handler has recognised the repeat by itself, and its answer rests on no lost write.
-      doubtful = mayGiveIdsAway(fresh) ? fresh : null;
-      response = doubtful == null ? fresh : null;
+    WebAnswer answer = answerIn(fresh);
+    if (areAlike(answer, answerIn(first.getValue()))) {
+      response = first.getValue();
+    } else if (hasActed || answer.getStatus() >= 400) {
+      response = null;
+    } else if (!repeat.hasRandomId()) {
+      response = fresh;
+    } else if (doubtful == null || needsRunWithOtherIds()) {
+      doubtful = new Doubtful(fresh, repeat.standInKey());
+    } else {
+      response = fresh.equals(doubtful.response()) ? fresh : null;
     }
   }
 
-  /**
-   * The handler has come to an independent call that writes. That counts as accepting if the first
-   * turn made one too.
-   */
+  /** An independent call that writes could not be rolled back, so the run ends with no answer. */
   Outcome endAtIndependentCall() {
-    response = first.getMayHaveChangedOthers() ? first.getValue() : null;
+    response = null;
     return ROLL_BACK;
   }
 
   /** An answer that stays the same with other ids holds none. */
   boolean needsRunWithOtherIds() {
-    return response == null && doubtful != null && !repeat.hasDecoyKey();
+    return doubtful != null && doubtful.decoyKey().equals(repeat.standInKey());
   }
 
   void answer(Reply.Builder reply) {
     ByteString shown = response;
     if (shown == null) {
-      reply.setStatus(Status.KEY_EXPIRED).setValue(WITHHELD);
+      withhold(reply);
     } else {
       reply.setStatus(Status.OK).setValue(shown);
     }
   }
 
-  /** The repeat draws the first request's ids, and a handler may put one into a polite refusal. */
-  private boolean mayGiveIdsAway(ByteString fresh) {
-    return repeat.hasRandomId() && !withoutStatus(fresh).equals(withoutStatus(first.getValue()));
-  }
-
-  private static WebAnswer withoutStatus(ByteString answer) {
-    return WebCalls.answerIn(answer).orElse(WebAnswer.getDefaultInstance()).toBuilder()
-        .clearStatus()
-        .build();
+  private static Reply.Builder withhold(Reply.Builder reply) {
+    return reply.setStatus(Status.KEY_EXPIRED).setValue(WITHHELD);
   }
 
   /** A handler may answer 201 when it creates, and 200 when it then replaces. */
-  private static boolean areAlike(int status, int other) {
-    return status == other || (status / 100 == 2 && other / 100 == 2);
+  private static boolean areAlike(WebAnswer fresh, WebAnswer first) {
+    boolean areSuccesses = fresh.getStatus() / 100 == 2 && first.getStatus() / 100 == 2;
+    return first.equals(
+        areSuccesses ? fresh.toBuilder().setStatus(first.getStatus()).build() : fresh);
   }
 
-  private static int statusOf(ByteString answer) {
-    return WebCalls.answerIn(answer).map(WebAnswer::getStatus).orElse(500);
+  private static WebAnswer answerIn(ByteString result) {
+    return WebCalls.answerIn(result).orElseGet(() -> WebAnswer.newBuilder().setStatus(500).build());
   }
 }

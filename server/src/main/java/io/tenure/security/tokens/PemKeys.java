@@ -1,5 +1,7 @@
 package io.tenure.security.tokens;
 
+import static java.util.Comparator.naturalOrder;
+
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.util.X509CertUtils;
@@ -10,14 +12,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads all the keys in a PEM file that may sign tokens. */
 final class PemKeys {
+  private static final Logger log = LoggerFactory.getLogger(PemKeys.class);
   private static final Pattern BEFORE_BLOCK = Pattern.compile("(?=-----BEGIN )");
 
   // Positions in a certificate's key usage, by RFC 5280.
   private static final int SIGNS_DATA = 0;
   private static final int SIGNS_CERTIFICATES = 5;
+
+  /** Where a certificate can stand in a chain, from its start. */
+  private enum Place {
+    LEAF,
+    INTERMEDIATE,
+    ROOT,
+    /** Its key may sign nothing but certificates. */
+    ONLY_AUTHORITY
+  }
 
   private PemKeys() {}
 
@@ -31,14 +45,8 @@ final class PemKeys {
         keys.add(bare(JWK.parseFromPEMEncodedObjects(block)));
       }
     }
-    boolean hasSigner = !certificates.stream().allMatch(PemKeys::isOnlyAnAuthority);
-    for (X509Certificate certificate : certificates) {
-      // The authorities in a certificate's chain are not meant to sign tokens, even if it has a
-      // gap.
-      if (!(hasSigner && isOnlyAnAuthority(certificate))
-          && certificates.stream().noneMatch(other -> hasIssued(certificate, other))) {
-        keys.add(bare(JWK.parse(certificate)));
-      }
+    for (X509Certificate certificate : signersAmong(certificates)) {
+      keys.add(bare(JWK.parse(certificate)));
     }
     // A private key holds its public one.
     return keys.isEmpty() ? List.of(bare(JWK.parseFromPEMEncodedObjects(text))) : keys;
@@ -52,10 +60,44 @@ final class PemKeys {
     return certificate;
   }
 
-  /** Being an authority says too little: OpenSSL marks any self-signed certificate as one. */
-  private static boolean isOnlyAnAuthority(X509Certificate certificate) {
+  /**
+   * Leaves out whatever may be an authority in another's chain, which can have gaps. Being an
+   * authority says too little, since OpenSSL marks any self-signed certificate as one. So such a
+   * certificate counts if the file has none that would come before it in a chain.
+   */
+  private static List<X509Certificate> signersAmong(List<X509Certificate> all) {
+    List<X509Certificate> ends =
+        all.stream().filter(it -> all.stream().noneMatch(other -> hasIssued(it, other))).toList();
+    Place first = ends.stream().map(PemKeys::placeOf).min(naturalOrder()).orElse(Place.LEAF);
+    List<X509Certificate> signers = new ArrayList<>();
+    for (X509Certificate certificate : ends) {
+      if (placeOf(certificate) == first) {
+        signers.add(certificate);
+      } else {
+        log.warn(
+            "The certificate of {} signs no tokens, since it may be an authority in the chain of"
+                + " another. If it is a signer's, list its public key instead",
+            certificate.getSubjectX500Principal());
+      }
+    }
+    return signers;
+  }
+
+  private static Place placeOf(X509Certificate certificate) {
     boolean[] usages = certificate.getKeyUsage();
-    return usages != null && usages[SIGNS_CERTIFICATES] && !usages[SIGNS_DATA];
+    boolean isSelfIssued =
+        certificate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
+    // An old root has no extensions that would show what it is for.
+    boolean mayIssue =
+        usages == null
+            ? isSelfIssued || certificate.getBasicConstraints() >= 0
+            : usages[SIGNS_CERTIFICATES];
+    if (!mayIssue) {
+      return Place.LEAF;
+    } else if (usages != null && !usages[SIGNS_DATA]) {
+      return Place.ONLY_AUTHORITY;
+    }
+    return isSelfIssued ? Place.ROOT : Place.INTERMEDIATE;
   }
 
   private static boolean hasIssued(X509Certificate issuer, X509Certificate other) {

@@ -65,7 +65,11 @@ public final class RemoteKeySet implements KeySource {
   private volatile long changedNanos;
 
   private final URI address;
-  private final HttpClient http = HttpClient.newBuilder().connectTimeout(TIMEOUT).build();
+
+  /** A server that also has WebSockets may refuse the offer of an upgrade to HTTP/2. */
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+
   private volatile SigningKeys keys = SigningKeys.NOT_FETCHED;
   private volatile boolean isFetchWanted = true;
   private String fetchedText = "";

@@ -11,9 +11,9 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyConverter;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.SignedJWT;
 import io.tenure.api.spi.TextFiles;
 import io.tenure.security.NoCredentialException;
@@ -22,13 +22,20 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Key;
 import java.text.ParseException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The keys with which an edge checks tokens' signatures. */
 public final class SigningKeys {
+  private static final Logger log = LoggerFactory.getLogger(SigningKeys.class);
+
   /** RFC 7518 requires as much for HS256, and a shorter secret could be found by trial. */
   private static final int SHORTEST_SECRET_BYTES = 32;
 
@@ -98,16 +105,35 @@ public final class SigningKeys {
     return secrets;
   }
 
-  /** A set is meant to be published, so any shared secret in it is left out. */
+  /**
+   * A set is meant to be published, so any shared secret in it is left out. So is a key that cannot
+   * be read, as RFC 7517 asks in section 5. Otherwise it would keep the withdrawn keys in force.
+   */
   static SigningKeys ofKeySet(String json) throws GeneralSecurityException {
+    List<?> members;
     try {
-      List<JWK> keys = JWKSet.parse(json).toPublicJWKSet().getKeys();
-      if (keys.isEmpty()) {
-        throw new NoCredentialException("the key set holds no public key");
-      }
-      return new SigningKeys(keys);
+      members = JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(json), "keys");
     } catch (ParseException e) {
       throw new GeneralSecurityException("it is not a JWKS: " + e.getMessage(), e);
+    }
+    if (members == null) {
+      throw new GeneralSecurityException("it is not a JWKS: it has no member 'keys'");
+    }
+    List<JWK> keys = members.stream().flatMap(it -> publicKeyIn(it).stream()).toList();
+    if (keys.isEmpty()) {
+      throw new NoCredentialException("the key set holds no public key");
+    }
+    return new SigningKeys(keys);
+  }
+
+  private static Optional<JWK> publicKeyIn(Object member) {
+    try {
+      var key = JSONObjectUtils.getJSONObject(Collections.singletonMap("key", member), "key");
+      return Optional.ofNullable(JWK.parse(key).toPublicJWK());
+    } catch (ParseException | RuntimeException e) {
+      Object id = member instanceof Map<?, ?> key ? key.get("kid") : null;
+      log.info("The key set's key with the id {} is ignored: {}", id, e.getMessage());
+      return Optional.empty();
     }
   }
 

@@ -114,6 +114,16 @@ public final class TokenVerifier {
     }
   }
 
+  /**
+   * Whether only its signature can show that a token is another system's. An edge with other keys,
+   * as while one replaces another, may then accept it.
+   */
+  public boolean mayBeAcceptedElsewhere(String text) {
+    return rules.issuer() == null
+        && rules.audience() == null
+        && !UnverifiedTokens.subjectOf(text).isEmpty();
+  }
+
   public AccessToken verify(String text) throws InvalidTokenException {
     SigningKeys keys = source.current();
     Verified known = cache.getIfPresent(text);
@@ -187,7 +197,7 @@ public final class TokenVerifier {
     JsonNode claim =
         JsonMapping.VALUES.readTree(SurrogateEscapes.resolve(payloadOf(token))).path("sub");
     if (claim.isNumber() && !(claim.isIntegralNumber() && claim.canConvertToLong())) {
-      // Edges of 0.3.0 round such a number, so its holder's retries would not find their keys.
+      // Most JSON libraries round such a number, and would take two subjects for one.
       throw new InvalidTokenException("a token's 'sub' is a string, or a whole number of 64 bits");
     }
     String subject = claim.isString() || claim.isIntegralNumber() ? claim.asString() : null;

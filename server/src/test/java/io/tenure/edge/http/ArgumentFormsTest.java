@@ -4,7 +4,6 @@ import static io.tenure.edge.http.TillNode.OBJECT;
 import static io.tenure.edge.http.TillNode.bodyOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.wire.Formats;
 import org.junit.jupiter.api.Test;
 
 /** A call is the same whether its arguments come as JSON, in a query or as plain bytes. */
@@ -69,28 +68,14 @@ class ArgumentFormsTest {
   }
 
   @Test
-  void olderEdgeHasIgnoredTheNulls_theRepeatGetsTheFirstResult() {
-    till.setFormat(Formats.THIRD);
+  void repeatNamesOtherNulls_itIsAnotherCall() {
     String target = OBJECT + "/file";
-    String first = till.post(target, "abc", KEY, RAW);
+    String first = till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder");
 
+    assertThat(till.post(target, "abc", KEY, RAW)).contains("key_reused");
     assertThat(till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder"))
         .isEqualTo(first)
         .endsWith("103");
-    assertThat(till.post(target, "abcd", KEY, RAW, "Tenure-Nulls: folder")).contains("key_reused");
-    till.setFormat(Formats.FOURTH);
-    assertThat(till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder")).contains("key_reused");
-  }
-
-  /**
-   * An edge of 0.3.0 ignores the header, so the repeat stands for one that reaches such an edge.
-   */
-  @Test
-  void olderEdgeIgnoresTheRepeatsNulls_itGetsTheFirstResult_expectedToFail() {
-    String target = OBJECT + "/file";
-    assertThat(till.post(target, "abc", KEY, RAW, "Tenure-Nulls: folder")).endsWith("103");
-
-    assertThat(till.post(target, "abc", KEY, RAW)).contains("key_reused");
   }
 
   @Test

@@ -28,6 +28,7 @@ class ForeignPageTest {
       strings = {
         "Origin: https://foreign.example",
         "Origin: null",
+        "Origin: ws://foreign.example",
         "Origin: http://127.0.0.1:8080",
         "Origin: http://127.0.0.1",
         "Origin: http://127.0.0.1:7400.foreign.example",
@@ -72,6 +73,8 @@ class ForeignPageTest {
         HERE + "\nReferer: http://127.0.0.1:7400/demo/?room=1",
         "Host: LocalHost:7400\nOrigin: http://localhost:7400",
         "Host: [::1]:7400\nOrigin: http://[::1]:7400",
+        HERE + "\nOrigin: ws://127.0.0.1:7400",
+        "Host: localhost\nOrigin: wss://localhost:443",
         "Host: localhost:443\nOrigin: https://localhost"
       })
   void aRequestIsFromNoPageOrTheNodesOwn_itIsServed(String headers) {
@@ -104,16 +107,42 @@ class ForeignPageTest {
   void anOriginIsListed_itMayCallAndReadEveryAnswer() {
     allow("HTTPS://App.example:443/");
     String readable = "access-control-allow-origin: https://app.example\r\n";
+    String asked = "\nAccess-Control-Request-Headers: content-type,idempotency-key";
 
-    assertThat(preflight("/v1/objects/counter/x/add", APP))
+    assertThat(preflight("/v1/objects/counter/x/add", APP + asked))
         .startsWith(OK)
-        .contains(readable, "Idempotency-Key", "Content-Type");
+        .contains(readable, "allow-headers: content-type,idempotency-key\r\n");
     assertThat(request(ADD, ONE, HERE, APP))
         .contains(readable, "vary: Origin", "expose-headers: Tenure-Owner")
         .endsWith("\n1");
     assertThat(request(ADD, "{", HERE, APP)).contains(readable, "'bad_request'");
     assertThat(request(ADD, " ".repeat(2 << 20), HERE, APP)).contains(readable, "'too_large'");
     assertThat(request(SOCKET, "", HERE, APP, UPGRADE)).contains("'hello'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"https://app.example", "*"})
+  void anAllowedPageSendsABeacon_itsPreflightAllowsCredentials(String allowed) {
+    allow(allowed);
+
+    for (String path : List.of("/v1/objects/counter/x/add", "/v1/http/counter/x/save")) {
+      assertThat(preflight(path, APP + "\nAccess-Control-Request-Headers: content-type"))
+          .startsWith(OK)
+          .contains(
+              "allow-origin: https://app.example\r\n",
+              "allow-credentials: true\r\n",
+              "allow-methods: POST\r\n",
+              "allow-headers: content-type\r\n");
+    }
+  }
+
+  @Test
+  void aPageSendsCredentials_onlyOneThatIsListedByNameReadsTheAnswer() {
+    allow("*");
+    assertThat(request(GET, "", HERE, APP)).startsWith(OK).doesNotContain("allow-credentials");
+
+    allow("https://app.example");
+    assertThat(request(GET, "", HERE, APP)).contains("allow-credentials: true");
   }
 
   @Test

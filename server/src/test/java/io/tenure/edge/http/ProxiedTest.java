@@ -73,9 +73,13 @@ class ProxiedTest {
   @Test
   void pageAddsTracingHeaders_thePreflightAllowsThem() {
     String answer =
-        answerTo("OPTIONS /v1/objects/counter/x/add", "", "Access-Control-Request-Method: POST");
+        answerTo(
+            "OPTIONS /v1/objects/counter/x/add",
+            "",
+            "Access-Control-Request-Method: POST",
+            "Access-Control-Request-Headers: authorization,baggage,x-b3-spanid");
 
-    assertThat(answer).containsPattern("allow-headers: Authorization, .*baggage, \\*");
+    assertThat(answer).contains("allow-headers: authorization,baggage,x-b3-spanid\r\n");
   }
 
   @Test

@@ -15,8 +15,8 @@ import io.tenure.security.tokens.KeySource;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
+import io.tenure.wire.CallerKeys;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,20 +27,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys, tokens and bodies of requests to the public paths of a {@link Till}. */
 class PublicPathsTest {
   private static final String KEY = "Idempotency-Key: event-1";
   private static final String SIGNED = "Signature: right";
+  private static final String SIGNED_AFRESH = SIGNED + ", but later";
+  private static final String ANOTHER_SENDER = SIGNED + ", but by another partner";
   private static final String HOOK = HTTP + "/hook";
   private static final String TIP = HTTP + "/tip";
   private static final String PAYMENT = "{\"id\":\"p\",\"cents\":5}";
 
   private final TillNode till = new TillNode();
+  private final long startMillis = till.node.loop.wallMillis();
   @TempDir Path folder;
   private SigningKeys keys;
+  private KeySource source;
   private boolean isFetchingKeys;
   private TokenIssuer issuer;
   private String writer;
@@ -49,7 +52,7 @@ class PublicPathsTest {
   void askForTokens() throws Exception {
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(64));
     keys = SigningKeys.inSecretFile(secret);
-    var source =
+    source =
         new KeySource() {
           @Override
           public SigningKeys current() {
@@ -61,9 +64,7 @@ class PublicPathsTest {
             return isFetchingKeys;
           }
         };
-    var tokens = Optional.of(new TokenVerifier(source, null, null));
-    var access = new AccessControl(tokens, Optional.empty(), ClientLimits.DEFAULTS);
-    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+    useVerifier(new TokenVerifier(source, null, null));
     issuer = new TokenIssuer(secret, null, null);
     writer = bearer("write:till/*", Duration.ofHours(1));
   }
@@ -80,10 +81,8 @@ class PublicPathsTest {
     assertThat(till.post(TIP, "", KEY, writer)).startsWith("HTTP/1.1 401");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
-  void retryHasANarrowerTokenOrAForeignPage_itGetsTheFirstResponse(int format) throws Exception {
-    till.setFormat(format);
+  @Test
+  void retryHasANarrowerTokenOrAForeignPage_itGetsTheFirstResponse() throws Exception {
     String first = till.post(TIP, "", KEY, bearer("read:till/*", Duration.ofHours(1)));
 
     assertThat(till.post(TIP, "", KEY, writer)).isEqualTo(first);
@@ -125,10 +124,33 @@ class PublicPathsTest {
 
       assertThat(first).contains("/receipt/");
       assertThat(till.post(path, PAYMENT, KEY, "Signature: guessed")).contains("key_expired");
-      assertThat(till.post(path, PAYMENT, KEY, SIGNED + ", but later")).isEqualTo(first);
-      assertThat(till.post(path, PAYMENT, KEY, SIGNED)).isEqualTo(first);
+      assertThat(till.post(path, PAYMENT, KEY, ANOTHER_SENDER)).contains("key_expired");
+      assertThat(till.post(path, PAYMENT, KEY, SIGNED, "X-Request-Id: 2")).isEqualTo(first);
     }
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("110", "5");
+  }
+
+  @Test
+  void deliveryIsSignedAfreshAndItsResponseHoldsNoId_itGetsTheFirstResponse() {
+    for (String path : List.of(HOOK, HTTP + "/pass-on", HTTP + "/count-first")) {
+      String first = till.post(path + "?plain", PAYMENT, KEY, SIGNED);
+
+      assertThat(first).endsWith("thanks");
+      assertThat(till.post(path + "?plain", PAYMENT, KEY)).contains("key_expired");
+      assertThat(till.post(path + "?plain", PAYMENT, KEY, SIGNED_AFRESH)).isEqualTo(first);
+    }
+    assertThat(List.of(cents("x"), cents("other"))).containsExactly("110", "6");
+  }
+
+  @Test
+  void keyIsAUuidV7_aRepeatThatIsSignedAfreshGetsAnyFirstResponse() {
+    for (String path : List.of(HOOK, HTTP + "/log-first")) {
+      String first = till.post(path, PAYMENT, uuidKey(), SIGNED);
+
+      assertThat(till.post(path, PAYMENT, uuidKey(), SIGNED_AFRESH))
+          .isEqualTo(first)
+          .contains("/receipt/");
+    }
   }
 
   @Test
@@ -144,8 +166,7 @@ class PublicPathsTest {
   void nobodyElseCanHaveTheKey_aRejectionHoldsForACopyThatCameAnotherWay() throws Exception {
     String withdrawal = "{\"id\":\"p\",\"cents\":-101}";
     String reader = bearer("read:till/*", Duration.ofHours(1));
-    String uuid =
-        "Idempotency-Key: " + new UUID(till.node.loop.wallMillis() << 16 | 0x7000, Long.MIN_VALUE);
+    String uuid = uuidKey();
     assertThat(till.post(HOOK, withdrawal, uuid, SIGNED)).contains("overdrawn");
     assertThat(till.post(HOOK, withdrawal, KEY, SIGNED, reader)).contains("overdrawn");
     till.post(TIP, "");
@@ -169,7 +190,7 @@ class PublicPathsTest {
     String first = till.post(HTTP + "/create", "", KEY, SIGNED);
 
     assertThat(first).startsWith("HTTP/1.1 201");
-    assertThat(till.post(HTTP + "/create", "", KEY, SIGNED + ", but later")).isEqualTo(first);
+    assertThat(till.post(HTTP + "/create", "", KEY, SIGNED_AFRESH)).isEqualTo(first);
   }
 
   @Test
@@ -181,10 +202,8 @@ class PublicPathsTest {
     assertThat(cents("x")).isEqualTo("105");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
-  void tokensAreTurnedOnOrOff_aRetryWithoutOneIsRefused(int format) {
-    till.setFormat(format);
+  @Test
+  void tokensAreTurnedOnOrOff_aRetryWithoutOneIsRefused() {
     HttpSecurity withTokens = till.node.security;
     var open = new AccessControl(Optional.empty(), Optional.empty(), ClientLimits.DEFAULTS);
     till.post(TIP, "", "Idempotency-Key: on");
@@ -207,19 +226,46 @@ class PublicPathsTest {
   void anotherSystemsTokenHasAnUnknownKey_theHandlerStillRuns() throws Exception {
     keys = SigningKeys.NONE;
     isFetchingKeys = true;
+    useVerifier(new TokenVerifier(source, "another", null));
 
     assertThat(till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L)))
         .startsWith("HTTP/1.1 200");
   }
 
   @Test
-  void requestIsHalfDoneAsTheFormatRises_itsRetryFinishesIt() {
-    till.setFormat(Formats.THIRD);
-    assertThat(till.post(HTTP + "/order", "", KEY, SIGNED)).contains("\"retryable\":true");
-    assertThat(cents("other")).isEqualTo("1");
-    till.setFormat(Formats.FOURTH);
+  void edgeCannotTellWhoseATokenIs_onlyARequestWithAKeyHasToBeRetried() throws Exception {
+    String token = bearerWithoutScope("t", 9_999_999_999L);
 
-    assertThat(till.post(HTTP + "/order", "", KEY, SIGNED, "Stock: 1")).endsWith("\r\n101");
+    assertThat(till.post(TIP, "", KEY, token))
+        .startsWith("HTTP/1.1 503")
+        .contains("\"retryable\":true", "\"applied\":\"no\"", "--jwt-issuer");
+    assertThat(till.post(TIP, "", token)).endsWith("\r\n101");
+    assertThat(till.post(TIP, "", KEY, "Authorization: Bearer no-jwt")).endsWith("\r\n102");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void oneOfTwoEdgesLacksTheKeyAndTheTokenIsRenewed_theRequestAppliesOnce(int minutes)
+      throws Exception {
+    var withoutKeys = new TokenVerifier(() -> SigningKeys.NONE, null, null);
+    String first = bearerWithoutScope("s", 9_999_999_998L);
+    String renewed = bearerWithoutScope("s", 9_999_999_999L);
+
+    assertThat(tipAt(withoutKeys, first)).startsWith("HTTP/1.1 503");
+    assertThat(till.post(TIP, "", KEY, renewed)).endsWith("\r\n101");
+    till.node.loop.runFor(Duration.ofMinutes(minutes).toMillis());
+
+    assertThat(tipAt(withoutKeys, first)).startsWith("HTTP/1.1 503");
+    assertThat(cents("x")).isEqualTo("101");
+  }
+
+  @Test
+  void requestWasLeftHalfDoneUnderTheSharedKey_itsRetryFinishesIt() {
+    String order = HTTP + "/order";
+    assertThat(postUnderSharedKey(order, SIGNED)).contains("\"retryable\":true");
+    assertThat(cents("other")).isEqualTo("1");
+
+    assertThat(till.post(order, "", KEY, SIGNED, "Stock: 1")).endsWith("\r\n101");
 
     assertThat(cents("other")).isEqualTo("1");
   }
@@ -235,10 +281,10 @@ class PublicPathsTest {
   }
 
   @Test
-  void handlerRecognisesARepeatAndDrawsAnId_itIsTheFirstOne() {
-    String first = till.post(HTTP + "/once", "", KEY, SIGNED);
+  void handlerRecognisesARepeatAndDrawsAnId_neitherTheFirstIdNorAnUnsavedOneIsShown() {
+    till.post(HTTP + "/once", "", KEY, SIGNED);
 
-    assertThat(till.post(HTTP + "/once", "", KEY, SIGNED + ", but later")).isEqualTo(first);
+    assertThat(till.post(HTTP + "/once", "", KEY, ANOTHER_SENDER)).contains("key_expired");
   }
 
   @Test
@@ -252,13 +298,11 @@ class PublicPathsTest {
   }
 
   @Test
-  void retryHasATokenWithoutAScopeOrAKnownKey_itAppliesOnce() throws Exception {
+  void retrysEdgeTakesTheTokenForAnotherSystems_itAppliesOnce() throws Exception {
     String token = bearerWithoutScope("s", 9_999_999_999L);
     till.post(TIP, "", KEY, token);
 
-    assertThat(tipAtEdgeWithoutKeys(token)).contains("key_expired");
-    assertThat(till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L)))
-        .contains("key_expired");
+    assertThat(tipAtEdgeWithAnotherIssuer(token)).contains("key_expired");
     assertThat(cents("x")).isEqualTo("101");
   }
 
@@ -269,44 +313,37 @@ class PublicPathsTest {
     till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
 
     assertThat(till.post(TIP, "", KEY, token)).contains("key_expired");
-    assertThat(tipAtEdgeWithoutKeys(token)).contains("key_expired");
+    assertThat(tipAtEdgeWithAnotherIssuer(token)).contains("key_expired");
     assertThat(cents("x")).isEqualTo("101");
   }
 
   @Test
-  void onlyALateRetrysEdgeKnowsTheTokensKey_itIsNotApplied() throws Exception {
+  void onlyALateRetrysEdgeAcceptsTheToken_itIsNotApplied() throws Exception {
     String token = bearerWithoutScope("s", 9_999_999_999L);
-    assertThat(tipAtEdgeWithoutKeys(token)).endsWith("\r\n101");
+    assertThat(tipAtEdgeWithAnotherIssuer(token)).endsWith("\r\n101");
     till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
 
     assertThat(till.post(TIP, "", KEY, token)).contains("key_expired");
     assertThat(cents("x")).isEqualTo("101");
   }
 
-  /** The wanted outcome is key_expired. To that edge, the new token looks like a forged one. */
   @Test
-  void suchALateRetryHasARenewedToken_itIsNotApplied_expectedToFail() throws Exception {
-    till.post(TIP, "", KEY, bearerWithoutScope("s", 9_999_999_998L));
+  void subjectAndImpostorUseOneKeyAWindowApart_neitherNoticesTheOther() throws Exception {
+    String forged = bearerWithoutScope("t", 9_999_999_999L);
+    String genuine = bearerWithoutScope("s", 9_999_999_999L);
+    String otherKey = "Idempotency-Key: event-2";
+    till.post(TIP, "", KEY, genuine);
+    postAt(withAnotherIssuer(), TIP, otherKey, forged);
     till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
 
-    assertThat(tipAtEdgeWithoutKeys(bearerWithoutScope("s", 9_999_999_999L))).endsWith("\r\n102");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"s,t", "t,s"})
-  void subjectAndImpostorUseOneKeyAWindowApart_neitherNoticesTheOther(String first, String second)
-      throws Exception {
-    till.post(TIP, "", KEY, bearerWithoutScope(first, 9_999_999_999L));
-    till.node.loop.runFor(Duration.ofMinutes(70).toMillis());
-
-    assertThat(till.post(TIP, "", KEY, bearerWithoutScope(second, 9_999_999_999L)))
-        .endsWith("\r\n102");
+    assertThat(tipAtEdgeWithAnotherIssuer(forged)).endsWith("\r\n103");
+    assertThat(till.post(TIP, "", otherKey, genuine)).endsWith("\r\n104");
   }
 
   @Test
-  void onlyTheRetrysEdgeKnowsTheTokensKey_itAppliesOnce() throws Exception {
+  void onlyTheRetrysEdgeAcceptsTheToken_itAppliesOnce() throws Exception {
     String token = bearerWithoutScope("s", 9_999_999_999L);
-    assertThat(tipAtEdgeWithoutKeys(token)).endsWith("\r\n101");
+    assertThat(tipAtEdgeWithAnotherIssuer(token)).endsWith("\r\n101");
     // By then the host has to ask storage for the key.
     till.node.loop.runFor(10_000);
 
@@ -316,82 +353,77 @@ class PublicPathsTest {
 
   @Test
   void strangerClaimsToBeASubject_thatOnesKeyStaysFree() throws Exception {
-    till.post(TIP, "", KEY, bearerWithoutScope("t", 9_999_999_999L));
+    assertThat(tipAtEdgeWithAnotherIssuer(bearerWithoutScope("t", 9_999_999_999L)))
+        .endsWith("\r\n101");
 
     assertThat(till.post(TIP, "", KEY, bearerWithoutScope("s", 9_999_999_999L)))
         .endsWith("\r\n102");
   }
 
-  /** The wanted outcome is key_expired. To the host, this refusal looks like a success. */
-  @Test
-  void handlerWritesAndThenRefusesWithA200_aStrangerLearnsNothing_expectedToFail() {
-    String first = till.post(HTTP + "/count-first?polite", PAYMENT, KEY, SIGNED);
-
-    assertThat(till.post(HTTP + "/count-first?polite", PAYMENT, KEY))
-        .contains("/receipt/")
-        .isEqualTo(first);
-  }
-
-  /** The wanted outcome is key_expired. The run that judges the repeat ends at that call. */
   @ParameterizedTest
-  @ValueSource(strings = {"/log-first", "/relay-first"})
-  void handlerCallsIndependentlyBeforeItsCheck_aStrangerLearnsNothing_expectedToFail(String path) {
+  @ValueSource(
+      strings = {
+        "/count-first",
+        "/count-first?polite",
+        "/log-first",
+        "/log-first?plain",
+        "/relay-first"
+      })
+  void handlerWritesBeforeItsCheck_aStrangerLearnsNothing(String path) {
     String first = till.post(HTTP + path, PAYMENT, KEY, SIGNED);
 
-    assertThat(till.post(HTTP + path, PAYMENT, KEY)).contains("/receipt/").isEqualTo(first);
+    assertThat(first).startsWith("HTTP/1.1 200");
+    assertThat(till.post(HTTP + path, PAYMENT, KEY))
+        .contains("key_expired")
+        .doesNotContain(bodyOf(first));
+    assertThat(till.post(HTTP + path, PAYMENT, KEY, SIGNED)).isEqualTo(first);
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "1");
   }
 
-  /**
-   * The wanted outcome is a 200. To the host, that call looks like the record of a failed login.
-   */
   @Test
-  void handlerCallsIndependentlyOnlyForARepeat_itsSenderIsAnswered_expectedToFail() {
+  void handlerCallsIndependentlyForARepeat_theCallIsNotMade() {
     String path = HTTP + "/sign-up?count-repeats";
     assertThat(till.post(path, "", KEY, SIGNED)).endsWith("\r\n101");
 
-    assertThat(till.post(path, "", KEY, SIGNED + ", but later")).contains("key_expired");
+    assertThat(till.post(path, "", KEY, SIGNED_AFRESH)).contains("key_expired", "was applied");
     assertThat(List.of(cents("x"), cents("other"))).containsExactly("101", "0");
-  }
-
-  @Test
-  void handlerWritesToAnotherObjectBeforeItsCheck_aStrangerLearnsNothing() {
-    String path = "/count-first";
-    String first = till.post(HTTP + path, PAYMENT, KEY, SIGNED);
-
-    assertThat(first).contains("/receipt/");
-    assertThat(till.post(HTTP + path, PAYMENT, KEY))
-        .contains("key_expired")
-        .doesNotContain("/receipt/");
-    assertThat(till.post(HTTP + path, PAYMENT, KEY, SIGNED + ", but later")).isEqualTo(first);
-    assertThat(List.of(cents("x"), cents("other"))).containsExactly("105", "1");
   }
 
   @Test
   void handlerDrawsAnIdBeforeItRecognisesARepeat_itsAnswerIsShownUnlessItHoldsTheId() {
     till.post(HTTP + "/sign-up", "", KEY, SIGNED);
 
-    assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED + ", but later"))
-        .endsWith("seen before");
+    assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED_AFRESH)).endsWith("seen before");
     assertThat(till.post(HTTP + "/sign-up", "", KEY, SIGNED, "Echo: 1")).contains("key_expired");
   }
 
   @Test
-  void calleeDrawsANumberAndRejects_aRepeatGetsTheSavedNumber() {
+  void calleeDrawsANumberAndRejects_aRepeatGetsNoNumberButTheSavedOne() {
     String first = till.post(HTTP + "/queue", "", KEY, SIGNED);
 
-    assertThat(till.post(HTTP + "/queue", "", KEY, SIGNED + ", but later"))
-        .isEqualTo(first)
-        .endsWith("number 1");
+    assertThat(till.post(HTTP + "/queue", "", KEY, SIGNED_AFRESH)).contains("key_expired");
+    assertThat(till.post(HTTP + "/queue", "", KEY, SIGNED)).isEqualTo(first).endsWith("number 1");
   }
 
   @Test
   void aRefusalWasCounted_furtherGuessesUnderItsKeyTellNothing() {
-    String first = till.post(HTTP + "/log-first", PAYMENT, KEY, "Signature: guessed");
+    String path = HTTP + "/count-first";
+    String first = till.post(path, PAYMENT, KEY, "Signature: guessed");
 
-    assertThat(till.post(HTTP + "/log-first", PAYMENT, KEY, SIGNED))
+    assertThat(till.post(path, PAYMENT, KEY, SIGNED))
+        .contains("key_expired")
+        .isEqualTo(till.post(path, PAYMENT, KEY, "Signature: guessed again"));
+    assertThat(till.post(path, PAYMENT, KEY, "Signature: guessed"))
         .isEqualTo(first)
         .startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  void senderWasRejectedAfterAnIndependentCall_aStrangerDoesNotReadWhy() {
+    String withdrawal = "{\"id\":\"p\",\"cents\":-101}";
+    assertThat(till.post(HTTP + "/log-first", withdrawal, KEY, SIGNED)).contains("overdrawn");
+
+    assertThat(till.post(HTTP + "/log-first", withdrawal, KEY)).contains("key_expired");
   }
 
   @Test
@@ -402,15 +434,11 @@ class PublicPathsTest {
   }
 
   @Test
-  void retryMeetsAnEdgeThatHasAnotherFormat_itIsNotApplied() {
-    till.post(TIP, "", "Idempotency-Key: new");
-    till.setFormat(Formats.THIRD);
-    till.post(TIP, "", "Idempotency-Key: new");
-    till.post(TIP, "", "Idempotency-Key: old");
-    till.setFormat(Formats.FOURTH);
-    till.post(TIP, "", "Idempotency-Key: old");
+  void requestWasAppliedUnderTheSharedKey_itsRetryIsNotApplied() {
+    assertThat(postUnderSharedKey(TIP, SIGNED)).endsWith("\r\n101");
 
-    assertThat(cents("x")).isEqualTo("102");
+    assertThat(till.post(TIP, "", KEY, SIGNED)).contains("key_expired");
+    assertThat(cents("x")).isEqualTo("101");
   }
 
   @Test
@@ -461,14 +489,43 @@ class PublicPathsTest {
         .startsWith("HTTP/1.1 403");
   }
 
-  private String tipAtEdgeWithoutKeys(String token) {
+  /** Up to the third format, all requests without a scope had their keys in one form. */
+  private String postUnderSharedKey(String path, String signature) {
     HttpSecurity usual = till.node.security;
-    var other = Optional.of(new TokenVerifier(() -> SigningKeys.NONE, null, null));
-    var access = new AccessControl(other, Optional.empty(), ClientLimits.DEFAULTS);
-    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
-    String response = till.post(TIP, "", KEY, token);
+    till.node.security = HttpSecurity.OPEN;
+    String shared = CallerKeys.scoped("stranger".repeat(33), "event-1");
+    String response = till.post(path, "", "Idempotency-Key: " + shared, signature);
     till.node.security = usual;
     return response;
+  }
+
+  private String tipAtEdgeWithAnotherIssuer(String token) {
+    return tipAt(withAnotherIssuer(), token);
+  }
+
+  private TokenVerifier withAnotherIssuer() {
+    return new TokenVerifier(source, "another", null);
+  }
+
+  private String tipAt(TokenVerifier edge, String token) {
+    return postAt(edge, TIP, KEY, token);
+  }
+
+  private String postAt(TokenVerifier edge, String path, String... headers) {
+    HttpSecurity usual = till.node.security;
+    useVerifier(edge);
+    String response = till.post(path, "", headers);
+    till.node.security = usual;
+    return response;
+  }
+
+  private void useVerifier(TokenVerifier tokens) {
+    var access = new AccessControl(Optional.of(tokens), Optional.empty(), ClientLimits.DEFAULTS);
+    till.node.security = new HttpSecurity(Optional.empty(), access, ClientLimits.DEFAULTS);
+  }
+
+  private String uuidKey() {
+    return "Idempotency-Key: " + new UUID(startMillis << 16 | 0x7000, Long.MIN_VALUE);
   }
 
   private String cents(String name) {

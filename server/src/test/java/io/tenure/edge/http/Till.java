@@ -77,7 +77,7 @@ public final class Till extends DurableObject {
           .call(Till::awaitStock, request.header("Stock").isPresent());
       return WebResponse.json(200, add(1));
     } else if (request.path().equals("/create")) {
-      return WebResponse.text(add(1) == 101 ? 201 : 200, randomId());
+      return WebResponse.text(add(1) == 101 ? 201 : 200, "stored");
     }
     long amount = request.json(Payment.class).cents();
     if (request.path().equals("/pass-on")) {
@@ -85,7 +85,8 @@ public final class Till extends DurableObject {
     } else if (add(amount) < 0) {
       throw new Rejected("overdrawn");
     }
-    return WebResponse.text(200, "/receipt/" + randomId());
+    return WebResponse.text(
+        200, request.query().equals("plain") ? "thanks" : "/receipt/" + randomId());
   }
 
   public long add(long amount) {

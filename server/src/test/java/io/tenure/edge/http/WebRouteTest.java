@@ -134,17 +134,20 @@ class WebRouteTest {
   }
 
   @Test
-  void keyIsRepeated_theFirstResponseComesAgain_whateverTheHeaders() {
+  void keyIsRepeated_theFirstResponseComesAgain_toAStrangerOnlyWithTheSameHeaders() {
     create();
     String first = send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", "Signed-At: 1");
 
-    assertThat(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", "Signed-At: 2"))
+    assertThat(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", "Signed-At: 1"))
         .isEqualTo(first);
+    assertThat(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", "Signed-At: 2"))
+        .contains("key_expired");
     assertThat(send("POST", DEPOT + "/hook", "b", "Idempotency-Key: k")).contains("key_reused");
     assertThat(send("PUT", DEPOT + "/hook", "a", "Idempotency-Key: k")).contains("key_reused");
     assertThat(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", writer))
         .as("a stranger has not spoilt the caller's key")
-        .contains("x-count: 3");
+        .contains("x-count: 3")
+        .isEqualTo(send("POST", DEPOT + "/hook", "a", "Idempotency-Key: k", writer, "Later: 1"));
   }
 
   @Test

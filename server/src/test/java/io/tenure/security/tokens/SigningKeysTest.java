@@ -19,6 +19,7 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.X509CertUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.tenure.security.NoCredentialException;
 import io.tenure.security.certificates.CertificateAuthority;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Role;
@@ -167,22 +168,67 @@ class SigningKeysTest {
   }
 
   @Test
-  void aChainLacksItsIntermediate_aRootThatMaySignDataSignsNoTokens_expectedToFail()
-      throws Exception {
-    String root = certificate(KeyUsage.keyCertSign | KeyUsage.digitalSignature);
-
-    assertThat(PemKeys.in(certificate(KeyUsage.digitalSignature) + root))
-        .contains(PemKeys.in(root).getFirst());
+  void aChainHasAGap_noAuthorityInItSignsTokensWhateverItsKeyUsage() throws Exception {
+    int either = KeyUsage.keyCertSign | KeyUsage.digitalSignature;
+    List<String> roots = List.of(certificate(either), certificate(0));
+    for (int usage : List.of(KeyUsage.digitalSignature, 0, either)) {
+      String leaf = certificate(usage, "CN=missing");
+      for (String root : roots) {
+        assertThat(PemKeys.in(leaf + root)).isEqualTo(PemKeys.in(leaf));
+        assertThat(PemKeys.in(root + leaf)).isEqualTo(PemKeys.in(leaf));
+      }
+    }
+    String signer = certificate(KeyUsage.digitalSignature);
+    assertThat(PemKeys.in(signer + roots.getFirst())).isEqualTo(PemKeys.in(signer));
+    assertThat(PemKeys.in(signer + certificate(either, "CN=root"))).isEqualTo(PemKeys.in(signer));
   }
 
-  /** Each has a key of its own, so none has issued another. */
+  @Test
+  void twoSignersAreSelfSigned_bothCount() throws Exception {
+    String asAuthority = certificate(KeyUsage.keyCertSign | KeyUsage.digitalSignature);
+
+    assertThat(PemKeys.in(certificate(0) + asAuthority)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"kty\":\"EC\",\"crv\":\"BP-256\",\"x\":\"AA\",\"y\":\"AA\"}",
+        "{\"kty\":\"RSA\",\"n\":\"AQAB\",\"e\":\"AQAB\",\"key_ops\":[\"attest\"]}",
+        "{\"kty\":\"RSA\"}",
+        "{\"kty\":\"AKP\"}",
+        "{}",
+        "null",
+        "7"
+      })
+  void aKeySetHasAKeyThatCannotBeRead_onlyThatKeyIsIgnored(String foreign) throws Exception {
+    ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+
+    var keys = SigningKeys.ofKeySet("{\"keys\":[%s,%s]}".formatted(foreign, key.toPublicJWK()));
+
+    assertThat(verifierOf(keys).verify(token(JWSAlgorithm.ES256, new ECDSASigner(key))).subject())
+        .isEqualTo("ann");
+    assertThatThrownBy(() -> SigningKeys.ofKeySet("{\"keys\":[%s]}".formatted(foreign)))
+        .isInstanceOf(NoCredentialException.class);
+  }
+
   private static String certificate(int usage) throws Exception {
+    return certificate(usage, "CN=" + usage);
+  }
+
+  /** Each has a key of its own, so none has issued another. A usage of 0 is left out. */
+  private static String certificate(int usage, String issuer) throws Exception {
     KeyPair pair = new ECKeyGenerator(Curve.P_256).generate().toKeyPair();
-    var name = new X500Name("CN=" + usage);
     Date time = Date.from(Instant.EPOCH);
+    var subject = new X500Name("CN=" + usage);
+    var builder =
+        new JcaX509v3CertificateBuilder(
+            new X500Name(issuer), BigInteger.ONE, time, time, subject, pair.getPublic());
+    if (usage != 0) {
+      builder.addExtension(Extension.keyUsage, true, new KeyUsage(usage));
+    }
     byte[] encoded =
-        new JcaX509v3CertificateBuilder(name, BigInteger.ONE, time, time, name, pair.getPublic())
-            .addExtension(Extension.keyUsage, true, new KeyUsage(usage))
+        builder
             .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate()))
             .getEncoded();
     return X509CertUtils.toPEMString(X509CertUtils.parse(encoded)) + "\n";

@@ -193,13 +193,15 @@ class WithdrawalTest {
 
   @Test
   @Timeout(60)
-  void aProviderPublishesNoKeys_itsTokensAreRefused() throws Exception {
+  void aProviderThatRefusesUpgradesPublishesNoKeys_itsTokensAreRefused() throws Exception {
     var published = new AtomicReference<>(keySet);
     var provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     provider.createContext(
         "/",
         exchange -> {
-          exchange.sendResponseHeaders(200, 0);
+          // So does a server whose library for WebSockets gets every request for an upgrade.
+          int status = exchange.getRequestHeaders().containsKey("Upgrade") ? 400 : 200;
+          exchange.sendResponseHeaders(status, 0);
           exchange.getResponseBody().write(published.get().getBytes(UTF_8));
           exchange.close();
         });
