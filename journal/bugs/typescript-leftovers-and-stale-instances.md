@@ -18,7 +18,7 @@ Every timer of a turn was cancelled at its end, also those that a package had se
   A process that has cancelled a timer now ends when a turn is stuck, so the call can be repeated in another.
 
 Replacing the process after each cancelled timer would be simpler, and was not tried: a `Promise.race` with a timeout that nobody clears would then cost a process for each call.
-A package that needs a cancelled timer, and does not wait for it, is still misled. The log warns of the timer, and `objects.test.ts` has the expected failure.
+That left a package misled if it needed a cancelled timer and did not wait for it. So a turn that leaves a timer now fails, and its process is replaced, which also made the rule for stuck turns needless. Such a `Promise.race` fails too: nothing shows whether a timer is still needed, and its author can clear it.
 
 ## A loop after `crypto` failed another object
 

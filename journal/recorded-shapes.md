@@ -1,0 +1,51 @@
+# Recorded shapes
+
+## The problem
+
+A reader saw only a stored value and its own type, and had to guess what had happened in between. A value that lacks one member and has another may have been renamed, or may be sound. Each rule that was tried served one case and misread or refused the other: see [the TypeScript attempts](bugs/typescript-added-member-is-taken-for-a-rename.md). Only the earlier type, or the author, can say which it is.
+
+## Where the earlier types are kept
+
+| Option | Why not |
+|---|---|
+| Compare with the bundle that a deploy replaces | Nothing rewrites old values. A member that version 2 removes and version 3 adds with another type would pass |
+| A file on each host | It needs no cluster, and could refuse a start at once. But a new host, or one without a volume, has nothing to compare with |
+| In the signed deployment | A start with `--app` has no key, and makes no deployment |
+| **One row of the registry, with every shape ever written** | Chosen. Comparing and recording are one turn with the deploy, and the row goes with backups |
+
+A host's own jars wait behind the fence that deploys use, as a deployment below every mark. So no second gate was needed. The cost is that a cluster without deploys now has a registry, and a host with an empty disk needs it. A note on the host's disk spares a restart that wait.
+
+A refused host stays up and serves no objects. Ending the process would be louder, but it may be a store, and the registry may need it.
+
+## What counts as certain
+
+Adding is certain if there is a default. Removing something that is stored by name is certain, since a reader sees the name and refuses or keeps it. Both together look like a rename. We first let any declared default excuse that, but a renamed member keeps its annotation, so only a default that the lost member did not have counts.
+
+Going back to a recorded shape is always allowed, or a rollback could not undo an added member. The readers still check each value, and refuse those that they have no meaning for.
+
+A deploy ignores the shapes of a type without objects, and those of messages and effects while no outbox has any. Without that, a developer would need a migration for a type that was never called. An object that is first written during such a deploy is left to the readers' check. A start with `--app` cannot make this exception, because hosts may not list objects, and we did not widen that right. `dev` deploys instead.
+
+The shards know which objects have outboxes, but not to which methods those lead. So only methods to which the code can be seen to send are recorded. Otherwise a busy cluster could never change a method that only clients call.
+
+## TypeScript
+
+TypeScript lets code store more members than its type has, and any number in a numeric enum. So a reader cannot be exact even with the history, unless the value says what its writer knew.
+
+| Option | Why not |
+|---|---|
+| One bit that says "written under a recorded shape", and trust in the deploy | Rollbacks and `--forget` would be misread |
+| List the declared members in each object that lacks or exceeds them | An array of small objects would grow several times, and could pass the limit on values |
+| An envelope around the whole value | A bundle of an earlier release would return the envelope as the value after a rollback |
+| **One list of notes, in the mark of the first object or number that needs one** | Chosen. Earlier bundles pass over it, and a value without doubts is stored as before |
+
+Notes go by name and not by path. If one name is both undeclared in one part of a value and renamed in another, only the deploy notices. The same is true of a renumbered enum.
+
+Fields were matched to types by their names, which left some unchecked and gave others a neighbour's type. The build now wraps each declaring call with its number. A compiled package has no types for its private fields, and inferring them from initial values would be a guess. To refuse such packages would break sound programs, so their code is recorded as their shape until somebody declares the fields.
+
+A default is a tag in a comment, because it must work at any depth and follow its type into messages and effects. The usual `@default` was not taken, since existing comments would then change values. The compiler's own reader of tags misses a comment that follows other code on its line, so the build reads them itself.
+
+An effect's result that contradicts its type is stored and marked as unchecked. It is often a service's answer under a cast, and a refusal would report a payment as failed that has been made.
+
+## Cost
+
+A TypeScript value that needs notes is checked and encoded twice, and is some bytes longer. No regular expression is matched any more when a class is constructed. Neither was measured.
