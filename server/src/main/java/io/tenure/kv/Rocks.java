@@ -220,6 +220,9 @@ public final class Rocks implements AutoCloseable {
     return familyOptions(memtableBytes)
         // Most rows are never changed, and levels would write each of them many times over.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        // By default the whole table is rewritten every 30 days, on all its replicas at once.
+        .setPeriodicCompactionSeconds(0)
+        .setTtl(0)
         .setLevel0FileNumCompactionTrigger(12)
         .setLevel0SlowdownWritesTrigger(32)
         .setLevel0StopWritesTrigger(48)

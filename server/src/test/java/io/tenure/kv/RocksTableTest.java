@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,6 +59,20 @@ class RocksTableTest {
     assertThat(table.get(bytes("a"))).isEqualTo(bytes("new"));
     assertThat(keys("a", "c", false, 9)).containsExactly("a");
     assertThat(table.appliedIndex()).isEqualTo(5);
+  }
+
+  @Test
+  void noTableIsMergedForItsAgeAlone() throws IOException {
+    Path latest;
+    try (var files = Files.list(folder.resolve("table"))) {
+      latest = files.filter(it -> it.toString().contains("OPTIONS-")).sorted().toList().getLast();
+    }
+
+    assertThat(Files.readString(latest).split("\\[CFOptions"))
+        .filteredOn(family -> family.contains("kCompactionStyleUniversal"))
+        .isNotEmpty()
+        .allSatisfy(
+            family -> assertThat(family).contains(" periodic_compaction_seconds=0\n", " ttl=0\n"));
   }
 
   @Test
