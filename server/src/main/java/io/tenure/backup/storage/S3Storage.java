@@ -215,11 +215,18 @@ public final class S3Storage implements BackupStorage {
       upload(putOf(name, content).ifNoneMatch("*").build(), content);
       return true;
     } catch (S3Exception e) {
-      if (e.statusCode() != NOT_IMPLEMENTED && e.statusCode() != PRECONDITION_FAILED) {
+      if (!isNotImplemented(e) && e.statusCode() != PRECONDITION_FAILED) {
         throw e;
       }
       return e.statusCode() == PRECONDITION_FAILED;
     }
+  }
+
+  /** Some stores give this code with the status 400. */
+  private static boolean isNotImplemented(S3Exception e) {
+    return e.statusCode() == NOT_IMPLEMENTED
+        || (e.awsErrorDetails() != null
+            && "NotImplemented".equals(e.awsErrorDetails().errorCode()));
   }
 
   @Override

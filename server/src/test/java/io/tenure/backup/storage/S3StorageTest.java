@@ -23,8 +23,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Against a store that ignores {@code If-None-Match}. */
+/** Against a store that ignores or refuses {@code If-None-Match}. */
 class S3StorageTest {
   private static final String BUCKET = "/bucket/";
 
@@ -35,6 +37,7 @@ class S3StorageTest {
   private final S3Storage storage;
   private volatile Consumer<String> beforePut = _ -> {};
   private volatile boolean refusesListings;
+  private volatile int statusForCondition;
   private volatile Runnable afterListing = () -> {};
 
   S3StorageTest() throws IOException {
@@ -124,6 +127,16 @@ class S3StorageTest {
     assertThat(create("second")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 501})
+  void theStoreRefusesTheCondition_theFileIsWrittenWithoutIt_andOnlyOnce(int status)
+      throws IOException {
+    statusForCondition = status;
+
+    assertThat(List.of(create("first"), create("second"))).containsExactly(true, false);
+    assertThat(objects).containsOnlyKeys("monday/MANIFEST");
+  }
+
   private boolean create(String content) throws IOException {
     return storage.create("MANIFEST", content.getBytes(UTF_8));
   }
@@ -148,6 +161,11 @@ class S3StorageTest {
     byte[] stored = objects.get(key);
     if (exchange.getRequestMethod().equals("PUT")) {
       byte[] content = exchange.getRequestBody().readAllBytes();
+      if (statusForCondition != 0 && exchange.getRequestHeaders().containsKey("If-None-Match")) {
+        byte[] error = "<Error><Code>NotImplemented</Code></Error>".getBytes(UTF_8);
+        answer(exchange, statusForCondition, error);
+        return;
+      }
       beforePut.accept(key);
       objects.put(key, content);
       answer(exchange, 200, new byte[0]);
