@@ -32,7 +32,7 @@ They now reopen the group when a seed has such a replica, but have no first map 
 
 The 3 s of listening and the two flags by which seeds held each other back are gone.
 
-Two rules stay for nodes without `--cluster-id`, such as those of `dev` and of configurations that were written for 0af4bc01. A lone seed is believed after 3 s, or an emptied store could not return while two seeds are down. And emptied seeds take the map of their callers.
+A node without `--cluster-id` used to believe its seeds. It now [joins only a cluster whose founding it waited for](bugs/old-node-takes-over-the-new-cluster.md).
 A node with the id needs no second opinion. Callers also make `init` refuse, even beside `--await-restore`. Only a restore ignores them, since whoever runs it has said that the old cluster is lost.
 
 ## A node without an admin token

@@ -31,7 +31,18 @@ def up(place, options):
 def start(place):
     """Starts the node as the last `up` prepared it."""
     command = json.loads((place.work / "command.json").read_text())
-    place.job("node").tenure(command["arguments"], java_options(place.me), Path(command["checkout"]))
+    flags = [*command["arguments"], *_cluster_id(place)]
+    place.job("node").tenure(flags, java_options(place.me), Path(command["checkout"]))
+
+
+def _cluster_id(place):
+    """The flag by which a node with an empty folder joins, if the cluster has been founded."""
+    if not (place.work / "data/map").exists():
+        for seed in place.inventory.having("coordinator"):
+            ok, text = recorder.get(seed.url + "/v1/admin/cluster")
+            if ok and (cluster := json.loads(text).get("cluster")):
+                return [f"--cluster-id={cluster}"]
+    return []
 
 
 def arguments(place, checkout, further):

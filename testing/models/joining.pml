@@ -1,13 +1,11 @@
 /*
- * Whose map a new node takes (SeedAnswers), when the old cluster is lost and one of its nodes has
- * come back at the address of seed 2.
+ * Whose map a node with an empty folder takes (Joining), when a cluster was lost before it started.
  *
- * Seeds 0 and 1 await a restore, and get the new cluster's map at any time. They answer in any
- * order, and an answer may be old. One of them answers before the node has lost patience: if
- * neither does, the node sees just what it would see beside the last running seed of a sound cluster.
+ * The node knows no cluster's id. Its seed may be a process of the lost cluster that has run ever
+ * since it founded that, a restarted one with an old disk, or an empty one that is ordered to found
+ * a new cluster. Any of these may replace another, and a request may be delayed.
  *
- * With KNOWS_ID the node was given the new cluster's id, and needs neither assumption: with
- * ANY_SEEDS, old nodes may be at every address, and any seed may stay silent.
+ * With KNOWS_ID the node was given the new cluster's id.
  */
 
 #define NO_OLD_MAP 1
@@ -16,54 +14,45 @@
 #endif
 #define promise(which, kept) assert(!(PROMISES & which) || (kept))
 
-#define SILENT 0
-#define AWAITS_RESTORE 1
+#define NONE 0
+#define OLD 1
 #define NEW 2
-#define OLD 3
 
-byte said[3];
-bool hasLostPatience;
+#define NEVER 255
+#define NODE_STARTS 1
+#define LAST_TIME 6
 
-#define count(what) ((said[0] == what) + (said[1] == what) + (said[2] == what))
+byte now = NODE_STARTS;
+byte map = OLD;
+byte orderedAt = 0;
+/* For how long the node had waited when it sent the request that is on its way. */
+byte waited;
+bool hasHeardOfNoMap;
 
-#ifdef IGNORE_SEEDS_FLAG
-#define isRestoreAwaited false
+#ifdef RESTART_COUNTS_AS_FOUNDING
+#define ORDER_OF_A_RESTARTED_SEED now
 #else
-#define isRestoreAwaited (count(AWAITS_RESTORE) > 0)
+#define ORDER_OF_A_RESTARTED_SEED NEVER
 #endif
 
-#ifdef IGNORE_OTHER_CLUSTER
-#define doSeedsDisagree false
+#if defined(KNOWS_ID)
+#define mayTake (map == NEW)
+#elif defined(BELIEVE_SEEDS)
+#define mayTake true
+#elif defined(BELIEVE_A_SEED_THAT_WAS_EMPTY)
+#define mayTake hasHeardOfNoMap
 #else
-#define doSeedsDisagree (count(NEW) > 0 && count(OLD) > 0)
+#define mayTake (orderedAt != NEVER && now - orderedAt < waited)
 #endif
 
-#ifdef TAKE_FIRST_ANSWER
-#define hasWaited true
-#else
-#define hasWaited (count(SILENT) == 0 || hasLostPatience)
-#endif
-
-#ifdef KNOWS_ID
-#define mayTake(cluster) (count(cluster) > 0 && (cluster) == NEW)
-#else
-#define mayTake(cluster) (count(cluster) >= 2 || \
-    count(cluster) == 1 && hasWaited && !isRestoreAwaited && !doSeedsDisagree)
-#endif
-
-active proctype Node() {
+active proctype World() {
   do
-  :: said[0] = AWAITS_RESTORE
-  :: said[0] = NEW
-  :: said[1] = AWAITS_RESTORE
-  :: said[1] = NEW
-  :: said[2] = OLD
-#ifdef ANY_SEEDS
-  :: said[0] = OLD
-  :: said[1] = OLD
-  :: hasLostPatience = true
-#endif
-  :: d_step { said[0] != SILENT || said[1] != SILENT -> hasLostPatience = true }
-  :: d_step { mayTake(OLD) -> promise(NO_OLD_MAP, false) }
+  :: d_step { now < LAST_TIME -> now++ }
+  :: d_step { map = NONE; orderedAt = NEVER }
+  :: d_step { map = OLD; orderedAt = ORDER_OF_A_RESTARTED_SEED }
+  :: d_step { map == NONE -> map = NEW; orderedAt = now }
+  :: waited = now - NODE_STARTS
+  :: d_step { map == NONE -> hasHeardOfNoMap = true }
+  :: d_step { map != NONE && mayTake -> promise(NO_OLD_MAP, map == NEW) }
   od
 }

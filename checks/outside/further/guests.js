@@ -76,7 +76,7 @@ function guestsOf({ cluster, client, operate }) {
       const changes = { '--id': guest.id, '--region': region, '--roles': 'edge', '--data': `${cluster.dir}/tmp/${guest.id}`, '--listen': `127.0.0.1:${port}`, '--advertise': `127.0.0.1:${guest.advertised}`,
         '--http': `127.0.0.1:${guest.http}`, '--tls-dir': guest.folder, '--https-dir': guest.folder };
       const [program, ...args] = first.child.spawnargs.map((word, i, all) => changes[all[i - 1]] ?? word), log = fs.openSync(`${cluster.dir}/${guest.id}.log`, 'a');
-      guest.child = spawn(program, [...args, ...flags], { stdio: ['ignore', log, log], env: { ...process.env, JDK_JAVA_OPTIONS: `-Xmx1g -Dtenure.heapReserveMib=0 -Djava.io.tmpdir=${cluster.dir}/tmp` } });
+      guest.child = spawn(program, [...args, ...args.includes(cluster.id) ? [] : ['--cluster-id', cluster.id], ...flags], { stdio: ['ignore', log, log], env: { ...process.env, JDK_JAVA_OPTIONS: `-Xmx1g -Dtenure.heapReserveMib=0 -Djava.io.tmpdir=${cluster.dir}/tmp` } });
       process.on('exit', () => guest.child.kill('SIGKILL'));
       return until(90, async () => (await client.request(guest, 'GET', '/readyz', { timeout: 2000 })).status === 200);
     };

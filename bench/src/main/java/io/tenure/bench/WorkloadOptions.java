@@ -30,7 +30,7 @@ final class WorkloadOptions {
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "Replaces a setting, after --scale. The workload 'peak' lists them all.")
-  Map<String, String> changes = new LinkedHashMap<>();
+  List<String> changes = new ArrayList<>();
 
   @Option(names = "--rate", paramLabel = "N", description = "Requests a second, of all parts.")
   String rate;
@@ -72,10 +72,24 @@ final class WorkloadOptions {
     if (!(scale > 0)) {
       throw new IllegalArgumentException("--scale must be more than 0");
     }
-    Map<String, String> all = new LinkedHashMap<>(changes);
-    all.compute("rate", (_, set) -> rate == null ? set : rate);
-    all.compute("duration", (_, set) -> duration == null ? set : duration);
-    all.compute("warm-up", (_, set) -> warmUp == null ? set : warmUp);
+    Map<String, String> all = new LinkedHashMap<>();
+    for (String change : changes) {
+      String[] pair = change.split("=", 2);
+      if (pair.length < 2) {
+        throw new IllegalArgumentException("--set takes KEY=VALUE, and not " + change);
+      }
+      setOnce(all, pair[0], pair[1]);
+    }
+    setOnce(all, "rate", rate);
+    setOnce(all, "duration", duration);
+    setOnce(all, "warm-up", warmUp);
     return Settings.load(name, root.resolve("bench/workloads")).scaled(scale).with(all);
+  }
+
+  /** A null value was not given. */
+  private static void setOnce(Map<String, String> settings, String key, String value) {
+    if (value != null && settings.put(key, value) != null) {
+      throw new IllegalArgumentException("the setting %s may be given only once".formatted(key));
+    }
   }
 }

@@ -142,6 +142,13 @@ class BenchCommandTest {
     assertThat(err.toString()).contains("there is no setting 'share.writes'");
   }
 
+  @Test
+  void settingIsGivenTwice_itIsRefused() {
+    assertThat(run(Flaw.NONE, "--set=objects.named=70")).isEqualTo(Main.NO_RUN);
+
+    assertThat(err.toString()).contains("objects.named may be given only once");
+  }
+
   private int run(Flaw flaw, String... options) {
     try (FakeEdge edge = new FakeEdge(flaw)) {
       List<String> arguments = new ArrayList<>(List.of(options));

@@ -83,21 +83,22 @@ public final class Founder {
 
   /**
    * For a founder that was given all of a cluster's nodes, a coordinator first. It orders a
-   * founding if each says that it knows no cluster. Call it until it returns true, when one does
-   * know.
+   * founding if each says that it knows no cluster. Call it until it returns the id of the cluster,
+   * when one does know.
    */
-  public boolean foundUnlessKnown() throws NotFounded, InterruptedException {
+  public Optional<String> foundUnlessKnown() throws NotFounded, InterruptedException {
     try {
       for (Contact contact : contacts) {
-        if (contact.clusterId().isPresent()) {
-          return true;
+        Optional<String> id = contact.clusterId();
+        if (id.isPresent()) {
+          return id;
         }
       }
-      return contacts.getFirst().init(isForRestore).isPresent();
+      return contacts.getFirst().init(isForRestore);
     } catch (Contact.Failure e) {
       // Nodes that refuse may yet join the cluster that they know of, and their /readyz says so.
       if (e.isPassing() || e.status == REFUSED) {
-        return false;
+        return Optional.empty();
       }
       throw new NotFounded(e.getMessage());
     }

@@ -3,8 +3,12 @@ package io.tenure.backup;
 import io.tenure.backup.storage.BackupStorage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -22,7 +26,7 @@ import picocli.CommandLine.Spec;
       "Checks a backup, fills a new cluster from it, and opens that cluster to clients.",
       "Start the cluster with --await-restore. It may have any size. If this command is cut short,"
           + " run it again.",
-      "With --object, it sets one object of a live cluster back instead."
+      "With --object, it sets single objects of a live cluster back instead."
     },
     footer = "Exits with 1 if the backup is damaged, or the restore is not complete.")
 public final class RestoreCommand implements Callable<Integer> {
@@ -74,8 +78,8 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--object",
       paramLabel = "TYPE/NAME",
       description =
-          "Replaces only this object's state, in a live cluster. --url must be an edge's.")
-  private String object;
+          "Replaces only this object's state, in a live cluster. It may be repeated. --url must be an edge's.")
+  private Set<String> objects = new LinkedHashSet<>();
 
   // It has no default, because ringing an alarm again may charge twice, and dropping it may stop a
   // tick for good. Give it when the command asks. See journal/repairing-one-object.md.
@@ -117,9 +121,8 @@ public final class RestoreCommand implements Callable<Integer> {
       if (onlyVerifies) {
         backup.verify();
         System.out.println("The backup is sound: " + backup.manifest.summary() + ".");
-      } else if (object != null) {
-        new ObjectRestorer(backup, clusterOptions.connectTo(object), dueAlarms, System.out::println)
-            .restore(forgetsKeys);
+      } else if (!objects.isEmpty()) {
+        restoreObjects(backup);
       } else if (releases) {
         new Restorer(backup, clusterOptions.connect(), System.out::println).release();
       } else {
@@ -135,6 +138,22 @@ public final class RestoreCommand implements Callable<Integer> {
     return 1;
   }
 
+  /** Stops at the first failure, which is often one that all the others would meet too. */
+  private void restoreObjects(BackupReader backup)
+      throws BackupException, IOException, InterruptedException {
+    Queue<String> left = new ArrayDeque<>(objects);
+    try {
+      for (; !left.isEmpty(); left.remove()) {
+        var target = clusterOptions.connectTo(left.element());
+        new ObjectRestorer(backup, target, dueAlarms, System.out::println).restore(forgetsKeys);
+      }
+    } finally {
+      if (!left.isEmpty() && objects.size() > 1) {
+        System.err.println("tenure restore: still to be restored: " + String.join(", ", left));
+      }
+    }
+  }
+
   private Restorer.Purpose purpose() {
     if (replaces) {
       return Restorer.Purpose.REPLACEMENT;
@@ -145,13 +164,15 @@ public final class RestoreCommand implements Callable<Integer> {
   private void checkOptions() {
     boolean fillsCluster = holds || replaces || (!renaming.isEmpty() && !onlyVerifies);
     require(
-        Stream.of(onlyVerifies, object != null, releases, fillsCluster).filter(it -> it).count()
+        Stream.of(onlyVerifies, !objects.isEmpty(), releases, fillsCluster).filter(it -> it).count()
             <= 1,
         "--verify-only, --object and --release go neither together nor with --hold, --replace or --region.");
     require(!holds || !replaces, "Give either --hold or --replace.");
-    require(!forgetsKeys || object != null, "--forget-keys goes only with --object.");
-    require(object == null || object.matches("(?s)[^/]+/.+"), "Name the object as TYPE/NAME.");
-    require(dueAlarms == null || object != null, "--due-alarms goes only with --object.");
+    require(!forgetsKeys || !objects.isEmpty(), "--forget-keys goes only with --object.");
+    require(
+        objects.stream().allMatch(it -> it.matches("(?s)[^/]+/.+")),
+        "Name the object as TYPE/NAME.");
+    require(dueAlarms == null || !objects.isEmpty(), "--due-alarms goes only with --object.");
   }
 
   private void require(boolean holdsTrue, String otherwise) {

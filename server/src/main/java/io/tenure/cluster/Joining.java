@@ -1,6 +1,7 @@
 package io.tenure.cluster;
 
 import io.tenure.wire.Address;
+import io.tenure.wire.ClusterIds;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.FoundingOrder;
 import io.tenure.wire.Hello;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -25,9 +27,11 @@ import java.util.function.Consumer;
  * Founding}, the map of its {@link Callers}, or a coordinator that still has its replica of the
  * map.
  *
- * <p>A node that knows its cluster's id takes no other map. One that does not has to go by the
- * {@link SeedAnswers}. A coordinator that awaits a restore has been told that the old cluster is
- * lost, so it ignores what is left of that.
+ * <p>Any seed may be a node of a lost cluster that has come back at its address, and nothing tells
+ * it from the last running seed of a sound one. So a node takes only the map of the cluster whose
+ * id it knows. One that knows no id takes only that of a cluster which was founded while it waited.
+ * {@code testing/models/joining.pml} checks this. A coordinator that awaits a restore has been told
+ * that the old cluster is lost, so it ignores what is left of that.
  */
 final class Joining {
   private static final long ANSWER_NANOS = Duration.ofSeconds(2).toNanos();
@@ -39,22 +43,20 @@ final class Joining {
   private final Member.Owner owner;
   private final Callers callers;
   private final Map<String, NoMap> seedsWithoutMap = new TreeMap<>();
-  private final SeedAnswers seedAnswers;
   private final List<Founding> foundings = new ArrayList<>();
   private final long process;
   private final long startedNanos;
   private long askNanos;
   private int turn;
   private boolean hasStartedReplica;
-  private String reopenedCluster = "";
+  private OptionalLong orderedNanos = OptionalLong.empty();
 
   Joining(Context context, Member.Owner owner) {
     this.context = context;
     this.owner = owner;
     this.callers = new Callers(context, owner);
-    this.seedAnswers = new SeedAnswers(context, owner);
-    this.startedNanos = context.nanoTime();
-    this.askNanos = startedNanos;
+    this.askNanos = context.nanoTime();
+    this.startedNanos = askNanos - owner.startUp().toNanos();
     this.turn = context.random().nextInt(1 << 16);
     this.process = context.random().nextLong();
   }
@@ -79,8 +81,6 @@ final class Joining {
     } else if (context.nanoTime() - askNanos >= 0 && !owner.seedsMet().isEmpty()) {
       askNanos = context.nanoTime() + ANSWER_NANOS;
       askNextSeed(0);
-    } else {
-      seedAnswers.nextToConfirm().ifPresent(seed -> ask(seed, 0));
     }
   }
 
@@ -105,7 +105,7 @@ final class Joining {
     SeedState.Builder state =
         SeedState.newBuilder()
             .setProcess(process)
-            .setCluster(reopenedCluster.isEmpty() ? owner.knownCluster() : reopenedCluster)
+            .setCluster(owner.knownCluster())
             .setHasReplicaOfMap(owner.hasReplicaOfMap());
     if (owner.seedsMet().size() == owner.seedCount()) {
       owner.seedsMet().stream().map(NodeInfo::getId).sorted().forEach(state::addSeeds);
@@ -120,8 +120,15 @@ final class Joining {
         && !hasStartedReplica
         && owner.knownCluster().isEmpty()) {
       hasStartedReplica = true;
+      orderedNanos = OptionalLong.of(context.nanoTime());
       owner.found(order.getFoundersList());
     }
+  }
+
+  /** A request that was delayed makes its sender seem younger, which errs on the safe side. */
+  boolean wasFoundingAwaitedBy(MapWanted asker) {
+    return orderedNanos.isPresent()
+        && context.nanoTime() - orderedNanos.getAsLong() < asker.getWaitedNanos();
   }
 
   void hasNoMap(MapOffered answer) {
@@ -134,7 +141,6 @@ final class Joining {
     }
     foundings.forEach(founding -> founding.heard(seed, answer));
     concludeFoundings();
-    seedAnswers.hasNoMap(seed, answer.getAwaitsRestore());
     if (isCoordinator() && !owner.awaitsRestore()) {
       seedsWithoutMap.put(seed, new NoMap(answer, nowNanos));
       seedsWithoutMap.values().removeIf(word -> nowNanos - word.heardNanos() > ANSWER_NANOS);
@@ -151,19 +157,29 @@ final class Joining {
       return false;
     } else if (sender.equals(context.self().getId())) {
       return true;
-    } else if (!owner.knownCluster().isEmpty() && !owner.knownCluster().equals(map.getCluster())) {
-      return false;
-    } else if (!isSeed(sender)) {
-      return callers.mayTake(map);
+    } else if (isSeed(sender)) {
+      seedsWithoutMap.remove(sender);
+      foundings.forEach(founding -> founding.heard(sender, offer));
     }
-    seedsWithoutMap.remove(sender);
-    foundings.forEach(founding -> founding.heard(sender, offer));
-    return !owner.knownCluster().isEmpty() || seedAnswers.mayTake(sender, map);
+    if (!owner.knownCluster().isEmpty()) {
+      return owner.knownCluster().equals(map.getCluster());
+    } else if (!isSeed(sender)) {
+      return false;
+    } else if (!offer.getWasAwaited() && orderedNanos.isEmpty()) {
+      needsIdBecauseOf(sender, map.getCluster());
+    }
+    return offer.getWasAwaited();
+  }
+
+  private void needsIdBecauseOf(String seed, String cluster) {
+    owner.waitsBecause(
+        ("the seed %s is of the cluster %s, whose founding this node did not wait for. If that"
+                + " cluster is lost, stop its nodes. Otherwise %s")
+            .formatted(seed, cluster, ClusterIds.ADVICE));
   }
 
   private void goOnWithoutSeeds(List<MapOffered> answers) {
-    boolean isFounding = hasStartedReplica && reopenedCluster.isEmpty();
-    if (!owner.callers().isEmpty() && !isFounding) {
+    if (!owner.callers().isEmpty() && orderedNanos.isEmpty()) {
       callers.askForMap();
     } else if (!hasStartedReplica
         && answers.stream().noneMatch(it -> it.getSeed().hasCaller() || it.getAwaitsRestore())) {
@@ -184,15 +200,23 @@ final class Joining {
         && clusters.size() == 1
         && Founding.areOneInEachRegion(founders)
         && isSeed(context.self().getId())) {
-      hasStartedReplica = true;
-      reopenedCluster = clusters.getFirst();
-      owner.reopen(reopenedCluster, founders);
+      if (owner.knownCluster().isEmpty()) {
+        MapOffered holder =
+            answers.stream().filter(it -> !it.getSeed().getCluster().isEmpty()).toList().getFirst();
+        needsIdBecauseOf(holder.getNode().getId(), clusters.getFirst());
+      } else {
+        hasStartedReplica = true;
+        owner.reopen(owner.knownCluster(), founders);
+      }
     }
   }
 
   private void ask(NodeInfo seed, long version) {
-    MapWanted wanted = IdSecrets.requestOf(context.self(), version);
-    context.outbox().send(Address.member(seed.getId()), wanted);
+    MapWanted.Builder wanted = IdSecrets.requestOf(context.self(), version).toBuilder();
+    if (version == 0) {
+      wanted.setWaitedNanos(context.nanoTime() - startedNanos);
+    }
+    context.outbox().send(Address.member(seed.getId()), wanted.build());
   }
 
   private boolean isSeed(String node) {

@@ -47,6 +47,11 @@ public final class Member implements Receiver {
       return "";
     }
 
+    /** For how long the process had been running when its {@link Member} was made. */
+    default Duration startUp() {
+      return Duration.ZERO;
+    }
+
     /** Whether its disk has a founder's replica of that cluster's map. */
     default boolean hasReplicaOfMap() {
       return false;
@@ -233,7 +238,9 @@ public final class Member implements Receiver {
             to,
             copy.version() == 0
                 ? joining.noMap()
-                : copy.since(wanted.getVersion(), wanted.getNeedsIdSecret()).build());
+                : copy.since(wanted.getVersion(), wanted.getNeedsIdSecret())
+                    .setWasAwaited(joining.wasFoundingAwaitedBy(wanted))
+                    .build());
   }
 
   private void consider(Address from, MapOffered offer) {

@@ -168,7 +168,7 @@ public final class DevCommand implements Callable<Integer> {
     out.printf("Starting %d nodes in regions a, b and c...%n", commands.nodes().size());
     var deploys = new DevDeploys(app.distinctJars(), commands, out);
     processes.start(commands);
-    processes.awaitReady(new DevFounding(commands));
+    processes.awaitReady(new DevFounding(commands), commands.root());
     Optional<String> replacement = Optional.empty();
     if (!commands.flags(commands.nodes().getFirst()).contains("--await-restore")) {
       if (app.isUsersOwn()) {

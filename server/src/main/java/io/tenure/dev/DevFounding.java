@@ -20,7 +20,7 @@ import picocli.CommandLine;
 final class DevFounding {
   private final NodeCommands commands;
   private Optional<Founder> founder = Optional.empty();
-  private boolean isDone;
+  private Optional<String> clusterId = Optional.empty();
 
   DevFounding(NodeCommands commands) {
     this.commands = commands;
@@ -65,13 +65,17 @@ final class DevFounding {
     return credentials;
   }
 
-  /** Call this again and again while the nodes start, once they all answer. */
-  void advance() throws CannotStart, InterruptedException {
+  /**
+   * Call this again and again while the nodes start, once they all answer. It gives the cluster's
+   * id as soon as a node knows that.
+   */
+  Optional<String> advance() throws CannotStart, InterruptedException {
     if (founder.isEmpty()) {
       founder = Optional.of(newFounder());
     }
     try {
-      isDone = isDone || founder.get().foundUnlessKnown();
+      clusterId = clusterId.isPresent() ? clusterId : founder.get().foundUnlessKnown();
+      return clusterId;
     } catch (Founder.NotFounded e) {
       throw new CannotStart("cannot found the cluster: " + e.getMessage());
     }

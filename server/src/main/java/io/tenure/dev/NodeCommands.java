@@ -61,15 +61,17 @@ record NodeCommands(
     Collections.addAll(flags, "--listen", node.peerAddress());
     Collections.addAll(flags, "--http", node.httpAddress());
     Collections.addAll(flags, "--seeds", seeds());
-    if (nodeOptions.stream().noneMatch(option -> option.startsWith("--cores"))) {
+    if (!isGiven("--cores")) {
       long share = Math.ceilDiv(coresSeenBy(node), Layout.REGIONS.size());
       Collections.addAll(flags, "--cores", Long.toString(share));
     }
     // TENURE_WARM_UP=true has edges and hosts rehearse, so that a first heavy load meets compiled
     // code: a call takes 0.5 ms of CPU instead of 2.7. Off here because it costs each of them 10 to
     // 25 s of CPU, and a developer wants the cluster at once. Set it before you measure a dev
-    // cluster. A later flag overrides this. See journal/warming-up.md.
-    flags.add("--warm-up=" + System.getenv().getOrDefault("TENURE_WARM_UP", "false"));
+    // cluster. See journal/warming-up.md.
+    if (!isGiven("--warm-up")) {
+      flags.add("--warm-up=" + System.getenv().getOrDefault("TENURE_WARM_UP", "false"));
+    }
     if (node.isSecure()) {
       flags.addAll(folder.credentials().flagsFor(node));
     }
@@ -86,19 +88,23 @@ record NodeCommands(
             flags,
             "--accept-deploys",
             DeployKeys.publicFileOf(folder.credentials().deployKeyFile()).toString());
-      } else if (nodeOptions.stream().noneMatch(option -> option.startsWith("--tls-dir"))) {
+      } else if (!isGiven("--tls-dir")) {
         flags.add("--accept-unsigned-deploys");
       }
     }
     if (node.has("coordinator")) {
       long stores = nodes.stream().filter(other -> other.has("store")).count();
       Collections.addAll(flags, "--initial-stores", Long.toString(stores));
-      if (nodeOptions.stream().noneMatch(option -> option.startsWith("--partitions"))) {
+      if (!isGiven("--partitions")) {
         Collections.addAll(flags, "--partitions", "3");
       }
     }
     flags.addAll(nodeOptions);
     return flags;
+  }
+
+  private boolean isGiven(String flag) {
+    return nodeOptions.stream().anyMatch(option -> option.startsWith(flag));
   }
 
   /** A page that one edge has served may turn to another when the first is gone. */

@@ -2,6 +2,7 @@ package io.tenure.dev;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.wire.ClusterIds;
 import io.tenure.wire.Generations;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A node that was started.
@@ -57,6 +59,19 @@ record NodeProcess(DevNode node, List<String> command, Process process, Path log
     } catch (IOException e) {
       return Optional.of(NO_ANSWER);
     }
+  }
+
+  /** The same process, with a command that also works once its data folder has been emptied. */
+  NodeProcess withClusterId(String id) {
+    boolean hasIt = command.contains(id) || command.contains("--cluster-id=" + id);
+    List<String> longer =
+        Stream.concat(command.stream(), hasIt ? Stream.of() : Stream.of("--cluster-id", id))
+            .toList();
+    return new NodeProcess(node, longer, process, log, logStart);
+  }
+
+  boolean needsClusterId() {
+    return whyNotReady().filter(why -> why.contains(ClusterIds.ADVICE)).isPresent();
   }
 
   boolean answers() {

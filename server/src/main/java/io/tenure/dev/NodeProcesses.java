@@ -46,13 +46,18 @@ final class NodeProcesses {
    * first report leaves out the nodes' reasons, whose advice about lost disks is wrong for a start
    * that is only slow.
    */
-  void awaitReady(DevFounding founding) throws CannotStart, IOException, InterruptedException {
+  void awaitReady(DevFounding founding, Path root)
+      throws CannotStart, IOException, InterruptedException {
     long reportAtNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
     boolean hasReported = false;
-    while (all().stream().anyMatch(each -> each.whyNotReady().isPresent())) {
+    Optional<String> clusterId = Optional.empty();
+    while (clusterId.isEmpty() || all().stream().anyMatch(each -> each.whyNotReady().isPresent())) {
       checkAlive();
       if (all().stream().allMatch(NodeProcess::answers)) {
-        founding.advance();
+        clusterId = founding.advance();
+        if (clusterId.isPresent()) {
+          giveClusterId(clusterId.get(), root);
+        }
       }
       if (System.nanoTime() - reportAtNanos > 0) {
         if (hasReported) {
@@ -66,6 +71,20 @@ final class NodeProcesses {
       Thread.sleep(POLL_INTERVAL);
     }
     checkAlive();
+  }
+
+  /**
+   * Adds it to the nodes' commands, and restarts those that need it because their folder is empty.
+   */
+  private synchronized void giveClusterId(String id, Path root) throws IOException {
+    for (int i = 0; i < started.size() && !stopped; i++) {
+      NodeProcess each = started.get(i).withClusterId(id);
+      if (each.needsClusterId()) {
+        each.process().destroyForcibly().onExit().join();
+        each = NodeProcess.start(each.node(), each.command(), root, each.log());
+      }
+      started.set(i, each);
+    }
   }
 
   private void reportIfNotReady(NodeProcess each) {

@@ -43,15 +43,15 @@ final class CoordinatorOptions {
               + " from it. Distant regions lengthen it. From 500ms to 3s. Default: 1500ms.")
   Duration failureTimeout = Timeouts.DEFAULT_SETTING;
 
-  // Keeps a new cluster empty for a restore, even while clients retry at it, and keeps its nodes
-  // out of the lost one. Off because the cluster serves nothing until then. Give it to every node
+  // Keeps a new cluster empty for a restore, even while clients retry at it. Off because the
+  // cluster serves nothing until then. Give it to every node
   // of a cluster that is to be restored. The gain was not measured. See journal/backups.md and
   // journal/bugs/old-node-takes-over-the-new-cluster.md.
   @Option(
       names = "--await-restore",
       description =
           "Wait for ./tenure restore to found a new cluster and fill it. All three"
-              + " coordinators need this, and it keeps other nodes from joining the lost cluster."
+              + " coordinators need this."
               + " It has no effect on a node that has joined, or has --cluster-id.")
   boolean awaitsRestore;
 

@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 
 @Command(
     name = "tenure",
@@ -51,6 +53,7 @@ public final class Main {
   }
 
   public static void main(String[] args) {
+    Uptime.begin();
     new Main(/* ownsProcess= */ true).runAndExit(args);
   }
 
@@ -74,6 +77,14 @@ public final class Main {
     System.exit(exitCode);
   }
 
+  private static int execute(ParseResult parsed) {
+    ParseResult command = parsed.asCommandLineList().getLast().getParseResult();
+    if (!(command.commandSpec().userObject() instanceof NodeCommand)) {
+      RepeatedOptions.refuseIn(command);
+    }
+    return new RunLast().execute(parsed);
+  }
+
   private int run(String[] args) {
     // The JVM has put U+FFFD for bytes that it could not decode, so two names could have become
     // one.
@@ -88,6 +99,7 @@ public final class Main {
             .registerConverter(IdleRelease.class, Durations::parseIdleRelease)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setOverwrittenOptionsAllowed(true)
+            .setExecutionStrategy(Main::execute)
             .setParameterExceptionHandler(
                 (mistake, _) -> {
                   String command = mistake.getCommandLine().getCommandSpec().qualifiedName();

@@ -159,8 +159,8 @@ final class Membership implements Member.Owner {
     return awaitsRestore
         ? "waiting for ./tenure restore, which needs no ./tenure init; "
             + Generations.AWAITS_RESTORE
-            + ". If the cluster is not lost, start this node without --await-restore"
-        : "waiting for ./tenure init if the cluster is new, and otherwise for one of its nodes";
+            + ". If the cluster is not lost, start this node with its --cluster-id"
+        : "waiting for ./tenure init if the cluster is new, and otherwise this node needs --cluster-id";
   }
 
   /**
@@ -193,6 +193,11 @@ final class Membership implements Member.Owner {
   @Override
   public String knownCluster() {
     return knownCluster;
+  }
+
+  @Override
+  public Duration startUp() {
+    return Uptime.read();
   }
 
   @Override

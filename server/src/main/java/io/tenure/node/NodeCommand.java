@@ -10,8 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "node",
@@ -22,6 +24,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @ParentCommand private Main program;
   @Mixin private NodeOptions options;
+  @Spec private CommandSpec command;
 
   @Option(
       names = {"-h", "--help"},
@@ -38,6 +41,10 @@ final class NodeCommand implements Callable<Integer> {
       JsonLogs.install();
     } else {
       ObjectLog.install();
+    }
+    for (String option : RepeatedOptions.replacedIn(command.commandLine().getParseResult())) {
+      LoggerFactory.getLogger(Node.class)
+          .warn("{} was given more than once, and only its last value counts", option);
     }
     Thread.setDefaultUncaughtExceptionHandler(this::uncaught);
     try {

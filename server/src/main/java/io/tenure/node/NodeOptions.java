@@ -73,15 +73,16 @@ final class NodeOptions {
       description = "Nodes to join by. A new cluster's are its three coordinators, one per region.")
   List<String> seeds;
 
-  // Keeps a node whose disk is empty out of every other cluster, and lets it rejoin on the word of
-  // one seed. It has no default because the id is drawn when the cluster is founded. Give it to
-  // every node from then on. See journal/founding.md.
+  // Lets a node whose disk is empty join its cluster, and no other. It has no default because the
+  // id
+  // is drawn when the cluster is founded. Give it to every node from then on. See
+  // journal/founding.md.
   @Option(
       names = "--cluster-id",
       paramLabel = "ID",
       description =
-          "Join no other cluster than this, and found none. ./tenure init and ./tenure cluster-id"
-              + " print the id. Leave it out, or empty, only until the cluster is founded.")
+          "The cluster to join. A node with an empty data folder needs it, unless it waits for its"
+              + " cluster to be founded. ./tenure init and ./tenure cluster-id print the id.")
   private String clusterId = "";
 
   // Keeps a firewall between two nodes from being bypassed through a third. Set it only for that.

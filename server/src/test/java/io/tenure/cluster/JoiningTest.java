@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
+import io.tenure.wire.ClusterIds;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Group;
 import io.tenure.wire.Hello;
@@ -17,6 +18,7 @@ import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The seeds are the coordinators a, b and c. Nodes that have a map already are started with it. */
@@ -51,7 +54,14 @@ class JoiningTest {
     String reopened = "";
     String whyItWaits = "";
 
+    private final Duration startUp;
+
     Node(NodeInfo info, ClusterMap map) {
+      this(info, map, Duration.ZERO);
+    }
+
+    Node(NodeInfo info, ClusterMap map, Duration startUp) {
+      this.startUp = startUp;
       layout = new Layout(map);
       Address address = Address.member(info.getId());
       Outbox outbox =
@@ -134,6 +144,11 @@ class JoiningTest {
     @Override
     public String knownCluster() {
       return knownCluster;
+    }
+
+    @Override
+    public Duration startUp() {
+      return startUp;
     }
 
     @Override
@@ -272,6 +287,12 @@ class JoiningTest {
     seeds.getFirst().hasReplicaOfMap = true;
     loop.runFor(500);
 
+    assertThat(seeds).extracting(seed -> seed.reopened).containsExactly("old", "", "");
+    assertThat(seeds.getLast().whyItWaits).contains(ClusterIds.ADVICE);
+
+    seeds.forEach(seed -> seed.knownCluster = "old");
+    loop.runFor(500);
+
     assertThat(seeds).extracting(seed -> seed.reopened).containsOnly("old");
     assertThat(seeds).extracting(Node::outcome).containsOnly("");
   }
@@ -293,7 +314,7 @@ class JoiningTest {
 
   @Test
   void storeOfTheirClusterCallsOneSeed_allThreeTakeItsMap() {
-    List<Node> seeds = emptySeeds();
+    List<Node> seeds = emptiedSeedsOf("old");
     loop.runFor(2_500);
 
     call(seeds.getLast(), OLD);
@@ -304,8 +325,10 @@ class JoiningTest {
   @Test
   void lastSeedStartsLate_andOnlyItIsCalled_theOthersHaveWaitedForIt() {
     List<Node> early = List.of(empty(0), empty(1));
+    early.forEach(seed -> seed.knownCluster = "old");
     loop.runFor(10_000);
     Node last = empty(2);
+    last.knownCluster = "old";
     loop.runFor(2_000);
 
     call(last, OLD);
@@ -314,19 +337,18 @@ class JoiningTest {
   }
 
   @Test
-  void callersMapDoesNotNameThem_theyNeitherTakeItNorFound_andSayWhy() {
+  void seedsKnowNoId_theyNeitherTakeACallersMapNorFound_andSayWhy() {
     List<Node> seeds = emptySeeds();
 
-    call(seeds.getLast(), mapOf("unrelated", "x", "y", "z"));
+    call(seeds.getLast(), OLD);
 
     assertThat(seeds).extracting(Node::outcome).containsOnly("");
-    assertThat(seeds.getLast().whyItWaits).contains("such as a1");
+    assertThat(seeds.getLast().whyItWaits).contains("such as a1", ClusterIds.ADVICE);
   }
 
   @Test
-  void twoClustersCall_theSeedsChooseNeither() {
-    List<Node> seeds = emptySeeds();
-    seeds.getLast().isCalledBy(info("b1", Role.STORE), "older");
+  void anotherClusterCalls_theSeedsIgnoreIt() {
+    List<Node> seeds = emptiedSeedsOf("new");
 
     call(seeds.getLast(), OLD);
 
@@ -347,6 +369,7 @@ class JoiningTest {
   @Test
   void oneSeedIsDown_aCallerDoesNotSpeakForIt() {
     Node a = empty(0);
+    a.knownCluster = "old";
     empty(1);
 
     call(a, OLD);
@@ -354,93 +377,67 @@ class JoiningTest {
     assertThat(a.outcome()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void aStoreKnowsNoId_itJoinsNoClusterThatIsOlderThanItself_howeverManySeedsAgree(
+      int oldSeeds, boolean awaitsRestore) {
+    SEEDS.subList(0, oldSeeds).forEach(seed -> new Node(seed, OLD));
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+    store.awaitsRestore = awaitsRestore;
+
+    loop.runFor(600_000);
+
+    assertThat(store.outcome()).isEmpty();
+    assertThat(store.whyItWaits).contains("the cluster old", ClusterIds.ADVICE);
+  }
+
   @Test
-  void nodeAwaitsARestore_itJoinsAServingClusterOnlyOnTheWordOfTwoSeeds() {
+  void aSeedKnowsNoId_itDoesNotJoinTheOtherTwo() {
     Node a = empty(0);
-    a.awaitsRestore = true;
-    Node b = new Node(SEEDS.get(1), OLD);
-    loop.runFor(10_000);
+    SEEDS.subList(1, 3).forEach(seed -> new Node(seed, OLD));
+
+    loop.runFor(600_000);
+
     assertThat(a.outcome()).isEmpty();
-    assertThat(a.whyItWaits).contains("--await-restore");
-
-    Node c = new Node(SEEDS.get(2), OLD);
-    loop.runFor(200);
-
-    assertThat(List.of(a, b, c)).extracting(Node::outcome).containsOnly("old");
+    assertThat(a.whyItWaits).contains(ClusterIds.ADVICE);
   }
 
-  @Test
-  void storeAwaitsARestore_andOneSeedIsAnOldNode_itWaitsForTheNewCluster() {
-    Node store = storeBesideAnOldSeed(true);
-    assertThat(store.outcome()).isEmpty();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreWaitsForTheFounding_itJoinsTheNewCluster_andNoOldSeed(boolean isForRestore) {
+    new Node(SEEDS.getLast(), OLD);
+    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+    loop.runFor(10_000);
+    List<Node> seeds = emptySeeds();
+    seeds.forEach(seed -> seed.awaitsRestore = isForRestore);
 
-    new Node(SEEDS.getFirst(), mapOf("new", "a", "b", "c").toBuilder().setGeneration(1).build());
+    found(seeds, isForRestore);
+    new Node(SEEDS.getLast(), OLD);
     loop.runFor(10_000);
 
     assertThat(store.outcome()).isEqualTo("new");
   }
 
-  @Test
-  void storeStillAwaitsARestore_andTwoSeedsServe_itJoinsThem() {
-    Node store = storeBesideAnOldSeed(true);
-
-    new Node(SEEDS.getFirst(), OLD);
+  @ParameterizedTest
+  @CsvSource({"10, ''", "20, new"})
+  void aStoreComesUpAfterTheFounding_itJoinsOnlyIfItsProcessBeganBefore(
+      int startUpSeconds, String outcome) {
+    found(emptySeeds(), /* isForRestore= */ false);
     loop.runFor(10_000);
 
-    assertThat(store.outcome()).isEqualTo("old");
-  }
+    var store =
+        new Node(STORE, ClusterMap.getDefaultInstance(), Duration.ofSeconds(startUpSeconds));
+    loop.runFor(600_000);
 
-  @Test
-  void onlyTheCoordinatorsAwaitARestore_aStoreAvoidsTheOldSeed() {
-    Node store = storeBesideAnOldSeed(false);
-
-    assertThat(store.outcome()).isEmpty();
-    assertThat(store.whyItWaits).contains("only the seed c has a map");
+    assertThat(store.outcome()).isEqualTo(outcome);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void theRestoreIsOver_andOneSeedIsAnOldNode_aStoreJoinsTheOtherTwo(int oldSeed) {
-    for (NodeInfo seed : SEEDS) {
-      new Node(seed, seed.equals(SEEDS.get(oldSeed)) ? OLD : mapOf("new", "a", "b", "c"));
-    }
+  void aStoreKnowsItsClustersId_oneSeedIsEnough(int seed) {
+    new Node(SEEDS.get(seed), OLD);
     var store = new Node(STORE, ClusterMap.getDefaultInstance());
-
-    loop.runFor(500);
-
-    assertThat(store.outcome()).isEqualTo("new");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void oneSeedIsLeftFromAnAbandonedRestore_aStoreJoinsTheOtherTwo(int oldSeed) {
-    ClusterMap abandoned = OLD.toBuilder().setGeneration(1).build();
-    for (NodeInfo seed : SEEDS) {
-      new Node(seed, seed.equals(SEEDS.get(oldSeed)) ? abandoned : mapOf("new", "a", "b", "c"));
-    }
-    var store = new Node(STORE, ClusterMap.getDefaultInstance());
-
-    loop.runFor(500);
-
-    assertThat(store.outcome()).isEqualTo("new");
-  }
-
-  @Test
-  void twoSeedsDisagree_andTheThirdIsDown_aStoreJoinsNeither() {
-    new Node(SEEDS.get(0), OLD);
-    new Node(SEEDS.get(1), mapOf("new", "a", "b", "c"));
-    var store = new Node(STORE, ClusterMap.getDefaultInstance());
-
-    loop.runFor(20_000);
-
-    assertThat(store.outcome()).isEmpty();
-    assertThat(store.whyItWaits).contains("different clusters", "restart this node");
-  }
-
-  @Test
-  void twoSeedsAreDown_aStoreBelievesTheThirdAfterAWhile() {
-    new Node(SEEDS.getFirst(), OLD);
-    var store = new Node(STORE, ClusterMap.getDefaultInstance());
+    store.knownCluster = "old";
 
     loop.runFor(12_000);
 
@@ -449,7 +446,7 @@ class JoiningTest {
 
   @Test
   void storeOfTheirClusterCallsLate_noSecondOneIsFounded() {
-    List<Node> seeds = emptySeeds();
+    List<Node> seeds = emptiedSeedsOf("old");
     loop.runFor(4_000);
 
     call(seeds.getLast(), OLD);
@@ -469,32 +466,21 @@ class JoiningTest {
     assertThat(seeds).extracting(Node::outcome).containsOnly("");
   }
 
-  /** Expected to fail: see journal/bugs/old-node-takes-over-the-new-cluster.md. */
-  @Test
-  void twoSeedsDisagree_andTheOldOneIsStopped_aStoreJoinsTheOther_expectedToFail() {
-    new Node(SEEDS.get(0), OLD);
-    new Node(SEEDS.get(1), mapOf("new", "a", "b", "c"));
-    var store = new Node(STORE, ClusterMap.getDefaultInstance());
-    loop.runFor(20_000);
-
-    members.remove("a");
-    loop.runFor(60_000);
-
-    assertThat(store.outcome()).isEmpty();
-  }
-
-  private Node storeBesideAnOldSeed(boolean awaitsRestore) {
-    List.of(empty(0), empty(1)).forEach(seed -> seed.awaitsRestore = true);
-    new Node(SEEDS.getLast(), OLD);
-    var store = new Node(STORE, ClusterMap.getDefaultInstance());
-    store.awaitsRestore = awaitsRestore;
-    loop.runFor(10_000);
-    return store;
-  }
-
   private void call(Node seed, ClusterMap map) {
     seed.isCalledBy(STORE, new Node(STORE, map).outcome());
     loop.runFor(10_000);
+  }
+
+  private List<Node> emptiedSeedsOf(String cluster) {
+    List<Node> seeds = emptySeeds();
+    seeds.forEach(seed -> seed.knownCluster = cluster);
+    return seeds;
+  }
+
+  /** The seeds' replicas are not simulated, so this stands for their first map. */
+  private void found(List<Node> seeds, boolean isForRestore) {
+    assertThat(seeds.getFirst().ask(isForRestore)).isInstanceOf(Ordered.class);
+    seeds.forEach(seed -> seed.adopt(mapOf("new", "a", "b", "c")));
   }
 
   private List<Node> emptySeeds() {

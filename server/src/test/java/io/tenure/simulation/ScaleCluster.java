@@ -150,6 +150,10 @@ final class ScaleCluster {
         .allMatch(it -> !it.node.isAlive() || it.layout.node(node.id()).isPresent());
   }
 
+  boolean isFounded() {
+    return !layouts.isEmpty();
+  }
+
   List<NodeInfo> seeds() {
     return processes.subList(0, 3).stream().map(process -> process.node.info).toList();
   }

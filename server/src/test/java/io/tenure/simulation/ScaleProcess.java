@@ -20,6 +20,7 @@ import io.tenure.runtime.Turns;
 import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
+import io.tenure.wire.ClusterIds;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
@@ -39,6 +40,7 @@ import java.util.function.Function;
 /** One node of a {@link ScaleCluster}, wired as a real one is. Its map outlives a restart. */
 final class ScaleProcess implements Member.Owner {
   private static final Application TYPES = Application.of(Tape.class);
+  private static final String CLUSTER = "simulated";
 
   final SimNode node;
   Layout layout = Layout.NONE;
@@ -46,6 +48,7 @@ final class ScaleProcess implements Member.Owner {
   private final ScaleCluster cluster;
   private final Map<Integer, ScaleGroup> groups = new TreeMap<>();
   private final ShareReporters shares = new ShareReporters();
+  private String givenCluster = "";
 
   ScaleProcess(ScaleCluster cluster, NodeInfo info) {
     this.cluster = cluster;
@@ -68,6 +71,7 @@ final class ScaleProcess implements Member.Owner {
   }
 
   private void boot() {
+    givenCluster = cluster.isFounded() ? CLUSTER : "";
     start(Address.member(node.id()), context -> new Member(context, this));
     if (has(Role.EDGE)) {
       start(
@@ -115,8 +119,19 @@ final class ScaleProcess implements Member.Owner {
   }
 
   @Override
+  public String knownCluster() {
+    return givenCluster;
+  }
+
+  /** The operator gives the id to a node that has started during the founding. */
+  @Override
+  public void waitsBecause(String why) {
+    givenCluster = why.contains(ClusterIds.ADVICE) ? CLUSTER : givenCluster;
+  }
+
+  @Override
   public void found(List<NodeInfo> founders) {
-    follow(Planner.firstMap("simulated", founders));
+    follow(Planner.firstMap(CLUSTER, founders));
   }
 
   @Override

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Nodes that join a local cluster. Each is started as one of its nodes was, on the same cores. */
 final class Newcomers implements AutoCloseable {
@@ -38,7 +40,8 @@ final class Newcomers implements AutoCloseable {
   void startCopyOf(String model) throws IOException {
     String id = "%s-copy-%d".formatted(model, ids.size() + 1);
     Path folder = site.folders().get(model).resolveSibling(id);
-    List<String> command = commandOf(site.pids().get(model));
+    List<String> command = coresOf(site.pids().get(model));
+    command.addAll(commandOf(model, folder.resolveSibling("cluster.json")));
     replace(command, "--id", id);
     replace(command, "--roles", "host,store");
     replace(command, "--data", folder.toString());
@@ -52,7 +55,20 @@ final class Newcomers implements AutoCloseable {
     ids.add(id);
   }
 
-  private static List<String> commandOf(long pid) throws IOException {
+  /** Unlike the command line of the running process, it has the cluster's id. */
+  private static List<String> commandOf(String node, Path description) {
+    return JsonMapper.shared()
+        .readTree(description)
+        .required("nodes")
+        .valueStream()
+        .filter(each -> each.required("id").asString().equals(node))
+        .flatMap(each -> each.required("command").valueStream())
+        .map(JsonNode::asString)
+        .toList();
+  }
+
+  /** The start of a command that runs on the same cores as this process. */
+  private static List<String> coresOf(long pid) throws IOException {
     List<String> command = new ArrayList<>();
     Path status = Path.of("/proc", Long.toString(pid), "status");
     for (String line : Files.exists(status) ? Files.readAllLines(status) : List.<String>of()) {
@@ -60,9 +76,6 @@ final class Newcomers implements AutoCloseable {
         Collections.addAll(command, "taskset", "--cpu-list", line.replaceFirst(".*:\\s*", ""));
       }
     }
-    ProcessHandle.Info info = ProcessHandle.of(pid).orElseThrow().info();
-    command.add(info.command().orElseThrow());
-    Collections.addAll(command, info.arguments().orElseThrow());
     return command;
   }
 

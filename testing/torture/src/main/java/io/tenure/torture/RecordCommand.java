@@ -30,7 +30,11 @@ import picocli.CommandLine.Spec;
 final class RecordCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(names = "--edge", required = true, paramLabel = "REGION=URL", description = "Repeatable.")
+  @Option(
+      names = "--edge",
+      required = true,
+      paramLabel = "REGION=URL",
+      description = "One for each region.")
   Map<String, URI> edges;
 
   @Option(names = "--out", required = true, paramLabel = "DIR", description = "For the history.")
@@ -68,6 +72,9 @@ final class RecordCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (spec.findOption("--edge").originalStringValues().size() > edges.size()) {
+      throw new IllegalArgumentException("--edge may be given only once for each region");
+    }
     if (!edges.keySet().containsAll(promised)) {
       throw new IllegalArgumentException("--promised names a region that has no --edge");
     }

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The nodes of one schedule, and the network between them. */
@@ -28,12 +30,17 @@ public final class Cluster {
   private static final int MOST_INIT_REQUESTS = 600;
   private static final Duration INIT_PAUSE = Duration.ofMillis(100);
 
+  private static final Pattern CLUSTER_ID = Pattern.compile("\"cluster\":\\s*\"([^\"]+)\"");
+
   private final Topology topology;
   private final Trace trace;
   private final Network network;
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final Set<String> removed = new HashSet<>();
   private final List<Consumer<Node>> endListeners = new ArrayList<>();
+
+  /** Empty until the cluster has been founded. */
+  private String clusterId = "";
 
   public Cluster(Topology topology, Path folder, Trace trace, RandomGenerator random) {
     this.topology = topology;
@@ -94,7 +101,9 @@ public final class Cluster {
   private void init(Node seed) {
     for (int tries = 0; tries < MOST_INIT_REQUESTS; tries++) {
       AdminClient.Response response = adminOf(seed).request("POST", "/v1/admin/init");
-      if (response.isOk() && response.body().contains("\"cluster\"")) {
+      Matcher id = CLUSTER_ID.matcher(response.body());
+      if (response.isOk() && id.find()) {
+        clusterId = id.group(1);
         return;
       }
       Scheduler.sleep(INIT_PAUSE);
@@ -137,6 +146,7 @@ public final class Cluster {
         (seeds.size() >= 3 ? seeds.stream() : spareSeeds)
             .map(Node::address)
             .collect(joining(",", "--seeds=", "")));
+    flags.add("--cluster-id=" + clusterId);
     node.start(flags, code -> exited(node, code));
   }
 

@@ -131,7 +131,8 @@ class RepairTest {
 
     try (Socket open = edge().open(ann)) {
       long seq = open.nextInFeed().get("seq").asLong();
-      tenure(0, "restore", backup, "--object", OBJECT);
+      assertThat(tenure(0, "restore", backup, "--object", OBJECT, "--object", "customer/bob"))
+          .contains("Restored " + OBJECT, "Restored customer/bob");
 
       try (Socket late = edge().openAfter(ann, seq)) {
         assertThat(late.nextInFeed().get("t").asString()).isEqualTo("hello");
@@ -145,7 +146,8 @@ class RepairTest {
       }
     }
     assertThat(summary()).startsWith("7 cents, 20000 issues");
-    assertThat(tenure(1, "restore", backup, "--object=customer/typo")).contains("has no state");
+    assertThat(tenure(1, "restore", backup, "--object=customer/typo", "--object", OBJECT))
+        .contains("has no state", "still to be restored: customer/typo, " + OBJECT);
     for (int i = 0; i < 5; i++) {
       write("pay", "{\"cents\": 1}");
     }

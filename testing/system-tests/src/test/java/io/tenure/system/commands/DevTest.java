@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 @Order(2)
 class DevTest {
   @Test
-  void devIsStoppedAndStartedOnOtherPorts_stopsEveryNodeAndCarriesOn() {
+  void devIsStoppedAndStartedOnOtherPorts_stopsEveryNodeAndCarriesOn_evenWithAnEmptiedFolder() {
     Name counter = Name.fresh("counter");
     try (Cluster first = Clusters.start("dev-twice")) {
       first.edge("a").send(add(counter, 5)).value();
@@ -42,6 +42,7 @@ class DevTest {
 
       assertThat(first.dev().awaitExit()).isZero();
       assertThat(first.nodes()).noneMatch(Node::isAlive);
+      first.node("c-node-1").wipe();
       // The first cluster still reserves its ports, so the second gets others.
       try (Cluster second = Clusters.startIn(first.folder())) {
         assertThat(second.edge("a")).isNotEqualTo(first.edge("a"));

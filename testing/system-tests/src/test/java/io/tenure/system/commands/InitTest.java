@@ -29,6 +29,8 @@ import org.junit.jupiter.api.TestMethodOrder;
 @Order(3)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class InitTest {
+  private static final String NO_ID = "--cluster-id=";
+
   @AutoClose private final Cluster cluster = Clusters.start("init", "--secure");
   private final List<Node> nodes = cluster.nodes();
   private final Node first = nodes.getFirst();
@@ -61,7 +63,7 @@ class InitTest {
 
   @Test
   @Order(3)
-  void aNodeIsGivenAnotherClustersId_itJoinsOnlyWithTheRightOne() {
+  void aNodeIsGivenAnotherClustersIdOrNone_itJoinsOnlyWithTheRightOne() {
     String other = "--cluster-id=00000000-0000-4000-8000-000000000000";
     last.kill();
     assertThat(outputOf(last.restartWith(other), 1)).contains(idAt(first), "--cluster-id");
@@ -71,6 +73,11 @@ class InitTest {
     awaitReadyz(last, "waiting for a node of the cluster 00000000");
     Patience.await("a seed turned away")
         .until(() -> Files.readString(last.log()).contains("it is of another cluster"));
+    assertThat(last.data().resolve("map")).doesNotExist();
+
+    last.kill();
+    last.restartWith(NO_ID);
+    awaitReadyz(last, "restart this node with --cluster-id");
     assertThat(last.data().resolve("map")).doesNotExist();
 
     last.kill();
@@ -85,7 +92,7 @@ class InitTest {
     String id = idAt(first);
     cluster.kill(nodes);
     nodes.forEach(Node::wipe);
-    nodes.subList(0, 2).forEach(Node::restart);
+    nodes.subList(0, 2).forEach(node -> node.restartWith(NO_ID));
     nodes.subList(0, 2).forEach(node -> awaitReadyz(node, "./tenure init"));
     assertThat(outputOf(start(first, "init", "--patience=1s"), 1)).contains("silent");
 
@@ -93,7 +100,7 @@ class InitTest {
     assertThat(outputOf(start(first, "init", "--patience=2m"), 1)).contains(last.id(), id);
 
     last.kill();
-    last.restart();
+    last.restartWith(NO_ID);
     awaitReadyz(last, "./tenure init");
     assertThat(outputOf(start(first, "cluster-id"), 1)).contains("knows no cluster");
     assertThat(outputOf(start(first, "status"), 1)).contains("waiting for ./tenure init");
@@ -125,7 +132,7 @@ class InitTest {
     outputOf(start(first, "backup", place), 0);
     cluster.kill(nodes);
     nodes.forEach(Node::wipe);
-    nodes.forEach(node -> node.restartWith("--await-restore"));
+    nodes.forEach(node -> node.restartWith(NO_ID, "--await-restore"));
     nodes.forEach(node -> awaitReadyz(node, "./tenure restore"));
     assertThat(outputOf(start(first, "status"), 1))
         .contains("serves nothing until ./tenure restore has filled it");

@@ -29,7 +29,7 @@ class InitWithoutAdminTokenTest {
       Node node = nodes.getFirst();
       cluster.kill(nodes);
       nodes.forEach(Node::wipe);
-      nodes.forEach(Node::restart);
+      nodes.forEach(each -> each.restartWith("--cluster-id="));
       Path token = node.data().resolve("init.token");
       String ownToken = "--admin-token-file=" + token;
 

@@ -56,11 +56,35 @@ class RefusalsTest {
         "--rtt=30,80       | --rtt takes three round trips",
         "--app=missing.jar | missing.jar: no such file",
         "--app=pom.xml     | pom.xml is not a jar",
-        "--hosts=0         | --hosts must be from 1"
+        "--hosts=0         | --hosts must be from 1",
+        "--port=7400       | --port may be given only once"
       })
   void devGetsABadOption_saysSoAndMakesNothing(String option, String message) {
     assertThat(refusal(dev(data, spare.first(), option))).contains(message).hasLineCount(1);
     assertThat(data).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "status --url=http://127.0.0.1:1 --url=http://127.0.0.1:2 | --url may be given only once",
+        "restore none --region=a=b,b=c --region=a=c               | --region a may be given only once",
+        "cert init --ca=target/one --ca=target/two                | --ca may be given only once",
+        "watch counter/x --count=1 --count=2                      | should be specified only once"
+      })
+  void anOptionIsRepeated_theCommandRefusesToDropAValue(String command, String message) {
+    assertThat(refusal(List.of(command.split(" ")))).contains(message);
+  }
+
+  @Test
+  void aNodesFlagsOverrideEarlierOnes_itSaysWhich() {
+    var arguments = new ArrayList<>(node(Map.of("--config", "key=secret")));
+    arguments.addAll(List.of("--config=key=other", "--region=b", "--seeds=nonsense"));
+
+    assertThat(refusal(arguments))
+        .contains("--config key was given more than once", "--region was given more than once")
+        .doesNotContain("--seeds was given", "secret");
   }
 
   @Test

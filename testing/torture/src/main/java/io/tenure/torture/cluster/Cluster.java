@@ -3,6 +3,7 @@ package io.tenure.torture.cluster;
 import static java.util.stream.Collectors.joining;
 
 import io.tenure.testkit.Folders;
+import io.tenure.testkit.Patience;
 import io.tenure.testkit.Ports;
 import io.tenure.testkit.Program;
 import io.tenure.testkit.Reply;
@@ -140,6 +141,11 @@ public final class Cluster implements AutoCloseable {
     if (!seed.operate("init", "--patience=2m")) {
       throw new IllegalStateException("init failed: see the log of " + seed);
     }
+    Reply named =
+        Patience.await("the cluster's id")
+            .until(() -> seed.ask("/v1/admin/cluster").filter(Reply::isOk), Optional::isPresent)
+            .orElseThrow();
+    addFlags(List.of("--cluster-id=" + named.json().get("cluster").asString()));
   }
 
   /** The nodes that are not lost for good. */
