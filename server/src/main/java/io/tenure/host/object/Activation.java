@@ -27,6 +27,7 @@ import io.tenure.runtime.Outcome;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimResult;
 import io.tenure.wire.Commit;
+import io.tenure.wire.DeadLetter;
 import io.tenure.wire.MessageId;
 import io.tenure.wire.ObjectNames;
 import io.tenure.wire.RegistryCalls;
@@ -477,16 +478,18 @@ public final class Activation extends Resident
     enqueue(Request.ofHost(call, new Work.Planned(plan), then));
   }
 
-  @Override
-  public void enqueueHook(Call call, Consumer<Reply.Builder> then) {
-    Request request = Request.ofHost(call, new Work.TellPresence(presenceHook()), then);
-    presenceHook().history().ifPresent(request::follow);
-    enqueue(request);
+  /** Null unless the type has that hook, and the object has been called. */
+  private PresenceHook presenceHook() {
+    return attached.presence == null ? null : attached.presence.hook();
   }
 
-  /** Null unless the type has that hook, and the object has been called. */
-  PresenceHook presenceHook() {
-    return attached.presence == null ? null : attached.presence.hook();
+  Optional<Outcome.Failed> presenceRefusal() {
+    return presenceHook() == null ? Optional.empty() : presenceHook().refusal();
+  }
+
+  @Override
+  public void resendPresence(Turn turn, DeadLetter letter) {
+    presenceHook().resend(turn, letter);
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.tenure.host.object;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tenure.flow.Limiter;
 import io.tenure.flow.NodeBudget;
-import io.tenure.host.calls.CalleeClocks;
 import io.tenure.host.calls.CallingTurn;
 import io.tenure.host.calls.TransactionRows;
 import io.tenure.host.commit.OutputGate;
@@ -11,7 +10,6 @@ import io.tenure.host.idempotency.CallRecords;
 import io.tenure.host.lease.TurnDelays;
 import io.tenure.host.reply.Replies;
 import io.tenure.host.rooms.EventRateLimiter;
-import io.tenure.host.rooms.PresenceHook;
 import io.tenure.host.rooms.Subscriptions;
 import io.tenure.host.state.IntrusiveList;
 import io.tenure.host.turn.OutboxAllowance;
@@ -368,7 +366,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (request.calls() != null) {
       turn.replay(request.calls().journal());
     } else if (request.work instanceof Work.Step) {
-      turn.replay(CalleeClocks.journalFor(request.call));
+      turn.replay(request.firstJournal());
     }
     runsOnUsedInstance = live.instance() != null;
     if (upkeep != null) {
@@ -590,6 +588,11 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
   }
 
   private void callOut(Request request, Turn turn) {
+    Outcome barred = request.work.refusalOfCalls();
+    if (barred != null) {
+      commit(turn, barred);
+      return;
+    }
     if (request.calls() == null) {
       request.setCalls(CallingTurn.begun(activation, request, turn.callJournal()));
     }
@@ -604,9 +607,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       return;
     }
     if (calls.takeNeedForNotice()) {
-      if (request.senderCheck != null) {
+      Outcome ending = request.work.refusalOfIndependentCalls(request);
+      if (ending != null) {
         request.beginAnotherTurn();
-        commit(turn, request.senderCheck.endAtIndependentCall());
+        commit(turn, ending);
         return;
       } else if (request.hasDecoyKey()) {
         // What cannot be rolled back needs the keys that a retry will have.
@@ -614,15 +618,10 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
         request.setCalls(null);
         request.setDecoyKey(null);
         return;
-      } else if (request.work instanceof Work.TellPresence(var hook) && hook.isTooLarge()) {
-        request.beginAnotherTurn();
-        commit(turn, PresenceHook.TOO_LARGE);
-        return;
       }
       calls.saveNotice();
     }
     phase = Phase.CALLING;
-    woundWait().watchFirstPresence();
     calls.callOut(() -> resumeAfterCalls(calls, () -> {}));
   }
 
@@ -770,6 +769,9 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     }
     if (!hasReturned) {
       live.discardInstance();
+    }
+    if (request.call.getOrigin().hasCallNumber()) {
+      reply.setKnowsTime(request.knowsTime(ran.callJournal()));
     }
     if (request.work instanceof Work.Step) {
       finishStep(request, turn, reply, ran.callJournal());
