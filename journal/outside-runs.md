@@ -445,3 +445,21 @@ Run 95 had 26 deploys, of which seven were rollbacks, 113 completed requests to 
 - **8 and 31 in run 95 repeat run 84,** in the same faults, so a busy machine is not needed for them. In `grow`, `rolling` and `last-copy` the median write took several seconds on hosts that had just started, and each sample of that time found a region's two cores full. The five waits in `shrink` were not traced.
 - **9 in run 96 repeats run 81,** although the replay in run 86 kept it. The object went home, during the flood, to a host that had started 46 s before, on which the median write then took 2 s.
   Its first turn there made a call that timed out after 5 s, and it ran no further turn for another 5 s. The two writes waited behind that.
+
+## Runs of c58cd761, and the judge that was out of date
+
+**All four commands were broken** on promises 3, 10, 32, 33 and 35, and three of them also on 41 and 42. Three also broke limits on waiting, by up to 45 s, on a shared machine. They were made at the very end of that work, and nobody traced them then.
+
+No message had been lost. Since 7ed9f2e1 a deletion that emits nothing takes an event number, as the manual says. An operator's deletion runs no code, so the witness gets no copy of that number, and the judge took each for a lost message.
+The witnesses lacked 1,736 numbers, against 1,770 confirmed deletions, of which those before an object's first event take none. None of the 17,122 acknowledged writes to those objects was missing.
+
+The judge now enters each missing number as a deletion, and demands a request of its own for it, at a fitting time. It also demands a number for each confirmed deletion of an object that has emitted. No limit changed, and `mutate.js` has two more ways to spoil a record.
+These records of 02eea3b8 were judged both ways, on a busy machine:
+
+| Options, besides `--pin --cores 2` | Requests | Broken before | Broken now |
+|---|--:|---|---|
+| `--rate 1200 --faults known` | 652,306 | 3, 10, 32, 33, 35 | none |
+| The crossed command | 573,641 | 1, 3, 8, 10, 17, 31, 32, 33, 35, 41, 42 | **8, 17, 31** |
+| `--seed 2 --layout apart --secure --key-window 40 --rate 300 --objects 1000 --faults kill,backup,isolate-region,freeze` | 63,591 | 3, 8, 17, 31, 32, 33, 35, 41, 42 | **8, 17, 31** |
+
+The check had been broken for days, because only people ran it. `./tenure test` now makes a short run with deletions, a crash and a restore. It does not spoil that record, since in so small a one some mutation may find nothing that fits, as one of the 48 did in a trial.
