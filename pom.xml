@@ -38,6 +38,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The same sources give the same jars, so a rebuild alone does not rename a new project's artifacts. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
+    <build.folder>target</build.folder>
     <!-- JRaft's generated messages need a 3.x runtime. -->
     <protobuf.version>3.25.5</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
@@ -111,6 +112,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <finalName>${project.artifactId}</finalName>
     <pluginManagement>
       <plugins>
@@ -279,7 +281,7 @@
                 <!-- Netty returns a future from every write and close; most need no listener. -->
                 <!-- So FutureReturnValueIgnored is off. Turn it on to look for a future whose failure nobody
                      sees. Not measured, and no journal entry treats it. -->
-                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -Xep:FutureReturnValueIgnored:OFF</arg>
+                <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/(lint/)?generated-.* -Xep:FutureReturnValueIgnored:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

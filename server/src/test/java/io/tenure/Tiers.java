@@ -20,15 +20,17 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
- * Chooses the server's tests for {@code ./tenure test --quick}, which has JUnit load this class.
+ * Chooses the server's tests by {@code -Dtenure.tier}. {@code ./tenure test} has JUnit load this
+ * class.
  *
- * <p>Nobody marks a test as quick. A test class is left out if its bytecode, or that of any test
- * code that it uses, names something that depends on the machine or that takes long.
+ * <p>Nobody marks a test. A test class is <em>timed</em> if its bytecode, or that of any test code
+ * that it uses, names something that depends on the machine. Those get cores of their own. All
+ * others are <em>computing</em>, and the short ones among them are also <em>quick</em>.
  */
-public final class QuickTier implements ExecutionCondition {
+public final class Tiers implements ExecutionCondition {
   private static final Path TEST_CLASSES = Path.of("target/test-classes");
 
-  private static final Pattern LEFT_OUT =
+  private static final Pattern TIMED =
       Pattern.compile(
           """
           # Real time
@@ -39,34 +41,52 @@ public final class QuickTier implements ExecutionCondition {
           | io/tenure/.*/(ThreadLoop|HostLoop|Rocks)
           # Real sockets
           | java/net/(Server)?Socket | com/sun/net/httpserver/.* | .*/MultiThreadIoEventLoopGroup
-          # Seeds on every core, clusters of many nodes, fuzzing, and compiling
-          | java/util/stream/.*[.]parallel | .*/simulation/(ScaleCluster|Mutator) | .*/ToolProvider
+          """,
+          Pattern.COMMENTS);
+
+  /** Seeds on every core, clusters of many nodes, fuzzing, and compiling. */
+  private static final Pattern LONG =
+      Pattern.compile(
+          """
+          java/util/stream/.*[.]parallel | .*/simulation/(ScaleCluster|Mutator) | .*/ToolProvider
           | io/tenure/testkit/(PlantedBug|SourceEdits)
           """,
           Pattern.COMMENTS);
 
   @Override
   public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
-    if (context.getExecutionMode() == ExecutionMode.CONCURRENT
-        && context.getTestClass().isPresent()) {
+    if (context.getTestClass().isEmpty()) {
+      return ConditionEvaluationResult.enabled("It is no test");
+    }
+    String tier = System.getProperty("tenure.tier");
+    if (tier.equals("quick") && context.getExecutionMode() == ExecutionMode.CONCURRENT) {
       return ConditionEvaluationResult.disabled(
           "It is not quick, since it asks for several threads");
     }
-    return context
-        .getTestClass()
-        .filter(_ -> context.getTestMethod().isEmpty())
-        .map(Class::getName)
-        .flatMap(QuickTier::reasonToLeaveOut)
-        .map(name -> ConditionEvaluationResult.disabled("It is not quick, since it uses " + name))
-        .orElse(ConditionEvaluationResult.enabled("It is quick"));
+    if (context.getTestMethod().isPresent() || !context.getEnclosingTestClasses().isEmpty()) {
+      return ConditionEvaluationResult.enabled("It goes with its class");
+    }
+    return reasonToLeaveOut(tier, context.getRequiredTestClass().getName())
+        .map(why -> ConditionEvaluationResult.disabled("It is not " + tier + ", since it " + why))
+        .orElse(ConditionEvaluationResult.enabled("It is " + tier));
   }
 
-  static Optional<String> reasonToLeaveOut(String testClass) {
+  static Optional<String> reasonToLeaveOut(String tier, String testClass) {
+    Optional<String> timed = firstUse(testClass, TIMED).map(name -> "uses " + name);
+    return switch (tier) {
+      case "quick" -> timed.or(() -> firstUse(testClass, LONG).map(name -> "uses " + name));
+      case "computing" -> timed;
+      case "timed" -> timed.isPresent() ? Optional.empty() : Optional.of("only computes");
+      default -> throw new IllegalArgumentException("There is no tier " + tier);
+    };
+  }
+
+  private static Optional<String> firstUse(String testClass, Pattern names) {
     var unread = new ArrayDeque<>(List.of(testClass.replace('.', '/')));
     var seen = new HashSet<>(unread);
     while (!unread.isEmpty()) {
       String name = unread.remove();
-      if (LEFT_OUT.matcher(name).matches()) {
+      if (names.matcher(name).matches()) {
         return Optional.of(name);
       }
       Path classFile = TEST_CLASSES.resolve(name + ".class");
