@@ -241,13 +241,14 @@ public final class CodeFollower implements CodeSource, Receiver {
   }
 
   private void ask(String method, ByteString argument, Consumer<Reply> then) {
+    boolean writes = method.equals(RegistryCalls.ADMIT);
     Call.Builder call =
         Call.newBuilder()
             .setObject(RegistryCalls.OBJECT)
             .setMethod(method)
             .setArguments(argument)
             .setTimeLeftMillis(CALL_MILLIS)
-            .setOrigin(ObjectOrigin.newBuilder().setReadOnly(!method.equals(RegistryCalls.ADMIT)));
+            .setOrigin(ObjectOrigin.newBuilder().setReadOnly(!writes).setIsIndependent(writes));
     router.route(call.build(), () -> true, then);
   }
 

@@ -8,6 +8,7 @@ import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.ShapeBytes;
 import io.tenure.runtime.shapes.ShapeHistory;
 import io.tenure.runtime.shapes.Written;
+import io.tenure.wire.RegistryCalls;
 import io.tenure.wire.ShapeOffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,7 +82,7 @@ final class RecordedShapes {
   private static String refusalFor(List<Objection> objections) {
     Map<String, String> byLabel = new LinkedHashMap<>();
     objections.forEach(it -> byLabel.putIfAbsent(it.earlier().label(), it.text()));
-    var text = new StringBuilder("the meaning of stored values would not be certain.");
+    var text = new StringBuilder(RegistryCalls.UNCERTAIN);
     byLabel.values().stream().limit(MOST_NAMED).forEach(it -> text.append("\n  ").append(it));
     if (byLabel.size() > MOST_NAMED) {
       text.append("\n  There are %d more.".formatted(byLabel.size() - MOST_NAMED));

@@ -33,6 +33,14 @@ final class DevApp {
       description = "A file of NAME=VALUE lines, or a folder of files. Secrets belong here.")
   List<Path> configFiles = new ArrayList<>();
 
+  // Lets a type change freely while it is being written. Off because its stored values may then be
+  // refused or misread. See journal/recorded-shapes.md.
+  @Option(
+      names = "--forget",
+      paramLabel = "TYPE[.FIELD]",
+      description = "Load code even if it changes the shape of what this type or field has stored.")
+  List<String> forgotten = new ArrayList<>();
+
   /** Null until the hosts' flags have been asked for. */
   private DevBuilds builds;
 

@@ -166,13 +166,17 @@ public final class DevCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(processes, folder), "stop"));
     out.printf("Starting %d nodes in regions a, b and c...%n", commands.nodes().size());
-    var deploys = new DevDeploys(app.distinctJars(), commands, out);
+    var deploys = new DevDeploys(app, commands, out);
     processes.start(commands);
     processes.awaitReady(new DevFounding(commands), commands.root());
+    Optional<String> refusal =
+        processes.all().stream().flatMap(each -> each.refusalOfShapes().stream()).findFirst();
     Optional<String> replacement = Optional.empty();
     if (!commands.flags(commands.nodes().getFirst()).contains("--await-restore")) {
       if (app.isUsersOwn()) {
-        deploys.catchUp();
+        deploys.catchUp(refusal.isPresent());
+      } else if (refusal.isPresent()) {
+        throw new CannotStart(refusal.get() + "\nTo run Quillroom afresh, give a new --data.");
       } else if (!folder.isFirstStart()) {
         replacement = deploys.replacementOfQuillroom();
       }

@@ -8,6 +8,7 @@ import io.tenure.code.command.Deployer;
 import io.tenure.code.command.EdgeClient;
 import io.tenure.code.local.JarBundles;
 import io.tenure.security.certificates.DeployKeys;
+import io.tenure.wire.RegistryCalls;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -39,6 +40,7 @@ final class DevDeploys {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final List<Path> jars;
+  private final List<String> forgotten;
   private final List<Path> copies;
   private final NodeCommands commands;
   private final PrintWriter out;
@@ -50,8 +52,9 @@ final class DevDeploys {
   private List<String> handledStamps;
 
   /** Makes the copies from which the hosts start. */
-  DevDeploys(List<Path> jars, NodeCommands commands, PrintWriter out) throws IOException {
-    this.jars = jars;
+  DevDeploys(DevApp app, NodeCommands commands, PrintWriter out) throws IOException {
+    this.jars = app.distinctJars();
+    this.forgotten = app.forgotten;
     this.commands = commands;
     this.out = out;
     this.lastBuildFile = commands.folder().path().resolve("dev.build");
@@ -71,20 +74,25 @@ final class DevDeploys {
         .toList();
   }
 
-  /** Call this once the cluster serves. It returns when the cluster runs the right build. */
-  void catchUp() throws CannotStart, IOException {
+  /**
+   * Call this once the nodes have started. It returns when the cluster runs the right build.
+   *
+   * @param areCopiesRefused the hosts may not run their own jars, whose shapes have changed. A
+   *     deploy may still be accepted, since it finds out which types have no objects
+   */
+  void catchUp(boolean areCopiesRefused) throws CannotStart, IOException {
     String build = digestOf(copies);
-    if (Files.exists(lastBuildFile) && Files.readString(lastBuildFile).equals(build)) {
+    if (!areCopiesRefused && Files.exists(lastBuildFile) && Files.readString(lastBuildFile).equals(build)) {
       return;
     }
     try (EdgeClient edge = connect()) {
-      if (deployerAt(edge).present().getNumber() > 0) {
+      if (areCopiesRefused || deployerAt(edge).present().getNumber() > 0) {
         deploy(edge);
       } else {
         Files.writeString(lastBuildFile, build);
       }
     } catch (CodeRefused | EdgeClient.NoAnswer | GeneralSecurityException e) {
-      throw new CannotStart("cannot deploy %s: %s".formatted(jars, e.getMessage()));
+      throw new CannotStart("cannot deploy %s: %s".formatted(jars, explain(e.getMessage())));
     }
   }
 
@@ -129,12 +137,19 @@ final class DevDeploys {
           if (stamps().equals(stamps)) {
             out.println(
                 "WARN The earlier version keeps running, because the new one fails: "
-                    + e.getMessage());
+                    + explain(e.getMessage()));
           }
         }
       }
       polled = stamps;
     }
+  }
+
+  private static String explain(String refusal) {
+    return String.valueOf(refusal).contains(RegistryCalls.UNCERTAIN)
+        ? refusal
+            + "\nWhile you develop, restart dev with that --forget instead, or with a new --data."
+        : refusal;
   }
 
   private void deploy(EdgeClient edge) throws IOException, GeneralSecurityException {
@@ -170,7 +185,7 @@ final class DevDeploys {
               "WARN The type '%s' is gone, and its stored objects cannot be reached%n", type);
           return true;
         },
-        _ -> {});
+        _ -> {}).forgetting(forgotten);
   }
 
   private static String digestOf(List<Path> files) throws IOException {

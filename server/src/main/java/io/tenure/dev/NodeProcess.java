@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tenure.wire.ClusterIds;
 import io.tenure.wire.Generations;
+import io.tenure.wire.RegistryCalls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -41,6 +42,18 @@ record NodeProcess(DevNode node, List<String> command, Process process, Path log
 
   /** What the node says it still waits for, or nothing once it is ready. */
   Optional<String> whyNotReady() {
+    // Such a node has started, and the next step is the user's or a deploy.
+    return obstacle()
+        .filter(why -> !why.startsWith(Generations.AWAITS_RESTORE))
+        .filter(why -> !why.contains(RegistryCalls.UNCERTAIN));
+  }
+
+  /** Why its host may not run the jars that it was started with, if their shapes are the cause. */
+  Optional<String> refusalOfShapes() {
+    return obstacle().filter(why -> why.contains(RegistryCalls.UNCERTAIN));
+  }
+
+  private Optional<String> obstacle() {
     try {
       var url = URI.create(node.url() + "/readyz").toURL();
       var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
@@ -51,10 +64,8 @@ record NodeProcess(DevNode node, List<String> command, Process process, Path log
         return Optional.empty();
       }
       try (InputStream reasons = connection.getErrorStream()) {
-        String why =
-            reasons == null ? "not ready" : new String(reasons.readAllBytes(), UTF_8).strip();
-        // Such a node has started, and the next step is the user's.
-        return why.startsWith(Generations.AWAITS_RESTORE) ? Optional.empty() : Optional.of(why);
+        return Optional.of(
+            reasons == null ? "not ready" : new String(reasons.readAllBytes(), UTF_8).strip());
       }
     } catch (IOException e) {
       return Optional.of(NO_ANSWER);

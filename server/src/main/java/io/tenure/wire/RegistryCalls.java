@@ -38,5 +38,8 @@ public final class RegistryCalls {
   /** A host that cannot take up what the registry gave it reports this, followed by the reason. */
   public static final String CANNOT_RUN = "this host cannot run the cluster's deployment: ";
 
+  /** How the registry's refusal of some shapes begins. */
+  public static final String UNCERTAIN = "the meaning of stored values would not be certain.";
+
   private RegistryCalls() {}
 }
