@@ -101,3 +101,12 @@ test("what JSON.rawJSON makes does not pass for a plain object", () => {
     "made by JSON.rawJSON",
   );
 });
+
+test("a member's default is given to an earlier message, and not to a client's call", async () => {
+  await readerOf([': { id: string; /** @ifAbsent ["new"] */ tags: string[] }']);
+  const read = (reading: string) =>
+    argumentsOf(types.method("a", "m0")!.arguments, reading, '{"value": {"id": "a"}}');
+
+  expect(read("stored")).toEqual({ value: { id: "a", tags: ["new"] } });
+  expect(() => read("strict")).toThrow(Mismatch);
+});

@@ -1,6 +1,14 @@
-import { DurableObject } from "tenure-objects";
+import { DurableObject, effect } from "tenure-objects";
 
 export { After, Before } from "./changes.js";
+
+interface Payment {
+  cents: number;
+  /** @ifAbsent "EUR" */
+  currency: string;
+}
+
+effect("pay", ({ cents, currency }: Payment) => `${cents} ${currency}`);
 
 /** Its subclasses stand for versions of one type, and Java's StoredScriptValuesTest gives them one state. */
 abstract class Wallet<Amount> extends DurableObject {

@@ -166,7 +166,7 @@ public final class DevCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(processes, folder), "stop"));
     out.printf("Starting %d nodes in regions a, b and c...%n", commands.nodes().size());
-    var deploys = new DevDeploys(app, commands, out);
+    var deploys = new DevDeploys(app.distinctJars(), app.forgotten, commands, out);
     processes.start(commands);
     processes.awaitReady(new DevFounding(commands), commands.root());
     Optional<String> refusal =

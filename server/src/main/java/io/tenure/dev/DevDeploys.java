@@ -52,9 +52,9 @@ final class DevDeploys {
   private List<String> handledStamps;
 
   /** Makes the copies from which the hosts start. */
-  DevDeploys(DevApp app, NodeCommands commands, PrintWriter out) throws IOException {
-    this.jars = app.distinctJars();
-    this.forgotten = app.forgotten;
+  DevDeploys(List<Path> jars, List<String> forgotten, NodeCommands commands, PrintWriter out) throws IOException {
+    this.jars = jars;
+    this.forgotten = forgotten;
     this.commands = commands;
     this.out = out;
     this.lastBuildFile = commands.folder().path().resolve("dev.build");
@@ -82,7 +82,9 @@ final class DevDeploys {
    */
   void catchUp(boolean areCopiesRefused) throws CannotStart, IOException {
     String build = digestOf(copies);
-    if (!areCopiesRefused && Files.exists(lastBuildFile) && Files.readString(lastBuildFile).equals(build)) {
+    if (!areCopiesRefused
+        && Files.exists(lastBuildFile)
+        && Files.readString(lastBuildFile).equals(build)) {
       return;
     }
     try (EdgeClient edge = connect()) {
@@ -178,14 +180,15 @@ final class DevDeploys {
             ? Signer.of(DeployKeys.readPrivate(commands.folder().credentials().deployKeyFile()))
             : Signer.NOBODY;
     return new Deployer(
-        edge,
-        signer,
-        type -> {
-          out.printf(
-              "WARN The type '%s' is gone, and its stored objects cannot be reached%n", type);
-          return true;
-        },
-        _ -> {}).forgetting(forgotten);
+            edge,
+            signer,
+            type -> {
+              out.printf(
+                  "WARN The type '%s' is gone, and its stored objects cannot be reached%n", type);
+              return true;
+            },
+            _ -> {})
+        .forgetting(forgotten);
   }
 
   private static String digestOf(List<Path> files) throws IOException {

@@ -2,6 +2,9 @@ package io.tenure.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.outgoing.EffectRun;
+import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.runtime.script.Projects;
 import java.io.IOException;
 import java.util.List;
@@ -87,6 +90,24 @@ class StoredScriptValuesTest {
     assertThat(unreadableRows("grown", first)).isEmpty();
     assertThat(unreadableRows("migrated", first)).isEmpty();
     assertThat(unreadableRows("renamed", first)).singleElement().asString().contains("'cents'");
+  }
+
+  @Test
+  void effectsInputIsOfAnEarlierType_itGetsItsDefault_orElseWaits() {
+    assertThat(pay("{\"cents\":5}"))
+        .isEqualTo(new Outcome.Returned(ByteString.copyFromUtf8("\"5 EUR\"")));
+    assertThat(pay("{\"euros\":5}"))
+        .isInstanceOfSatisfying(
+            Outcome.Unavailable.class,
+            waiting -> {
+              assertThat(waiting.detail()).contains("lacks 'cents'");
+              assertThat(waiting.isAttempt()).isFalse();
+            });
+  }
+
+  private Outcome pay(String input) {
+    var effect = new Outgoing.Effect("key", "pay", ByteString.copyFromUtf8(input));
+    return application.type("first").orElseThrow().runEffect(new EffectRun("first/x", effect, 1, _ -> {}));
   }
 
   private List<String> unreadableRows(String name, TestObject stored) {
