@@ -25,7 +25,8 @@ An alarm must be due by the leader's clock too, so that one clock which jumps ah
 
 1. The first version carried a reading forward on the monotonic clock. `AlarmTest`'s storm rang an alarm 106 ms early at seed 13. That storm jumps wall clocks ahead, and lets monotonic ones run a few percent fast, so the estimate outran the leader.
 2. Discounting the drift was rejected on paper. At the rates that leases tolerate, a reading that is 500 ms old would make a tick about a whole period late.
-3. Now a reading is carried forward by the slower of the host's two clocks, and is void once its wall clock has jumped. The storm passes unchanged. An alarm can still be early if the wall clock jumps by less than a thirty-second of a reading's age *and* the monotonic clock is fast.
+3. Then a reading was carried forward by the slower of the host's two clocks, and was void once its wall clock had jumped. An alarm could still be early if the wall clock jumped a little *and* the monotonic clock was fast.
+4. Now the host [asks for the leader's word](bugs/alarm-rings-early-by-the-leaders-clock.md#fix) for each time.
 
 ## What is left
 

@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.wire.ClockReading;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
@@ -329,6 +330,7 @@ public final class Host implements Receiver {
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
+      case ClockReading reading -> shared.alarmTimers().heard(from, reading);
       case Answer answer -> {
         if (answer.hasLook()) {
           shared.fence().heard(answer.getLook());

@@ -1,5 +1,6 @@
 package io.tenure.host;
 
+import io.tenure.wire.ClockReading;
 import com.google.protobuf.Message;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
@@ -31,6 +32,8 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
       case ClaimAhead claim -> hostOf(claim.getObject()).receive(from, message);
       case Contested contested -> hostOf(contested.getObject()).receive(from, message);
       case WakeUp wakeUp -> hostOf(wakeUp.getObject()).receive(from, message);
+      case ClockReading reading ->
+ hostOfShare(Math.floorMod(reading.getShare(), Shares.COUNT)).receive(from, message);
       case Ping _ -> hosts.getFirst().receive(from, message);
       case BatchResult result ->
           results
@@ -56,6 +59,10 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
   }
 
   private Receiver hostOf(String object) {
-    return hosts.get(Shares.loopOf(Shares.of(object), hosts.size()));
+    return hostOfShare(Shares.of(object));
+  }
+
+  private Receiver hostOfShare(int share) {
+    return hosts.get(Shares.loopOf(share, hosts.size()));
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.host;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tenure.host.alarms.LeaderClock;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.AlarmTimers;
@@ -47,7 +48,7 @@ public final class WakeUps {
   public void receive(Address leader, WakeUp wakeUp) {
     shared.messaging().shardClocks.heard(wakeUp);
     AlarmTimers timers = shared.alarmTimers();
-    timers.heard(wakeUp);
+    timers.heard(leader, wakeUp);
     var result = WakeUpResult.newBuilder().setObject(wakeUp.getObject());
     boolean hasNoRoom = shared.isFull() && beingWoken.size() >= ASSURED_WAKE_UPS;
     ShardClient shard = shards.apply(wakeUp.getShard());
@@ -74,7 +75,7 @@ public final class WakeUps {
     private final Address leader;
     private final WakeUp wakeUp;
     private final WakeUpResult.Builder result;
-    private final long receivedNanos = shared.context().nanoTime();
+    private final LeaderClock clock;
     private int turnsOpen = 1;
     private int turnsLeft = Integer.MAX_VALUE;
 
@@ -82,6 +83,7 @@ public final class WakeUps {
       this.leader = leader;
       this.wakeUp = wakeUp;
       this.result = result;
+      this.clock = new LeaderClock(shared.context().loop(), wakeUp.getNowMillis());
     }
 
     void offerTurn() {
@@ -96,7 +98,7 @@ public final class WakeUps {
               .setMayDecline(wakeUp.getMayDecline())
               .build();
 
-      var attempt = new AlarmAttempt(this::nowMillis, this::chosen);
+      var attempt = new AlarmAttempt(clock, this::chosen);
       Request request =
           Request.ofHost(call, new Work.Ring(attempt), reply -> ended(attempt, reply));
       shards.apply(wakeUp.getShard()).offer(request);
@@ -115,22 +117,13 @@ public final class WakeUps {
       }
     }
 
-    /**
-     * The earlier of the leader's clock and this host's. So one clock that jumps ahead neither
-     * rings an alarm early nor puts off a retry.
-     */
-    private long nowMillis() {
-      long elapsedMillis = NANOSECONDS.toMillis(shared.context().nanoTime() - receivedNanos);
-      return Math.min(wakeUp.getNowMillis() + elapsedMillis, shared.context().loop().wallMillis());
-    }
-
     private void ended(AlarmAttempt attempt, Reply.Builder reply) {
       attempt
           .firstDueAt(wakeUp.getNowMillis())
           .ifPresent(
               millis ->
                   result.setNotDueForMillis(
-                      Math.clamp(millis - nowMillis(), 0, Integer.MAX_VALUE)));
+                      Math.clamp(millis - clock.estimatedMillis(), 0, Integer.MAX_VALUE)));
       if (reply.getStatus() == Status.REDIRECT) {
         result.setHolder(reply.getHolder());
       }

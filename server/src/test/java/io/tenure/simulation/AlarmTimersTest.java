@@ -2,6 +2,7 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.wire.ClockReading;
 import io.tenure.api.Alarm;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
@@ -24,6 +25,7 @@ class AlarmTimersTest {
   private static final int LATEST_MILLIS = 75 + TICK_MILLIS;
 
   private final Workbench bench = new Workbench(1, Game.class);
+  private long startedMillis;
 
   /** It notes how late each tick was, by the true time. */
   public static final class Game extends DurableObject {
@@ -102,7 +104,30 @@ class AlarmTimersTest {
     assertThat(lateMillis()).hasSizeGreaterThan(230).allMatch(it -> it >= 0);
   }
 
+  /** To the hosts this looks just as if both of their clocks had gained a second. */
+  @Test
+  void leadersClockFallsBehind_noTickComesBeforeItHasReachedThatTime() {
+    start();
+    bench.cluster.stores.forEach(store -> store.setWallError(-1000));
+    // Its earlier readings are still on their way, and count for a moment longer.
+    bench.world.runFor(300);
+    long ticksDue = (bench.nowMillis() - startedMillis) / TICK_MILLIS;
+    bench.world.runFor(10_000);
+
+    assertThat(lateMillis().stream().skip(ticksDue)).hasSizeGreaterThan(150).allMatch(it -> it >= 1000);
+  }
+
+  @Test
+  void leadersReadingsAreLost_wakeUpsKeepTheTicksGoing() {
+    bench.cluster.network.loses = ClockReading.class::isInstance;
+    start();
+    bench.world.runFor(10_000);
+
+    assertThat(lateMillis()).hasSizeGreaterThan(200).allMatch(it -> it >= 0);
+  }
+
   private void start() {
+    startedMillis = bench.nowMillis();
     bench.home = "c";
     bench.call(GAME, "start", Map.of());
     bench.world.runFor(2000);

@@ -29,6 +29,9 @@ public final class AlarmAttempt {
   /** Or with this, if the keys of its named calls also follow from their names. */
   private static final String NAMED = "*";
 
+  /** An alarm rings only if it is due by the first. Retries count from the second. */
+  private final LongSupplier reachedMillis;
+
   private final LongSupplier nowMillis;
   private final IntConsumer chosen;
   private final boolean isOnlyForInterrupted;
@@ -39,11 +42,12 @@ public final class AlarmAttempt {
   private boolean runsCode;
 
   /** Once an alarm is chosen, {@code chosen} hears how many others are due as well. */
-  public AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen) {
-    this(nowMillis, chosen, /* isOnlyForInterrupted= */ false);
+  public AlarmAttempt(LeaderClock clock, IntConsumer chosen) {
+    this(clock::reachedMillis, clock::estimatedMillis, chosen, /* isOnlyForInterrupted= */ false);
   }
 
-  private AlarmAttempt(LongSupplier nowMillis, IntConsumer chosen, boolean isOnlyForInterrupted) {
+  private AlarmAttempt(LongSupplier reachedMillis, LongSupplier nowMillis, IntConsumer chosen, boolean isOnlyForInterrupted) {
+    this.reachedMillis = reachedMillis;
     this.nowMillis = nowMillis;
     this.chosen = chosen;
     this.isOnlyForInterrupted = isOnlyForInterrupted;
@@ -51,7 +55,7 @@ public final class AlarmAttempt {
 
   /** Its turn does nothing unless the first alarm that is due has a key for its calls. */
   public static AlarmAttempt onlyForInterrupted(LongSupplier nowMillis) {
-    return new AlarmAttempt(nowMillis, _ -> {}, /* isOnlyForInterrupted= */ true);
+    return new AlarmAttempt(nowMillis, nowMillis, _ -> {}, /* isOnlyForInterrupted= */ true);
   }
 
   public boolean isOnlyForInterrupted() {
@@ -65,7 +69,7 @@ public final class AlarmAttempt {
    */
   public boolean choose(TurnState state) {
     table = AlarmTable.readFrom(state);
-    List<AlarmTable.Entry> due = table.dueAt(nowMillis.getAsLong());
+    List<AlarmTable.Entry> due = table.dueAt(reachedMillis.getAsLong());
 
     if (due.isEmpty() || (isOnlyForInterrupted && due.getFirst().callKey().isEmpty())) {
       return false;

@@ -2,6 +2,8 @@ package io.tenure.host.alarms;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tenure.wire.Address;
+import io.tenure.wire.ClockReading;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.loop.Loop;
@@ -24,7 +26,8 @@ import java.util.Map;
  *
  * <p>A timer only saves time. The alarm is stored as ever, and its turn removes it, so it takes
  * effect once whoever rings it. If a timer is lost, or the host is too busy for it, the shard wakes
- * the object. As with a wake-up, the alarm must be due by the host's clock and by the leader's.
+ * the object. As with a wake-up, the alarm must be due by the host's clock and by the leader's, for
+ * which the leader has to {@linkplain LeaderWatch give its word}.
  */
 public final class AlarmTimers {
   /** For how long a shard leaves an object alone when it hears that a timer has taken over. */
@@ -39,9 +42,10 @@ public final class AlarmTimers {
   /** When more turns than this await their commits, the shards' pacing takes over. */
   private static final int MOST_OPEN_TURNS = 2_048;
 
+  private final Context context;
   private final Loop loop;
   private final Counter turns;
-  private final Map<Integer, LeaderClock> leaders = new HashMap<>();
+  private final Map<Integer, LeaderWatch> leaders = new HashMap<>();
 
   /** An object's timer stays until another replaces it, or its turn is saved. */
   private final Map<AlarmOwner, Timer> timers = new HashMap<>();
@@ -49,15 +53,23 @@ public final class AlarmTimers {
   private int openTurns;
 
   public AlarmTimers(Context context) {
+    this.context = context;
     loop = context.loop();
     turns = context.meters().counter("tenure.host.alarms");
   }
 
-  public void heard(WakeUp wakeUp) {
+  public void heard(Address leader, WakeUp wakeUp) {
     if (wakeUp.getAllowsTimers()) {
       leaders
-          .computeIfAbsent(wakeUp.getShard(), _ -> new LeaderClock(loop))
-          .heard(wakeUp.getNowMillis());
+          .computeIfAbsent(wakeUp.getShard(), _ -> new LeaderWatch(context, leader, wakeUp))
+          .heard(leader, wakeUp.getNowMillis());
+    }
+  }
+
+  public void heard(Address leader, ClockReading reading) {
+    LeaderWatch watch = leaders.get(reading.getShard());
+    if (watch != null) {
+      watch.heard(leader, reading.getNowMillis());
     }
   }
 
@@ -82,7 +94,7 @@ public final class AlarmTimers {
   }
 
   private void set(AlarmOwner activation, long dueMillis) {
-    LeaderClock leader = leaders.get(activation.tenancy().shard());
+    LeaderWatch leader = leaders.get(activation.tenancy().shard());
     if (leader == null) {
       return;
     }
@@ -90,7 +102,11 @@ public final class AlarmTimers {
     var timer = new Timer(activation, leader, dueMillis);
     if (timer.isSoon()) {
       timers.put(activation, timer);
-      timer.start(before != null && before.hasRung ? LEAST_GAP_NANOS : 0);
+      if (before != null && before.hasRung) {
+        timer.start(LEAST_GAP_NANOS, dueMillis - before.dueMillis);
+      } else {
+        timer.start(0, 0);
+      }
     } else if (before != null && !before.hasRung) {
       timers.remove(activation);
     }
@@ -98,27 +114,31 @@ public final class AlarmTimers {
 
   private final class Timer {
     private final AlarmOwner activation;
-    private final LeaderClock leader;
+    private final LeaderWatch leader;
     final long dueMillis;
     boolean hasRung;
 
-    Timer(AlarmOwner activation, LeaderClock leader, long dueMillis) {
+    Timer(AlarmOwner activation, LeaderWatch leader, long dueMillis) {
       this.activation = activation;
       this.leader = leader;
       this.dueMillis = dueMillis;
     }
 
     long nowMillis() {
-      return leader.nowMillis();
+      return leader.clock.estimatedMillis();
     }
 
     boolean isSoon() {
-      long nowMillis = nowMillis();
-      return nowMillis != 0 && dueMillis <= nowMillis + HORIZON_MILLIS;
+      return dueMillis <= nowMillis() + HORIZON_MILLIS;
     }
 
-    void start(long leastNanos) {
-      long leftMillis = Math.clamp(dueMillis - nowMillis(), 0, HORIZON_MILLIS);
+    void start(long leastNanos, long periodMillis) {
+      long earliestNanos = loop.nanoTime() + leastNanos;
+      leader.await(dueMillis, periodMillis, () -> awaitOwnClock(earliestNanos - loop.nanoTime()));
+    }
+
+    private void awaitOwnClock(long leastNanos) {
+      long leftMillis = Math.clamp(dueMillis - loop.wallMillis(), 0, HORIZON_MILLIS);
       loop.after(Math.max(leastNanos, MILLISECONDS.toNanos(leftMillis)), this::expired);
     }
 
@@ -127,10 +147,10 @@ public final class AlarmTimers {
         return;
       }
       boolean mayRing = openTurns < MOST_OPEN_TURNS && activation.mayRingByTimer();
-      if (!mayRing || !isSoon()) {
+      if (!mayRing || !isSoon() || leader.clock.passedMillis() < dueMillis) {
         timers.remove(activation);
-      } else if (nowMillis() < dueMillis) {
-        start(0);
+      } else if (loop.wallMillis() < dueMillis) {
+        awaitOwnClock(0);
       } else {
         ring();
       }
@@ -141,7 +161,7 @@ public final class AlarmTimers {
       openTurns++;
       Call call =
           Call.newBuilder().setObject(activation.object()).setMethod(ObjectType.ALARM_HOOK).build();
-      var attempt = new AlarmAttempt(this::nowMillis, _ -> turns.increment());
+      var attempt = new AlarmAttempt(leader.clock, _ -> turns.increment());
       activation.ring(
           call,
           attempt,

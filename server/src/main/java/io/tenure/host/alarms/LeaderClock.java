@@ -1,55 +1,67 @@
 package io.tenure.host.alarms;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.loop.Loop;
-import java.util.ArrayDeque;
+import java.util.OptionalLong;
 
 /**
- * The time that both this host's wall clock and that of a shard's leader have reached.
+ * What this host knows of the wall clock of a shard's leader, which is its last reading.
  *
- * <p>Each wake-up has a reading of the leader's clock, which shows how far this host's is ahead at
- * most. A reading is behind by its time on the way, so the best of the last few counts. It holds
- * only until this host's clock jumps, which shows against the monotonic clock.
+ * <p>Both of this host's clocks may be fast, so only the leader's word shows that an alarm is due.
+ * But a word from another region may be held up for several ticks. So such a reading also counts
+ * for a moment longer, at the slowest rate that leases allow the leader's clock to have.
  */
-final class LeaderClock {
-  private static final int READINGS = 8;
-  private static final long LONGEST_TRUST_MILLIS = 30_000;
-
-  /** Each of two readings is rounded, and the two clocks' rates may differ by one part in 32. */
-  private static final long ROUNDING_MILLIS = 2;
-
-  private static final int DRIFT_DIVISOR = 32;
-
-  private record Reading(long leaderMillis, long wallMillis, long heardNanos) {}
+public final class LeaderClock {
+  private static final long MOST_CARRIED_MILLIS = 200;
+  private static final double SLOWEST_RATE = 0.8;
 
   private final Loop loop;
-  private final ArrayDeque<Reading> readings = new ArrayDeque<>(READINGS);
+  private long leaderMillis;
+  private long heardNanos;
+  private long mostCarriedMillis;
 
-  LeaderClock(Loop loop) {
+  public LeaderClock(Loop loop, long leaderMillis) {
     this.loop = loop;
+    heard(leaderMillis, /* isFromAfar= */ false);
   }
 
-  void heard(long leaderMillis) {
-    if (readings.size() == READINGS) {
-      readings.remove();
-    }
-    readings.add(new Reading(leaderMillis, loop.wallMillis(), loop.nanoTime()));
+  void heard(long millis, boolean isFromAfar) {
+    leaderMillis = millis;
+    heardNanos = loop.nanoTime();
+    mostCarriedMillis = isFromAfar ? MOST_CARRIED_MILLIS : 0;
   }
 
-  /** It is 0 if no reading holds any more, and no alarm is due at that time. */
-  long nowMillis() {
-    long wallMillis = loop.wallMillis();
-    long nowNanos = loop.nanoTime();
-    long best = 0;
-    for (Reading reading : readings) {
-      long ageMillis = NANOSECONDS.toMillis(nowNanos - reading.heardNanos);
-      long wallAgeMillis = wallMillis - reading.wallMillis;
-      if (ageMillis < LONGEST_TRUST_MILLIS
-          && wallAgeMillis - ageMillis <= ROUNDING_MILLIS + ageMillis / DRIFT_DIVISOR) {
-        best = Math.max(best, reading.leaderMillis + Math.min(ageMillis, wallAgeMillis));
-      }
-    }
-    return Math.min(best, wallMillis);
+  long lastReadingMillis() {
+    return leaderMillis;
+  }
+
+  /** A time that the leader's clock has reached. */
+  long passedMillis() {
+    return leaderMillis + Math.min((long) (ageMillis() * SLOWEST_RATE), mostCarriedMillis);
+  }
+
+  /** When the last reading will show that this time has passed. Empty if it never will. */
+  OptionalLong nanosUntilPassed(long millis) {
+    long aheadMillis = Math.max(millis, leaderMillis) - leaderMillis;
+    long neededMillis = (long) Math.ceil(aheadMillis / SLOWEST_RATE) + 1;
+    return aheadMillis > mostCarriedMillis
+        ? OptionalLong.empty()
+        : OptionalLong.of(MILLISECONDS.toNanos(Math.max(0, neededMillis - ageMillis())));
+  }
+
+  /** A time that this host's clock has reached too. No alarm rings before that. */
+  public long reachedMillis() {
+    return Math.min(passedMillis(), loop.wallMillis());
+  }
+
+  /** The likely time by the earlier of the two, so one that jumps ahead puts off no retry. */
+  public long estimatedMillis() {
+    return Math.min(leaderMillis + ageMillis(), loop.wallMillis());
+  }
+
+  private long ageMillis() {
+    return NANOSECONDS.toMillis(loop.nanoTime() - heardNanos);
   }
 }

@@ -1,5 +1,7 @@
 package io.tenure.security.peers;
 
+import io.tenure.wire.ClockReading;
+import io.tenure.wire.ClockWanted;
 import com.google.protobuf.Message;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Answer;
@@ -104,6 +106,8 @@ public final class MessageRules {
     allow(Roster.class, REPLICA);
     allow(WakeUp.class, REPLICA);
     allow(WakeUpResult.class, HOST);
+    allow(ClockWanted.class, HOST);
+    allow(ClockReading.class, REPLICA);
 
     // Between edges and hosts.
     allowIf(Call.class, MessageRules::mayCall);

@@ -50,6 +50,8 @@ final class AlarmScheduler {
   /** A wake-up that holds a place in the window. The host is empty while it only pauses. */
   private record Open(String host, long untilNanos, boolean mayDecline, int declines) {}
 
+  final ClockTeller clock;
+
   private final Machine.Parts parts;
   private final Loop loop;
   private final Tenancies tenancies;
@@ -74,6 +76,7 @@ final class AlarmScheduler {
   AlarmScheduler(
       Machine.Parts parts, Ledger ledger, HostChooser hosts, BooleanSupplier holdsAlarms) {
     this.parts = parts;
+    this.clock = new ClockTeller(parts);
     this.loop = parts.loop();
     this.tenancies = ledger.tenancies;
     this.leases = ledger.leases;

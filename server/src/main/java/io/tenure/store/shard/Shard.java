@@ -2,6 +2,7 @@ package io.tenure.store.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tenure.wire.ClockWanted;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.group.Leadership;
@@ -160,6 +161,7 @@ public final class Shard implements Machine {
       case Answer answer -> moves.peers.answered(from.node(), answer);
       case Question question -> consider(from, question);
       case WakeUpResult result when leadership.leads() -> alarms.answered(from.node(), result);
+      case ClockWanted question when leadership.leads() -> alarms.clock.asked(from, question);
       case WhoLeads question -> {
         if (from.equals(Address.host(from.node())) && !question.getIsDeaf()) {
           expiry.heardFrom(from.node(), ledger.tenancies.alive(), loop.nanoTime());

@@ -21,15 +21,32 @@ class LeaderClockTest {
                       ? wallMillis
                       : MILLISECONDS.toNanos(monotonicMillis));
 
-  /** See journal/bugs/alarm-rings-early-by-the-leaders-clock.md. The leader's time is 6,000. */
   @Test
-  void clockJumpsALittleAndRunsFast_theEstimateIsNotAheadOfTheLeader_expectedToFail() {
-    var leader = new LeaderClock(loop);
-    leader.heard(5000);
+  void clockJumpsALittleAndRunsFast_onlyTheLeadersWordCounts() {
+    var leader = new LeaderClock(loop, 5000);
 
     wallMillis += 1030;
     monotonicMillis += 1020;
 
-    assertThat(leader.nowMillis()).isEqualTo(6020);
+    assertThat(leader.reachedMillis()).isEqualTo(5000);
+    leader.heard(6000, /* isFromAfar= */ false);
+    assertThat(leader.reachedMillis()).isEqualTo(6000);
+  }
+
+  @Test
+  void leaderIsFarAndHostsClocksAreAQuarterFast_itsReadingNeverGetsAhead() {
+    var leader = new LeaderClock(loop, 5000);
+    leader.heard(5000, /* isFromAfar= */ true);
+
+    for (long trueMillis = 5004; trueMillis < 7000; trueMillis += 4) {
+      wallMillis += 5;
+      monotonicMillis += 5;
+      assertThat(leader.reachedMillis()).isEqualTo(Math.min(trueMillis, 5200));
+    }
+  }
+
+  @Test
+  void leadersClockIsAhead_theHostsOwnCounts() {
+    assertThat(new LeaderClock(loop, 9000).reachedMillis()).isEqualTo(5000);
   }
 }
