@@ -14,6 +14,10 @@ We weighed the alternatives below without building them.
   would make each whisper cost as much as an event.
 - **Messages are not stored.** They pass the output gate like a reply, so none tells of a turn that was not saved, but a failover may lose
   one. Storing them would need a numbered stream for each socket, which outlives no socket. Events already do that job.
+- **A socket that may have missed a message is told so.** Within a subscription the owner numbers its messages, and the edge sees a gap. Between two subscriptions
+  anything may be lost, so the edge tells all its sockets, if the object has ever sent to one. That is a row which is written once. A saved count of messages would spare
+  quiet sockets the frame, but would add a write to each turn that sends, and would still be too coarse for a room on several lanes. To close the sockets would break
+  the promise that they outlive a failover.
 - **Admission is the socket's first call.** So it has a key, is resent through a failover, and takes effect once, with no new protocol. It costs a
   commit for each socket, and only for types that have the hook.
 - **A read-only method may not ask which socket calls.** Edges let identical reads share one run, so any answer would be wrong for most of them.

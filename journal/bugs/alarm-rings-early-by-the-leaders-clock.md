@@ -26,6 +26,8 @@ That breaks the promise of punctual ticks for all who have sound clocks, so we t
 
 With the word alone, also from afar, the same test had 170 and 214 late ticks, because its links hold up one message in a hundred for up to 200 ms. Sending a reading every 10 ms made that worse, with 308 and 338, since each of them could hold up the next.
 
+That count is noisy. Over twelve streams of random numbers it was 72 to 131 (mean 99) as built, and 54 to 181 (mean 115) without the unasked answers. With readings carried forward at the full rate, much as before, it was 64 to 188 (mean 130).
+
 We did not try having the leader hold back such a turn's commit until its own clock agrees. That changes the protocol, and would delay the other commits of the batch.
 
 ## Test

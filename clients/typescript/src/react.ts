@@ -46,7 +46,10 @@ export function useObjectState<State, Event>(
 export function useEvents<Event>(
   object: ObjectRef<any, Event>,
   onEvent: (event: NoInfer<Event>, seq: number) => void,
-  options: Pick<SubscribeOptions<Event>, "parameters" | "onReset" | "onMessage"> = {},
+  options: Pick<
+    SubscribeOptions<Event>,
+    "parameters" | "onReset" | "onMessage" | "onMissedMessages"
+  > = {},
 ): unknown {
   const same = useSame(object);
   const latest = useLatest({ ...options, onEvent });
@@ -64,6 +67,7 @@ export function useEvents<Event>(
       parameters: latest.current.parameters,
       onEvent: (event, seq) => latest.current.onEvent(event, seq),
       onMessage: (data) => latest.current.onMessage?.(data),
+      onMissedMessages: () => latest.current.onMissedMessages?.(),
       onReset: latest.current.onReset && ((seq) => latest.current.onReset?.(seq)),
     });
     last.current = { of: same, parameters, subscription };

@@ -40,8 +40,13 @@ export interface SubscribeOptions<Event> {
    * subscription with an error.
    */
   onReset?(seq: number): void;
-  /** The object has sent this to this socket in particular. It is not kept, and may be lost. */
+  /** The object has sent this to this socket in particular. It is not kept. */
   onMessage?(data: any): void;
+  /**
+   * Some messages may have been lost since the last one, as in a failover or while the subscription
+   * was reconnecting. Ask the object again for whatever they would have told.
+   */
+  onMissedMessages?(): void;
   /** For the object's `onConnect`. They travel in the URL. */
   parameters?: Record<string, string>;
   // Shows who else is there. Off because every viewer is sent views, and is seen by the others.
@@ -95,6 +100,7 @@ export class ResumingSubscription<Event> implements Subscription {
   /** The history that the last number is from, if that is known. */
   #lastGeneration?: number;
   #wasReset = false;
+  #hasConnected = false;
   #presenceFrame?: string;
   #willResendPresence = false;
   #peers = new Map<string, unknown>();
@@ -275,6 +281,10 @@ export class ResumingSubscription<Event> implements Subscription {
         }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
+        if (this.#hasConnected && !this.#stop.signal.aborted) {
+          this.#options.onMissedMessages?.();
+        }
+        this.#hasConnected = true;
         break;
       case "pong":
         this.#patience.caughtUp();
@@ -298,6 +308,9 @@ export class ResumingSubscription<Event> implements Subscription {
         break;
       case "message":
         this.#options.onMessage?.(frame.data);
+        break;
+      case "missed":
+        this.#options.onMissedMessages?.();
         break;
       case "refused":
         throw new RefusedError(frame.error);

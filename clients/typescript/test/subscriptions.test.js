@@ -207,6 +207,27 @@ test("an object's messages are delivered, and its refusal ends the subscription"
   );
 });
 
+test("messages count as missed when the edge says so, and after a reconnection", async (t) => {
+  const message = (data) => ({ t: "message", data });
+  const edge = await socketEdge(
+    t,
+    (send, socket) => {
+      [hello(0), message(1), { t: "missed" }, message(3)].forEach(send);
+      socket.close(1013);
+    },
+    (send) => [hello(0), message(5)].forEach(send),
+  );
+  const seen = [];
+
+  const subscription = chatAt([edge.url]).subscribe({
+    onMessage: (data) => seen.push(data) && data === 5 && subscription.close(),
+    onMissedMessages: () => seen.push("missed"),
+  });
+  await subscription.closed;
+
+  assert.deepEqual(seen, [1, "missed", 3, "missed", 5]);
+});
+
 test("a parameter that the edge would take for itself is refused", () => {
   const subscribe = () =>
     chatAt(DEAD_EDGE)

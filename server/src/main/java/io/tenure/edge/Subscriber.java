@@ -50,6 +50,9 @@ public interface Subscriber {
   /** JSON that the object has sent to this subscriber in particular. */
   default void message(ByteString json) {}
 
+  /** Some of those may have been lost, since the last one that it was given. */
+  default void missedMessages() {}
+
   /** The object wants it gone. It is to tell its client why, and leave. */
   default void expelled(Result why) {}
 

@@ -20,6 +20,10 @@ import java.util.function.Consumer;
 final class Guest implements Subscriber {
   final String password;
   final List<String> messages = new ArrayList<>();
+
+  /** For each time that it was told of missed messages, how many it had got by then. */
+  final List<Integer> missedAfter = new ArrayList<>();
+
   final RoomMember seat;
   final List<Long> resets = new ArrayList<>();
   int events;
@@ -87,6 +91,12 @@ final class Guest implements Subscriber {
   public void message(ByteString json) {
     assertThat(isAdmitted).isTrue();
     messages.add(JsonMapping.VALUES.readValue(json.toByteArray(), String.class));
+  }
+
+  @Override
+  public void missedMessages() {
+    assertThat(isAdmitted).isTrue();
+    missedAfter.add(messages.size());
   }
 
   @Override

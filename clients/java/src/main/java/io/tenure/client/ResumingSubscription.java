@@ -50,6 +50,7 @@ final class ResumingSubscription<E> implements Subscription {
   private final OwnPresence ownPresence = new OwnPresence();
   private final Map<String, Json> peers = new LinkedHashMap<>();
   private String viewerId;
+  private boolean hasConnected;
   private volatile OptionalLong lastSeq;
 
   /** The history that {@link #lastSeq} is from, if that is known. */
@@ -235,6 +236,10 @@ final class ResumingSubscription<E> implements Subscription {
         viewerId = frame.id;
         ownPresence.connected(sender);
         subscriber.onConnected(edge, lastSeq.getAsLong());
+        if (hasConnected && isWanted()) {
+          subscriber.onMissedMessages();
+        }
+        hasConnected = true;
       }
       case "pong" -> reached(lastSeq.orElseThrow());
       case "event" -> {
@@ -247,6 +252,7 @@ final class ResumingSubscription<E> implements Subscription {
         subscriber.onReset(frame.seq);
       }
       case "message" -> subscriber.onMessage(frame.data);
+      case "missed" -> subscriber.onMissedMessages();
       case "presence" -> {
         peers.clear();
         show(frame.count, frame.peers);

@@ -24,8 +24,14 @@ public interface Subscriber<E> {
     throw new IllegalStateException("events up to " + seq + " were missed; override onReset");
   }
 
-  /** The object has sent this to this socket in particular. It is not kept, and may be lost. */
+  /** The object has sent this to this socket in particular. It is not kept. */
   default void onMessage(Json data) {}
+
+  /**
+   * Some messages may have been lost since the last one, as in a failover or while the subscription
+   * was reconnecting. Ask the object again for whatever they would have told.
+   */
+  default void onMissedMessages() {}
 
   /** What the object's {@code onConnect} is given, at each connection. They travel in the URL. */
   default Map<String, String> parameters() {

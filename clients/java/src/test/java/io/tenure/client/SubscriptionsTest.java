@@ -35,6 +35,28 @@ class SubscriptionsTest implements Subscriber<Json> {
   @AutoClose private TenureClient client;
 
   @Test
+  void edgeSaysSoOrTheSocketIsReplaced_theSubscriberHearsOfMissedMessages() throws Exception {
+    play(List.of(List.of(HELLO, event(6), "{'t':'missed'}", event(7), CLOSE), List.of(HELLO)));
+    Subscriber<Json> subscriber =
+        new Subscriber<>() {
+          @Override
+          public void onEvent(Json data, long seq) {
+            heard.add("event " + seq);
+          }
+
+          @Override
+          public void onMissedMessages() {
+            heard.add("missed");
+          }
+        };
+
+    client.object("chat", "x").subscribeAfter(5, Json.class, subscriber);
+
+    assertThat(List.of(heard.take(), heard.take(), heard.take(), heard.take()))
+        .containsExactly("event 6", "missed", "event 7", "missed");
+  }
+
+  @Test
   void roomIsQuiet_theSubscriptionStillNamesItsGenerationWhenItResumes() throws Exception {
     play(List.of(List.of(HELLO, CLOSE), List.of(HELLO, event(6))));
 

@@ -37,6 +37,10 @@ final class Frames {
 
   static final String MESSAGE_START = "{\"t\":\"message\",\"data\":";
 
+  static ByteBuffer missed() {
+    return SocketWriter.frame("{\"t\":\"missed\"", ByteString.EMPTY);
+  }
+
   static ByteBuffer refused(Result why) {
     return SocketWriter.frame("{\"t\":\"refused\",\"error\":", Responses.problem(why));
   }

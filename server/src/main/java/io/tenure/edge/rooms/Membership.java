@@ -23,8 +23,14 @@ final class Membership {
 
   private final Map<String, RoomMember> members = new HashMap<>();
 
-  /** The members whose admission is still open, with the messages that wait for them. */
-  private final Map<RoomMember, List<DirectMessage>> applicants = new HashMap<>();
+  /** What waits for the admission of one member. */
+  private static final class Early {
+    final List<DirectMessage> messages = new ArrayList<>(0);
+    boolean mayLackSome;
+  }
+
+  /** The members whose admission is still open. */
+  private final Map<RoomMember, Early> applicants = new HashMap<>();
 
   private final Consumer<RoomMember> seat;
   private final Consumer<RoomMember> hurry;
@@ -41,7 +47,7 @@ final class Membership {
       seat.accept(member);
       return;
     }
-    applicants.put(member, new ArrayList<>(0));
+    applicants.put(member, new Early());
     ByteString arguments =
         ByteString.copyFromUtf8(
                 "{\"connection\":{\"socket\":\"" + member.id() + "\",\"parameters\":")
@@ -75,27 +81,46 @@ final class Membership {
     }
   }
 
+  /** Tells every member, ahead of any later message. */
+  void mayHaveMissedMessages() {
+    for (RoomMember member : List.copyOf(members.values())) {
+      Early early = applicants.get(member);
+      if (early == null) {
+        member.subscriber.missedMessages();
+      } else {
+        early.mayLackSome = true;
+      }
+    }
+  }
+
   void deliver(DirectMessage message) {
     for (String id : message.getSocketsList()) {
       RoomMember member = members.get(id);
-      List<DirectMessage> early = applicants.get(member);
-      if (early == null && member != null) {
-        deliver(message, member);
-      } else if (early != null && (early.size() < MAX_EARLY_MESSAGES || message.getCloses())) {
-        early.add(message);
+      Early early = applicants.get(member);
+      if (early == null) {
+        if (member != null) {
+          deliver(message, member);
+        }
+      } else if (message.getCloses() || (!early.mayLackSome && early.messages.size() < MAX_EARLY_MESSAGES)) {
+        early.messages.add(message);
+      } else {
+        early.mayLackSome = true;
       }
     }
   }
 
   private void decided(RoomMember member, Result result) {
     member.subscriber.countReferences(-1);
-    List<DirectMessage> early = applicants.remove(member);
+    Early early = applicants.remove(member);
     if (early == null) {
       return;
     }
     if (result.code() == Code.OK) {
       seat.accept(member);
-      early.forEach(message -> deliver(message, member));
+      early.messages.forEach(message -> deliver(message, member));
+      if (early.mayLackSome && member.isSeated) {
+        member.subscriber.missedMessages();
+      }
     } else {
       members.remove(member.id());
       // The key is the edge's own, so another socket would get a fresh one.

@@ -24,8 +24,8 @@ import java.util.Set;
 
 /**
  * A lane's sockets on one object, behind a single subscription to its owner. On any trouble it
- * subscribes afresh, and the sockets notice nothing but the wait, unless they are {@link
- * UnreachableOwnerDetector stranded}.
+ * subscribes afresh, and the sockets notice only the wait, unless they are {@link
+ * UnreachableOwnerDetector stranded}, or may have missed a message for one of them in particular.
  *
  * <p>Subscribing creates the object, which sockets that may only read must not do. If it has no
  * others and the name is not in use, the room is <em>vacant</em>: it has no subscription and no
@@ -54,6 +54,9 @@ public final class Room implements Hosts.Listener {
 
   /** How many of the object's closes of sockets this room has seen, without a gap. */
   private long knownCloses;
+
+  /** The number of the present subscription's last messages for particular sockets. */
+  private long lastMessageNumber;
 
   /** A join is on its way to the owner, or the room is pausing after one that failed. */
   private boolean asking;
@@ -241,6 +244,10 @@ public final class Room implements Hosts.Listener {
       if (!takeCloses(reply.getCloses())) {
         membership.dismissAll();
       }
+      if (reply.getHasSentToSockets()) {
+        membership.mayHaveMissedMessages();
+      }
+      lastMessageNumber = 0;
       knownCloses = reply.getCloses().getLast();
       subscription = router.hosts.subscribed(reply.getId(), route, this);
       lastSubscriptionId = reply.getId();
@@ -304,6 +311,12 @@ public final class Room implements Hosts.Listener {
         lost(false);
       }
       return;
+    }
+    if (events.getMessageNumber() != 0) {
+      if (events.getMessageNumber() - 1 != lastMessageNumber) {
+        membership.mayHaveMissedMessages();
+      }
+      lastMessageNumber = events.getMessageNumber();
     }
     if (events.getDirectCount() > 0) {
       events.getDirectList().forEach(membership::deliver);

@@ -49,10 +49,11 @@ public record Response(
             subscriber.edge(), events.toBuilder().setSubscription(subscriber.number()).build());
       }
     }
-    RecentCloses closes = activation.tenancy.shared.subscriptions().recentCloses;
+    Subscriptions subscriptions = activation.tenancy.shared.subscriptions();
+    RecentCloses closes = subscriptions.recentCloses;
     if (!direct.isEmpty()) {
       closes.remember(activation.object, direct);
-      DirectMessages.send(direct, subscribers, outbox);
+      DirectMessages.send(direct, subscribers, subscriptions, outbox);
     }
     if (closed != null) {
       for (Subscriptions.Id lane : subscribers) {
@@ -73,7 +74,7 @@ public record Response(
     }
     if (reply.getSubscribed()) {
       var lane = new Subscriptions.Id(request.edge, request.call.getId());
-      DirectMessages.send(closes.of(activation.object), List.of(lane), outbox);
+      DirectMessages.send(closes.of(activation.object), List.of(lane), subscriptions, outbox);
     }
     activation.outputSent();
   }

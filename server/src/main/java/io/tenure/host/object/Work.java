@@ -179,9 +179,7 @@ public sealed interface Work {
     @Override
     public Start prepare(Request request, Activation activation, Turn turn) {
       Reply.Builder mistake = request.mistake();
-      if (mistake == null && isOutdated(request, activation)) {
-        return Start.answer(Replies.aborted());
-      } else if (mistake == null
+      if (mistake == null
           && request.senderCheck == null
           && WebAccess.needsExistingObject(request)
           && !activation.live().exists(turn)) {
@@ -220,18 +218,6 @@ public sealed interface Work {
       if (request.senderCheck != null && !(outcome instanceof Outcome.Unavailable)) {
         request.senderCheck.answer(reply);
       }
-    }
-
-    /**
-     * A call of the first format may arrive after a retry of its turn has made the same call
-     * atomically, and so without using its key. Its caller has to start afresh, if it still waits.
-     */
-    private static boolean isOutdated(Request request, Activation activation) {
-      return request.call.hasOrigin()
-          && !request.call.getOrigin().getIsIndependent()
-          && !request.isReadOnly()
-          && !request.isInMidTurn()
-          && activation.tenancy.shared.messaging().areCallsAtomic();
     }
   }
 
@@ -279,6 +265,7 @@ public sealed interface Work {
       reply.setLastDeletedEvent(activation.live().lastDeletedEvent());
       reply.setAdmitsSockets(request.type().hasHook(ObjectType.CONNECT_HOOK));
       if (request.call.hasSubscribe()) {
+        reply.setHasSentToSockets(turn.hasSentToSockets());
         reply.setCloses(
             ClosedSockets.missedBy(request.call.getSubscribe(), turn).forLane(request.edge));
         if (!activation

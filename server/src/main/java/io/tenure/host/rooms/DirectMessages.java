@@ -12,7 +12,7 @@ import java.util.List;
 public final class DirectMessages {
   private DirectMessages() {}
 
-  public static void send(List<SocketOutput> outputs, List<Subscriptions.Id> lanes, Outbox outbox) {
+  public static void send(List<SocketOutput> outputs, List<Subscriptions.Id> lanes, Subscriptions subscriptions, Outbox outbox) {
     for (Subscriptions.Id lane : lanes) {
       String prefix = SocketIds.prefixOf(lane.edge());
       Events.Builder batch = Events.newBuilder().setSubscription(lane.number());
@@ -25,6 +25,9 @@ public final class DirectMessages {
                   .setPayload(SocketPayloads.of(output))
                   .setCloses(output instanceof SocketOutput.Close));
         }
+      }
+      if (batch.getDirectList().stream().anyMatch(it -> !it.getCloses())) {
+        batch.setMessageNumber(subscriptions.nextMessageNumber(lane));
       }
       if (batch.getDirectCount() > 0) {
         outbox.send(lane.edge(), batch.build());

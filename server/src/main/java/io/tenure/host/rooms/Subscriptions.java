@@ -28,6 +28,7 @@ public final class Subscriptions {
   private static final class State {
     final RoomOwner activation;
     long lastCall;
+    long lastMessage;
     boolean refusesCalls;
 
     /** What its last report has left the host holding. */
@@ -92,6 +93,12 @@ public final class Subscriptions {
     }
     end(id);
     return false;
+  }
+
+  /** Lets the edge see a gap. One that has ended gets a number that follows no other. */
+  long nextMessageNumber(Id id) {
+    State state = all.get(id);
+    return state == null ? Long.MAX_VALUE : ++state.lastMessage;
   }
 
   public boolean hasEnded(Id id) {

@@ -552,9 +552,19 @@ public final class Turn implements TurnState {
   public void send(SocketOutput output) {
     if (output instanceof SocketOutput.Close close && context != null) {
       ClosedSockets.save(close, this);
+    } else if (context != null && !hasSentToSockets()) {
+      put(StateKeys.HAS_SENT_TO_SOCKETS, ByteString.EMPTY);
     }
     socketOutputs = socketOutputs.isEmpty() ? new ArrayList<>() : socketOutputs;
     socketOutputs.add(output);
+  }
+
+  /**
+   * Whether any turn of the object has sent a message to a socket. If so, an edge that has lost its
+   * subscription may have missed one. It may have to load a row.
+   */
+  public boolean hasSentToSockets() {
+    return get(StateKeys.HAS_SENT_TO_SOCKETS) != null;
   }
 
   public List<SocketOutput> socketOutputs() {
