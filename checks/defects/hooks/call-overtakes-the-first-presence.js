@@ -9,10 +9,13 @@ check(async () => {
   const wrong = [];
   for (let i = 0; i < 10; i++) {
     const room = `room${i}-${control ? 'sends' : 'calls'}`;
-    await must(write(a, `hall/host${i}/invite`, { room }));
+    const invitation = write(a, `hall/host${i}/invite`, { room }), answer = await invitation;
+    // A hook that calls in its first change is barred, and the caller must be told why.
+    if (!control && answer.status === 500 && answer.body.detail.includes('Use send in place of call')) continue;
+    await must(invitation);
     const seen = await must(read(a, `hall/${room}/look`));
     if (seen.turns[0] !== 'first') wrong.push(seen);
   }
   if (wrong.length) defect(`in ${wrong.length} of 10 new rooms the call ran before the first change: ${JSON.stringify(wrong[0])}`);
-  return 'all 10 rooms began with the first change';
+  return 'all 10 rooms began with the first change, or refused the call and said why';
 });

@@ -931,6 +931,7 @@ var ResumingSubscription = class {
   /** The history that the last number is from, if that is known. */
   #lastGeneration;
   #wasReset = false;
+  #hasConnected = false;
   #presenceFrame;
   #willResendPresence = false;
   #peers = /* @__PURE__ */ new Map();
@@ -1093,6 +1094,10 @@ var ResumingSubscription = class {
         }
         this.#sendPresence();
         this.#options.onConnection?.(edge);
+        if (this.#hasConnected && !this.#stop.signal.aborted) {
+          this.#options.onMissedMessages?.();
+        }
+        this.#hasConnected = true;
         break;
       case "pong":
         this.#patience.caughtUp();
@@ -1116,6 +1121,9 @@ var ResumingSubscription = class {
         break;
       case "message":
         this.#options.onMessage?.(frame.data);
+        break;
+      case "missed":
+        this.#options.onMissedMessages?.();
         break;
       case "refused":
         throw new RefusedError(frame.error);

@@ -156,7 +156,8 @@ public abstract class DurableObject {
 
   /**
    * Sends {@code data}, as JSON, to one socket once the turn is saved. Unlike an event it is not
-   * kept, and a failover may lose it. The socket is then told so. A socket that has gone is passed over.
+   * kept, and a failover may lose it. The socket is then told so. A socket that has gone is passed
+   * over.
    */
   protected final void sendTo(String socket, Object data) {
     context.sendTo(List.of(socket), data);

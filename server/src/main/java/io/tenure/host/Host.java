@@ -1,6 +1,5 @@
 package io.tenure.host;
 
-import io.tenure.wire.ClockReading;
 import com.google.protobuf.Message;
 import io.micrometer.core.instrument.Gauge;
 import io.tenure.cluster.Context;
@@ -41,6 +40,7 @@ import io.tenure.wire.Call;
 import io.tenure.wire.CallRate;
 import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ClockReading;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Group;

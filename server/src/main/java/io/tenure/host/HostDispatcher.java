@@ -1,11 +1,11 @@
 package io.tenure.host;
 
-import io.tenure.wire.ClockReading;
 import com.google.protobuf.Message;
 import io.tenure.wire.Address;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ClockReading;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Ping;
 import io.tenure.wire.Receiver;
@@ -33,7 +33,7 @@ public record HostDispatcher(List<? extends Receiver> hosts, ResultRouter result
       case Contested contested -> hostOf(contested.getObject()).receive(from, message);
       case WakeUp wakeUp -> hostOf(wakeUp.getObject()).receive(from, message);
       case ClockReading reading ->
- hostOfShare(Math.floorMod(reading.getShare(), Shares.COUNT)).receive(from, message);
+          hostOfShare(Math.floorMod(reading.getShare(), Shares.COUNT)).receive(from, message);
       case Ping _ -> hosts.getFirst().receive(from, message);
       case BatchResult result ->
           results

@@ -1,11 +1,9 @@
 package io.tenure.host;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
-import io.tenure.host.alarms.LeaderClock;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.host.alarms.AlarmAttempt;
 import io.tenure.host.alarms.AlarmTimers;
+import io.tenure.host.alarms.LeaderClock;
 import io.tenure.host.object.HostContext;
 import io.tenure.host.object.Request;
 import io.tenure.host.object.Work;

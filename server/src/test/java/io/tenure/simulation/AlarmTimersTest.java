@@ -2,11 +2,11 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.wire.ClockReading;
 import io.tenure.api.Alarm;
 import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
+import io.tenure.wire.ClockReading;
 import io.tenure.wire.WakeUp;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,7 +114,9 @@ class AlarmTimersTest {
     long ticksDue = (bench.nowMillis() - startedMillis) / TICK_MILLIS;
     bench.world.runFor(10_000);
 
-    assertThat(lateMillis().stream().skip(ticksDue)).hasSizeGreaterThan(150).allMatch(it -> it >= 1000);
+    assertThat(lateMillis().stream().skip(ticksDue))
+        .hasSizeGreaterThan(150)
+        .allMatch(it -> it >= 1000);
   }
 
   @Test

@@ -2,18 +2,18 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.api.DurableMap;
-import java.util.stream.IntStream;
-import tools.jackson.databind.JsonNode;
 import io.tenure.api.Connection;
+import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.wire.Events;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** A socket that may have missed a message for it in particular is told so. */
 class MissedMessagesTest {

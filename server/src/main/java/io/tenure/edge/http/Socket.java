@@ -383,6 +383,13 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
+  public void missedMessages() {
+    if (isListening()) {
+      write(Frames.missed());
+    }
+  }
+
+  @Override
   public void expelled(Result why) {
     if (writer != null && expulsion == null) {
       expulsion = why;

@@ -101,7 +101,8 @@ final class Membership {
         if (member != null) {
           deliver(message, member);
         }
-      } else if (message.getCloses() || (!early.mayLackSome && early.messages.size() < MAX_EARLY_MESSAGES)) {
+      } else if (message.getCloses()
+          || (!early.mayLackSome && early.messages.size() < MAX_EARLY_MESSAGES)) {
         early.messages.add(message);
       } else {
         early.mayLackSome = true;

@@ -46,7 +46,11 @@ public final class AlarmAttempt {
     this(clock::reachedMillis, clock::estimatedMillis, chosen, /* isOnlyForInterrupted= */ false);
   }
 
-  private AlarmAttempt(LongSupplier reachedMillis, LongSupplier nowMillis, IntConsumer chosen, boolean isOnlyForInterrupted) {
+  private AlarmAttempt(
+      LongSupplier reachedMillis,
+      LongSupplier nowMillis,
+      IntConsumer chosen,
+      boolean isOnlyForInterrupted) {
     this.reachedMillis = reachedMillis;
     this.nowMillis = nowMillis;
     this.chosen = chosen;

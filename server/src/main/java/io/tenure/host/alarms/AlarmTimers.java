@@ -2,13 +2,13 @@ package io.tenure.host.alarms;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tenure.wire.Address;
-import io.tenure.wire.ClockReading;
 import io.micrometer.core.instrument.Counter;
 import io.tenure.cluster.Context;
 import io.tenure.loop.Loop;
 import io.tenure.runtime.ObjectType;
+import io.tenure.wire.Address;
 import io.tenure.wire.Call;
+import io.tenure.wire.ClockReading;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
 import io.tenure.wire.StateKeys;

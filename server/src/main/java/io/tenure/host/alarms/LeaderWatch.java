@@ -44,8 +44,9 @@ final class LeaderWatch {
   }
 
   /**
-   * The task runs when the word has come, or is so late that a wake-up will have to do. The period is 0 unless the time follows another alarm's.
- */
+   * The task runs when the word has come, or is so late that a wake-up will have to do. The period
+   * is 0 unless the time follows another alarm's.
+   */
   void await(long millis, long periodMillis, Runnable task) {
     if (millis <= clock.lastReadingMillis()) {
       task.run();

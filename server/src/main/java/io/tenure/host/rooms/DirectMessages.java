@@ -12,7 +12,11 @@ import java.util.List;
 public final class DirectMessages {
   private DirectMessages() {}
 
-  public static void send(List<SocketOutput> outputs, List<Subscriptions.Id> lanes, Subscriptions subscriptions, Outbox outbox) {
+  public static void send(
+      List<SocketOutput> outputs,
+      List<Subscriptions.Id> lanes,
+      Subscriptions subscriptions,
+      Outbox outbox) {
     for (Subscriptions.Id lane : lanes) {
       String prefix = SocketIds.prefixOf(lane.edge());
       Events.Builder batch = Events.newBuilder().setSubscription(lane.number());

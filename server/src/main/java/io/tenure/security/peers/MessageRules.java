@@ -1,7 +1,5 @@
 package io.tenure.security.peers;
 
-import io.tenure.wire.ClockReading;
-import io.tenure.wire.ClockWanted;
 import com.google.protobuf.Message;
 import io.tenure.security.certificates.NodeIdentity;
 import io.tenure.wire.Answer;
@@ -9,6 +7,8 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ClockReading;
+import io.tenure.wire.ClockWanted;
 import io.tenure.wire.CodeReply;
 import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Contested;

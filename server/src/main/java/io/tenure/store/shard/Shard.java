@@ -2,7 +2,6 @@ package io.tenure.store.shard;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tenure.wire.ClockWanted;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.tenure.group.Leadership;
@@ -16,6 +15,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.ClockWanted;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.DeadLetterCount;
