@@ -52,7 +52,8 @@ final class DevDeploys {
   private List<String> handledStamps;
 
   /** Makes the copies from which the hosts start. */
-  DevDeploys(List<Path> jars, List<String> forgotten, NodeCommands commands, PrintWriter out) throws IOException {
+  DevDeploys(List<Path> jars, List<String> forgotten, NodeCommands commands, PrintWriter out)
+      throws IOException {
     this.jars = jars;
     this.forgotten = forgotten;
     this.commands = commands;

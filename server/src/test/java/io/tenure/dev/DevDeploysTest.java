@@ -31,7 +31,9 @@ class DevDeploysTest {
         new NodeCommands(
             root, folder, List.of(), RoundTrips.parse("0,0,0"), flags, List.of(), List.of());
 
-    var _ = new DevDeploys(app.distinctJars(), List.of(), commands, new PrintWriter(Writer.nullWriter()));
+    var _ =
+        new DevDeploys(
+            app.distinctJars(), List.of(), commands, new PrintWriter(Writer.nullWriter()));
 
     assertThat(flags.stream().filter(flag -> flag.endsWith(".jar")).map(Path::of).toList())
         .zipSatisfy(

@@ -107,7 +107,10 @@ class StoredScriptValuesTest {
 
   private Outcome pay(String input) {
     var effect = new Outgoing.Effect("key", "pay", ByteString.copyFromUtf8(input));
-    return application.type("first").orElseThrow().runEffect(new EffectRun("first/x", effect, 1, _ -> {}));
+    return application
+        .type("first")
+        .orElseThrow()
+        .runEffect(new EffectRun("first/x", effect, 1, _ -> {}));
   }
 
   private List<String> unreadableRows(String name, TestObject stored) {

@@ -71,13 +71,15 @@ class ChangedTypesTest {
     try (Cluster cluster = Clusters.startIn(folder, "--app=" + euros)) {
       fill(cluster);
       restartOneHostWithRenamedMember(cluster);
-    }
+      cluster.dev().handle().destroy();
+      cluster.dev().awaitExit();
 
-    assertThatThrownBy(() -> Clusters.startIn(folder, "--app=" + renamed).close())
-        .hasMessageContainingAll("tenure dev: cannot deploy", RENAME);
+      assertThatThrownBy(() -> Clusters.startIn(folder, "--app=" + renamed).close())
+          .hasMessageContainingAll("tenure dev: cannot deploy", RENAME);
 
-    try (Cluster cluster = Clusters.startIn(folder, "--app=" + build("euros", "", "number"))) {
-      assertThat(balance(cluster)).isEqualTo("{\"euros\":5}");
+      try (Cluster later = Clusters.startIn(folder, "--app=" + build("euros", "", "number"))) {
+        assertThat(balance(later)).isEqualTo("{\"euros\":5}");
+      }
     }
   }
 
