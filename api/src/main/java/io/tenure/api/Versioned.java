@@ -5,9 +5,9 @@ import java.util.function.Function;
 /**
  * A cell, map or log, whose values can be migrated when their type changes.
  *
- * <p>Adding a member needs no migration. Renaming, removing or retyping one does: without it, a
- * call that reads an old value fails, and the value stays as it is. Keep a copy of the old type
- * under any name, and say how to convert it:
+ * <p>Adding a member needs no migration, though it may need a {@link WhenAbsent}. Renaming,
+ * removing or retyping one does: without it, a call that reads an old value fails, and the value
+ * stays as it is. Keep a copy of the old type under any name, and say how to convert it:
  *
  * {@snippet :
  * record WalletV1(double euros) {}

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.values.DeclaredTypes;
+import io.tenure.runtime.values.SentValues;
 import io.tenure.runtime.values.ValueCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -156,7 +157,7 @@ class KotlinAndLombokTest {
         .asString()
         .contains("priority=3");
     assertThatThrownBy(() -> codecOf("TaskThatNeedsMore").decode(stored))
-        .hasMessageContainingAll("project", "give it a default");
+        .hasMessageContainingAll("project", "has no default");
   }
 
   @Test
@@ -238,19 +239,11 @@ class KotlinAndLombokTest {
   }
 
   @Test
-  void addedParameterHasTheTypeOfAStoredMember_itStillTakesItsDefault() throws Exception {
-    assertThat(codecOf("User").decode(stored("EarlierUser", "{'name':'a','active':true}")))
-        .extracting("isAdmin")
-        .isEqualTo(false);
-  }
-
-  @Test
-  void addedLazyPropertyCapturesAParameter_itGetsTheStoredArgument_orIsRefused() throws Exception {
+  void addedLazyPropertyCapturesAParameter_theValueIsRefused() throws Exception {
     ByteString stored = stored("Strip", "{'id':'a','width':3}");
 
-    assertThat(codecOf("LazyPlot").decode(stored)).extracting("area").isEqualTo(9);
-    assertThatThrownBy(() -> codecOf("LazyScaledPlot").decode(stored))
-        .hasMessageContaining("a lazy property of LazyScaledPlot");
+    assertThatThrownBy(() -> codecOf("LazyPlot").decode(stored))
+        .hasMessageContainingAll("LazyPlot.area", "use only properties");
   }
 
   @Test
@@ -320,114 +313,70 @@ class KotlinAndLombokTest {
   }
 
   @Test
-  void constructorHasParametersThatAreNoProperties_anAddedPropertyGetsItsDefault()
-      throws Exception {
-    ByteString stored = stored("Bare", "{'id':'a'}");
-
-    for (String name : List.of("Renamed", "Generic", "Tidied", "Seeded", "Prefixed")) {
-      assertThat(codecOf(name).decode(stored)).extracting("id", "size").containsExactly("a", 7);
+  void classIsLikeARecord_anAddedPropertyGetsItsDefault() throws Exception {
+    for (String name : List.of("AreaPlot", "TrimmedPlot", "DeclaredPlot", "BeanPlot")) {
+      assertThat(List.of(codecOf(name).decode(storedPlot()), sentPlot(name)))
+          .as(name)
+          .extracting("area")
+          .containsOnly(12);
     }
-    assertThat(codecOf("Renamed").decode(stored)).extracting("source").isEqualTo("web");
-    assertThat(codecOf("PrefixedWithNull").decode(stored))
-        .extracting("id", "note")
-        .containsExactly("a", null);
+    assertThat(codecOf("PlainPlot").decode(storedPlot())).extracting("area").isEqualTo(0);
   }
 
   @Test
-  void addedPropertyRestsOnArgumentsThatAreStored_itIsWorkedOutFromThem() throws Exception {
-    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
-
-    for (String name :
-        List.of(
-            "Plot",
-            "OptionalPlot",
-            "GivenPlot",
-            "EmptyPlot",
-            "MeasuredPlot",
-            "SquarePlot",
-            "PassedPlot",
-            "TrimmedPlot")) {
-      assertThat(codecOf(name).decode(stored)).as(name).extracting("area").isEqualTo(12);
+  void addedPropertyMayRestOnAnArgumentThatIsLost_itIsRefused() {
+    for (String name : List.of("Plot", "OptionalPlot", "PromotedPlot", "PassedPlot", "DrawnPlot")) {
+      assertThatThrownBy(() -> codecOf(name).decode(storedPlot()), "%s", name)
+          .hasMessageContainingAll(name + ".area", "@WhenAbsent");
     }
-    assertThat(codecOf("GrownPlot").decode(stored)).extracting("area").isEqualTo(List.of(12));
+    assertThatThrownBy(() -> sentPlot("PromotedPlot")).hasMessageContaining("@WhenAbsent");
   }
 
   @Test
-  void addedPropertyMayRestOnAnArgumentThatIsLost_itIsRefused() throws Exception {
-    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+  void defaultOfAValueClassIsDeclared_itIsWrittenAsInJson() throws Exception {
+    assertThat(
+            List.of(
+                codecOf("Lease").decode(stored("Bare", "{'id':'a'}")),
+                SentValues.read(ByteString.copyFromUtf8("{\"id\":\"a\"}"), classOf("Lease"))))
+        .map(Object::toString)
+        .containsOnly("Lease(id=a, term=1m, sku=Sku(code=x), spare=null, count=4000000000)");
+  }
 
-    for (String name :
-        List.of(
-            "ScaledPlot",
-            "LargePlot",
-            "ShadowedPlot",
-            "SurveyedPlot",
-            "HelpedPlot",
-            "AppliedPlot",
-            "ResizedPlot",
-            "CappedPlot",
-            "PromotedPlot",
-            "DrawnPlot",
-            "SecondPlot")) {
-      assertThatThrownBy(() -> codecOf(name).decode(stored), "%s", name)
-          .hasMessageContainingAll(name + ".area", "write a migration");
-    }
+  private static ByteString storedPlot() throws ClassNotFoundException {
+    return stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+  }
+
+  private static Object sentPlot(String name) throws ClassNotFoundException {
+    String sent = json("{'id':'a','width':3,'height':4}").toString();
+    return SentValues.read(ByteString.copyFromUtf8(sent), classOf(name));
   }
 
   @Test
-  void addedPropertyRestsOnNoContradictedDefault_itGetsItsOwn() throws Exception {
-    ByteString stored = stored("EarlierPlot", "{'id':'a','width':3,'height':4}");
+  void releaseAssumedThatAZeroIsUnset_anOlderJarDoesNotDropIt() throws Exception {
+    // That release wrote a PassedPlot, whose area is 12 by default, as it did a PlainPlot.
+    ByteString stored = stored("PlainPlot", "{'id':'a','width':3,'height':4,'area':0}");
+    List<String> dropped = new ArrayList<>();
 
-    assertThat(codecOf("TaxedPlot").decode(stored))
-        .extracting("width", "height", "tax", "uses")
-        .containsExactly(3, 4, 7, List.of("hay"));
-    assertThat(codecOf("SeededPlot").decode(stored))
-        .extracting("width", "height", "tax")
-        .containsExactly(3, 4, 7);
-  }
-
-  /** See journal/bugs/rollback-still-erases-a-stored-zero.md. */
-  @Test
-  void secondaryConstructorHasTheDefault_aRollbackKeepsAFormerZero_expectedToFail()
-      throws Exception {
-    // Release 0.3.0 wrote a PassedPlot as it did a PlainPlot.
-    ByteString former =
-        AddedFieldsTest.asOfFormerRelease(
-            stored("PlainPlot", "{'id':'a','width':3,'height':4,'area':0}"));
-    ValueCodec older = codecOf("EarlierPlot");
-    var dropped = new StringBuilder();
-
-    ByteString replaced = older.encode(older.decodeKnownMembers(former, dropped::append), 1);
-
+    codecOf("EarlierPlot").decodeKnownMembers(stored, dropped::add);
     assertThat(dropped).isEmpty();
-    assertThat(codecOf("PassedPlot").decode(replaced)).extracting("area").isEqualTo(12);
-  }
 
-  /** See journal/bugs/kotlin-constant-that-becomes-a-property-is-refused.md. */
-  @Test
-  void constantBecomesAProperty_itGetsItsDefault_expectedToFail() throws Exception {
-    ByteString stored = stored("Strip", "{'id':'a','width':3}");
-
-    assertThatThrownBy(() -> codecOf("Countdown").decode(stored))
-        .hasMessageContainingAll("Countdown.start", "write a migration");
-  }
-
-  @Test
-  void oneStoredMemberFitsTwoParameters_onlyItsOwnIsGivenIt() throws Exception {
-    ByteString stored = stored("Strip", "{'id':'a','width':3}");
-
-    assertThat(codecOf("Plot").decode(stored)).extracting("height", "area").containsExactly(1, 3);
+    codecOf("EarlierPlot")
+        .decodeKnownMembers(AddedFieldsTest.withFormerNotes(stored, 0), dropped::add);
+    assertThat(dropped).containsExactly("EarlierPlot.area");
   }
 
   @Test
   void lombokClassGainsFields_eachHasItsDefault() throws Exception {
     ByteString stored = stored("Bare", "{'id':'a'}");
 
-    for (String name : List.of("Lomboks$Grown", "Lomboks$SuperGrown")) {
+    for (String name : List.of("Lomboks$Grown", "Lomboks$SuperGrown", "Lomboks$GrownBean")) {
       assertThat(codecOf(name).decode(stored))
           .extracting("id", "size", "note")
           .containsExactly("a", 7, null);
     }
+    assertThat(SentValues.read(ByteString.copyFromUtf8("{\"id\":\"a\"}"), classOf("Lomboks$Grown")))
+        .extracting("size")
+        .isEqualTo(7);
   }
 
   @Test
@@ -447,17 +396,13 @@ class KotlinAndLombokTest {
   }
 
   @Test
-  void durationWasStoredWithoutItsMeaning_asByEarlierReleases_itIsRead() throws Exception {
-    assertThat(codecOf("InDuration").decode(withoutNotes(storedByJava(10_000_000_000L))))
-        .hasToString("InDuration(wait=5s)");
-  }
+  void numberWasStoredWithoutItsMeaning_itIsADurationOnlyIfAMigrationSaysSo() throws Exception {
+    ByteString former = withoutNotes(storedByJava(10_000_000_000L));
 
-  /** Expected to fail: see journal/bugs/kotlin-long-is-read-as-a-duration.md. */
-  @Test
-  void plainNumberWasStoredWithoutItsMeaning_itIsRefusedAsADuration_expectedToFail()
-      throws Exception {
-    assertThat(codecOf("InDuration").decode(withoutNotes(storedByJava(5000))))
-        .hasToString("InDuration(wait=2.5us)");
+    assertThatThrownBy(() -> codecOf("InDuration").decode(former))
+        .hasMessageContainingAll("InDuration.wait", "write a migration");
+    assertThat(codecOf("InDuration").decodeForMigration(former)).hasToString("InDuration(wait=5s)");
+    assertThat(codecOf("InMillis").decode(former)).hasToString("InMillis(wait=10000000000)");
   }
 
   @Test
@@ -474,7 +419,7 @@ class KotlinAndLombokTest {
 
   /** As 0.3.0 stored it, with an empty list in place of the note that all numbers are plain. */
   private static ByteString withoutNotes(ByteString stored) {
-    assertThat(stored.toByteArray()).endsWith(1, 0, 0);
+    assertThat(stored.toByteArray()).endsWith(1, 1, 0);
     return stored.substring(0, stored.size() - 3).concat(ByteString.copyFrom(new byte[1]));
   }
 
@@ -493,9 +438,8 @@ class KotlinAndLombokTest {
   }
 
   @Test
-  void lazyPropertyHasCapturedAParameter_itDoesNotFallBackToTheDefault() throws Exception {
+  void lazyPropertyHasCapturedAParameter_theValueIsRefused() {
     for (Route route : List.of(Route.STATE, Route.TO_AN_OBJECT)) {
-      assertThat(carry("cheap", route)).extracting("price").isEqualTo(6);
       assertThatThrownBy(() -> carry("dear", route)).hasMessageContaining("Priced.price");
     }
   }

@@ -232,11 +232,6 @@ class ValueShapesTest {
         .hasMessageContaining("Marker.SECOND");
   }
 
-  static final class Settings {
-    static final Settings DEFAULT = new Settings();
-    final List<String> names = new ArrayList<>();
-  }
-
   static final class Registry {
     static final Registry INSTANCE = new Registry();
     int count;
@@ -252,12 +247,11 @@ class ValueShapesTest {
   }
 
   @Test
-  void constantThatCanChange_isCopied_butSuchASingletonIsRefused() {
+  void singletonThatCanChange_isRefused() {
     assertThatThrownBy(() -> Route.STATE.carry(Level.LOW, Level.class))
         .hasMessageContaining("singleton that can change");
     assertThatThrownBy(() -> Route.STATE.carry(new Object(), Object.class))
         .hasMessageContaining("identity");
-    assertThat(Route.STATE.carry(Settings.DEFAULT, Settings.class)).isNotSameAs(Settings.DEFAULT);
     assertThatThrownBy(() -> Route.STATE.carry(Registry.INSTANCE, Registry.class))
         .hasMessageContaining("singleton that can change");
   }
@@ -310,24 +304,6 @@ class ValueShapesTest {
     var slots = (Slots) codec.decode(ByteString.fromHex("01010f01" + "03616c6c" + "1100010f00"));
 
     assertThat(slots.all()).singleElement().isExactlyInstanceOf(Object.class);
-  }
-
-  static final class Cart {
-    static final Cart EMPTY = new Cart(List.of());
-    final List<String> items;
-
-    public Cart(List<String> items) {
-      this.items = items;
-    }
-  }
-
-  @Test
-  void ordinaryValueIsAConstant_itsCollectionCanStillBeAddedTo() {
-    var cart = (Cart) Route.STATE.carry(Cart.EMPTY, Cart.class);
-
-    cart.items.add("tea");
-
-    assertThat(cart.items).containsExactly("tea");
   }
 
   static final class Limit {

@@ -104,43 +104,22 @@ fun ticket() = Ticket("ann").apply { code.toString() }
 fun diary() = Diary(mutableListOf()).apply { title.uppercase() }
 fun safe() = Safe().lock()
 
-open class Entity(val id: String) { var source: String? = "web" }
-open class Tagged<T>(val id: T, val size: Int = 7)
 data class Bare(val id: String)
-class Renamed(key: String, val size: Int = 7) : Entity(key)
-class Generic(id: String) : Tagged<String>(id)
-class Tidied(raw: String, val size: Int = 7) { val id = raw.trim() }
-class Seeded(val id: String, seed: Int = 6) { val size = seed + 1 }
-class Prefixed(raw: String, val size: Int = 7) { val id = "#$raw" }
-class PrefixedWithNull(raw: String, val note: String? = null) { val id = "#$raw" }
 
 data class EarlierPlot(val id: String, val width: Int, val height: Int)
 data class Strip(val id: String, val width: Int)
 class Plot(val id: String, w: Int = 1, h: Int = 1) { val width = w; val height = h; val area = w * h }
 class OptionalPlot(val id: String = "", w: Int = 1, h: Int = 1) { val width = w; val height = h; val area = width * height }
-class GivenPlot(val id: String, w: Int = 1, h: Int = 1, val area: Int = w * h) { val width = w; val height = h }
-class ScaledPlot(val id: String = "", w: Int = 1, val height: Int = 1) { val width = w * 3; val area = width * height }
-class ShadowedPlot(val id: String = "", width: Int = 1, val height: Int = 1) { val width = width * 3; val area = this.width * height }
-class EmptyPlot(val id: String, w: Int = 0, h: Int = 0) { val width = w; val height = h; val area = w * h }
-class GrownPlot(val id: String, w: Int = 1, h: Int = 1) { val width = w; val height = h; val area = ArrayList<Int>(); init { area.add(w * h) } }
-class LargePlot(val id: String, w: Int = 1, h: Int = 1) { var width = w; val height = h; var area = 0; init { if (w > 2) { width = 3; area = 12 } } }
-class MeasuredPlot(val id: String, w: Int = 1, h: Int = 1) { val width = w; val height = h; var area = 0; init { measure() }; fun measure() { area = width * height } }
-class SurveyedPlot(val id: String, w: Int = 1, val height: Int = 1) { val width = w + 1; var area = 0; init { measure(w) }; fun measure(w: Int) { area = w * height } }
-class HelpedPlot(val id: String, w: Int = 1, val height: Int = 1) { val width = w + 1; var area = 0; init { survey(this) } }
-fun survey(plot: HelpedPlot) { plot.area = plot.width * plot.height }
-class AppliedPlot(val id: String, w: Int = 1, val height: Int = 1) { val width = w + 1; val area = ArrayList<Int>().apply { repeat(w) { add(1) } } }
-class ResizedPlot(val id: String, w: Int = 1, val height: Int = 1) { var width = w; val area = w }
-class CappedPlot(val id: String, w: Int, val height: Int) { val width = minOf(w, 3); val area = w * height }
 class PromotedPlot(val id: String, val width: Int, val area: Int = 3) { val height = area / width }
 class DrawnPlot(val width: Int, val height: Int) { val id = java.util.UUID.randomUUID().toString(); val area = "/plots/$id" }
-class SecondPlot(val id: String, val width: Int) { var height = 0; var area = 0; constructor(id: String, w: Int, h: Int) : this(id, w) { height = h; area = w * h } }
-data class SquarePlot(val id: String, var width: Int, val height: Int) { val area = width * height; constructor(side: String) : this("", side.toInt(), side.toInt()) }
 data class TrimmedPlot(val id: String, val width: Int, val area: Int = 12) { val height = area / width }
+class AreaPlot(val id: String, val width: Int, val height: Int, val area: Int = width * height)
+class DeclaredPlot(val id: String, val width: Int, @WhenAbsent("12") val area: Int = 3) { var height = area / width }
+class BeanPlot(var id: String = "") { var width = 0; var height = 0; var area = 12 }
+data class Lease(val id: String, @WhenAbsent("'PT1M'") val term: kotlin.time.Duration, @WhenAbsent("'x'") val sku: Sku,
+                 @WhenAbsent("null") val spare: Sku?, @WhenAbsent("4000000000") val count: UInt)
 data class PlainPlot(val id: String, val width: Int, val height: Int, val area: Int)
 data class PassedPlot(val id: String, val width: Int, val height: Int, val area: Int) { constructor(id: String, width: Int, height: Int) : this(id, width, height, 12) }
-class Countdown(val id: String, val start: Int = 100) { var width = start }
-class TaxedPlot(val id: String, w: Int = 1, h: Int = 1, val tax: Int = 7) { val width = w; val height = h; val uses = listOf("hay") }
-class SeededPlot(val id: String, seed: Int = 6) { var width = 0; var height = 1; val tax = seed + 1 }
 
 data class InMillis(val wait: Long)
 data class InDuration(val wait: kotlin.time.Duration)
@@ -151,7 +130,6 @@ class Renaming(@get:JvmName("getWait") val wait: kotlin.time.Duration)
 
 class Priced(cents: Int = 3) { val price by lazy { cents * 2 } }
 fun dear() = Priced(500)
-fun cheap() = Priced()
 
 sealed interface Payment
 @JvmInline value class Card(val number: String) : Payment
@@ -203,10 +181,7 @@ fun gauge() = Gauge
 data class Sheet(val rows: Map<String, List<Int>>, val notes: List<String?>, val any: List<*>)
 class Tagger : DurableObject() { fun tag(tags: Set<String>, more: Array<String?>) = tags.size + more.size }
 
-data class EarlierUser(val name: String, val active: Boolean)
-class User(val name: String, admin: Boolean = false) { var active = true; var isAdmin = admin }
 class LazyPlot(val id: String = "", w: Int = 1) { val width = w; val area by lazy { w * w } }
-class LazyScaledPlot(val id: String = "", w: Int = 1) { val width = w + 1; val area by lazy { w * w } }
 
 class Rate private constructor(val points: Int) { companion object { val STANDARD = Rate(300); fun of(points: Int) = Rate(points) } }
 class LaterRate private constructor(val points: Int) { companion object { val STANDARD = LaterRate(700); fun of(points: Int) = LaterRate(points) } }

@@ -12,8 +12,10 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.constantpool.NameAndTypeEntry;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -84,6 +86,25 @@ public final class ClassFiles {
                     at >= 4
                         && code.get(at - 4).opcode() == Opcode.ALOAD_0
                         && code.get(at - 3) instanceof NewObjectInstruction);
+  }
+
+  /** False if the constructor leaves its work to another one of its class. */
+  public static boolean callsSuper(Constructor<?> constructor) {
+    String parent = constructor.getDeclaringClass().getSuperclass().getName().replace('.', '/');
+    return instructionsOf(constructor).stream()
+        .anyMatch(
+            each ->
+                each instanceof InvokeInstruction call
+                    && call.name().equalsString("<init>")
+                    && call.owner().asInternalName().equals(parent));
+  }
+
+  public static boolean isByLombok(Executable function) {
+    return modelOf(function)
+        .flatMap(model -> model.findAttribute(Attributes.runtimeInvisibleAnnotations()))
+        .stream()
+        .flatMap(attribute -> attribute.annotations().stream())
+        .anyMatch(annotation -> annotation.className().equalsString("Llombok/Generated;"));
   }
 
   /** Whether the instruction is a literal null, zero or false. */
@@ -201,7 +222,7 @@ public final class ClassFiles {
    * The names of the parameters, with null for one that is not known. Most builds leave out the
    * names that reflection shows, but put in those for debuggers.
    */
-  static List<String> parameterNames(Executable executable) {
+  public static List<String> parameterNames(Executable executable) {
     Parameter[] parameters = executable.getParameters();
     if (Arrays.stream(parameters).allMatch(Parameter::isNamePresent)) {
       return Arrays.stream(parameters).map(Parameter::getName).toList();

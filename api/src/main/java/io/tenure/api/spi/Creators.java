@@ -2,7 +2,6 @@ package io.tenure.api.spi;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.lang.classfile.Attributes;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -73,17 +72,9 @@ final class Creators {
             && !ClassUtil.isJDKClass(type)
             && (function.getParameterCount() > 1
                 || KotlinClasses.includes(type)
-                || isByLombok(function))
+                || ClassFiles.isByLombok(function))
         ? ClassFiles.parameterNames(function).get(parameter.getIndex())
         : null;
-  }
-
-  private static boolean isByLombok(Executable function) {
-    return ClassFiles.modelOf(function)
-        .flatMap(model -> model.findAttribute(Attributes.runtimeInvisibleAnnotations()))
-        .stream()
-        .flatMap(attribute -> attribute.annotations().stream())
-        .anyMatch(annotation -> annotation.className().equalsString("Llombok/Generated;"));
   }
 
   private static PotentialCreator firstOf(Stream<PotentialCreator> suitable) {

@@ -1,7 +1,6 @@
 package io.tenure.api.spi;
 
 import java.lang.annotation.Annotation;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
@@ -42,6 +41,7 @@ public final class KotlinClasses {
   private static final int PARAMETER_TYPE = 3;
 
   private static final int IS_SECONDARY = 0x10;
+  private static final int IS_DATA = 0x400;
 
   /** The classes behind emptyList(), buildMap, asList() and the like, which are only elements. */
   private static final Pattern COLLECTIONS =
@@ -58,7 +58,7 @@ public final class KotlinClasses {
           }
           List<Constructor<?>> found =
               Arrays.stream(type.getDeclaredConstructors())
-                  .filter(each -> !each.isSynthetic() && callsSuper(each))
+                  .filter(each -> !each.isSynthetic() && ClassFiles.callsSuper(each))
                   .toList();
           return found.size() == 1 && found.getFirst().getParameterCount() > 0
               ? KotlinParameters.of(found.getFirst())
@@ -75,6 +75,12 @@ public final class KotlinClasses {
   /** Empty unless the class is Kotlin's, and has a primary constructor with parameters. */
   public static Optional<KotlinParameters> primaryConstructorOf(Class<?> type) {
     return PRIMARY_CONSTRUCTORS.get(type);
+  }
+
+  public static boolean isData(Class<?> type) {
+    return metadataOf(type).stream()
+        .flatMap(metadata -> messageOf(metadata).numbers(CLASS_FLAGS))
+        .anyMatch(flags -> (flags & IS_DATA) != 0);
   }
 
   public static boolean isStandardCollection(Class<?> type) {
@@ -169,7 +175,7 @@ public final class KotlinClasses {
     if (function instanceof Constructor<?> constructor) {
       return messageOf(metadata)
           .messages(CLASS_CONSTRUCTOR)
-          .filter(each -> isPrimary(each) && callsSuper(constructor))
+          .filter(each -> isPrimary(each) && ClassFiles.callsSuper(constructor))
           .flatMap(each -> each.messages(CONSTRUCTOR_PARAMETER));
     }
     return messageOf(metadata)
@@ -293,15 +299,5 @@ public final class KotlinClasses {
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Kotlin's metadata lacks " + element, e);
     }
-  }
-
-  private static boolean callsSuper(Constructor<?> constructor) {
-    String parent = constructor.getDeclaringClass().getSuperclass().getName().replace('.', '/');
-    return ClassFiles.instructionsOf(constructor).stream()
-        .anyMatch(
-            each ->
-                each instanceof InvokeInstruction call
-                    && call.name().equalsString("<init>")
-                    && call.owner().asInternalName().equals(parent));
   }
 }

@@ -3,7 +3,6 @@ package io.tenure.api.spi;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
@@ -38,7 +37,6 @@ public final class KotlinParameters {
   private final BitSet notNull = new BitSet();
   private final BitSet defaulted = new BitSet();
   private final BitSet defaultedToZero = new BitSet();
-  private final BitSet defaultedFromOthers = new BitSet();
 
   /** Null if no parameter has a default. */
   private final Executable withDefaults;
@@ -99,11 +97,6 @@ public final class KotlinParameters {
   /** Whether the default is written as null, 0 or false. */
   public boolean defaultsToZero(int index) {
     return defaultedToZero.get(index);
-  }
-
-  /** Whether the default may be worked out from other parameters. */
-  public boolean defaultReadsOthers(int index) {
-    return defaultedFromOthers.get(index);
   }
 
   public Executable function() {
@@ -247,16 +240,10 @@ public final class KotlinParameters {
         ClassFiles.parameterSlots(withDefaults)
             .subList(first, first + function.getParameterCount());
     List<Instruction> code = ClassFiles.instructionsOf(withDefaults);
-    // Each default begins with a load of the mask, and any further load is of a variable.
-    int start = 0;
     for (int at = 2; at < code.size(); at++) {
       int index = code.get(at) instanceof StoreInstruction store ? slots.indexOf(store.slot()) : -1;
       if (index >= 0) {
         defaulted.set(index);
-        long loads =
-            code.subList(start, at).stream().filter(LoadInstruction.class::isInstance).count();
-        defaultedFromOthers.set(index, loads > 1);
-        start = at;
         boolean followsTheMask = code.get(at - 2).opcode() == Opcode.IFEQ;
         defaultedToZero.set(index, followsTheMask && ClassFiles.isZero(code.get(at - 1)));
       }

@@ -120,6 +120,17 @@ public final class KotlinValueClass {
             .orElse("");
   }
 
+  /** The value class that the field holds without a box. */
+  static Optional<KotlinValueClass> unboxedIn(Field field) {
+    return unboxedIn(field.getDeclaringClass(), field.getName(), field.getType())
+        .map(it -> new KotlinValueClass(it, /* isBoxed= */ true, /* isPrivateProperty= */ false));
+  }
+
+  /** The value inside the instance that has this JSON. */
+  Object readInside(String json) {
+    return call(unbox, WholeReading.read(json, type, /* mayRoundFractions= */ true));
+  }
+
   /** The name of a class that this method takes or returns as bits which mean something else. */
   public static Optional<String> passedAsBitsBy(Method method) {
     return KotlinClasses.classesInSignatureOf(method)

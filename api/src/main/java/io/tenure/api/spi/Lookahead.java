@@ -27,14 +27,17 @@ final class Lookahead {
     return (Lookahead) in.getObjectId();
   }
 
-  /** Takes a parser at an object's start or at one of its names, and returns one at its start. */
+  /**
+   * Takes a parser at an object's start, at one of its names or at its end, and returns one at its
+   * start.
+   */
   static JsonParser parserFor(JsonParser in, DeserializationContext context) {
     if (in.hasToken(JsonToken.START_OBJECT) && in.getObjectId() instanceof Lookahead) {
       return in;
     }
     TokenBuffer copy = context.bufferForInputBuffering(in);
     Deque<Lookahead> open = new ArrayDeque<>();
-    if (in.hasToken(JsonToken.PROPERTY_NAME)) {
+    if (!in.hasToken(JsonToken.START_OBJECT)) {
       open.push(startObjectIn(copy));
     }
     copyToken(in, copy, open);

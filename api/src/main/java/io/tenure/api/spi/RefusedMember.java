@@ -9,7 +9,8 @@ public final class RefusedMember extends MismatchedInputException {
 
   private final String predicate;
 
-  RefusedMember(DeserializationContext context, Class<?> owner, String member, String predicate) {
+  public RefusedMember(
+      DeserializationContext context, Class<?> owner, String member, String predicate) {
     super(context.getParser(), "'" + member + "' " + predicate);
     this.predicate = predicate;
     prependPath(owner, member);

@@ -122,6 +122,13 @@ public final class Singletons {
     return !holders.isEmpty() || readResolve != null;
   }
 
+  /** Every static field of the application that may hold an instance, shared by readers or not. */
+  public List<Field> findAllHolders() {
+    Set<Class<?>> owners = relativesOf(type);
+    ConstantOwners.of(type, lineageOf(type)).forEach(owners::add);
+    return holdersIn(owners, type).toList();
+  }
+
   /** The name of the static field that holds this very value, if it is immutable. Else null. */
   @SuppressWarnings("ReferenceEquality")
   public String nameOf(Object value) {
@@ -166,10 +173,12 @@ public final class Singletons {
     return hasOnlyConstants;
   }
 
-  private static boolean hasEquals(Class<?> type) {
+  /** For an interface, it says whether that demands one. */
+  public static boolean hasEquals(Class<?> type) {
     return Arrays.stream(type.getMethods())
-        .noneMatch(
-            each -> each.getName().equals("equals") && each.getDeclaringClass() == Object.class);
+        .filter(each -> Arrays.equals(each.getParameterTypes(), new Class<?>[] {Object.class}))
+        .anyMatch(
+            each -> each.getName().equals("equals") && each.getDeclaringClass() != Object.class);
   }
 
   /** Whether readers share this very instance. */
@@ -466,7 +475,7 @@ public final class Singletons {
   }
 
   /** Null if the field's class cannot be initialised, and so has given its constants to nobody. */
-  private static Object heldBy(Field holder) {
+  public static Object heldBy(Field holder) {
     try {
       return valueOf(holder, null);
     } catch (ExceptionInInitializerError | NoClassDefFoundError _) {

@@ -33,6 +33,10 @@ final class UserClassReaders extends ValueDeserializerModifier {
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> standard) {
     ValueDeserializer<?> reader = ComputedMembersReader.around(standard, config, bean);
+    if (config.getAttributes().getAttribute(SavedJson.class) != null
+        || config.getAttributes().getAttribute(ComputedMembersReader.class) != null) {
+      reader = AbsentMemberReader.around(reader, bean.getType());
+    }
     boolean hasMembers =
         standard instanceof BeanDeserializer || standard instanceof VariantNameCheck;
     return hasMembers && Singletons.of(bean.getBeanClass()).mayExist()

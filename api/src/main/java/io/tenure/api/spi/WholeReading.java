@@ -18,6 +18,7 @@ public final class WholeReading {
       JsonMapping.VALUES
           .rebuild()
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .defaultAttributes(SavedJson.MARK)
           .addHandler(new AddedNulls())
           .build();
 
@@ -30,11 +31,27 @@ public final class WholeReading {
    * @throws JacksonException if the type would change or lose a part of it
    */
   public static Object read(String json, Type type, boolean mayRoundFractions) {
+    return read(MAPPER.reader(), json, type, mayRoundFractions);
+  }
+
+  /** The same, for what an object has stored or sent. It rounds nothing. */
+  public static Object read(String json, Type type, AbsentMembers rule) {
+    ObjectReader reader = MAPPER.reader().withAttribute(AbsentMembers.class, rule);
+    return read(reader, json, type, /* mayRoundFractions= */ false);
+  }
+
+  private static Object read(
+      ObjectReader reader, String json, Type type, boolean mayRoundFractions) {
     try {
-      return readWith(MAPPER, json, type, mayRoundFractions);
+      return readWith(reader, json, type, mayRoundFractions);
     } catch (JacksonException refusal) {
       try {
-        Object value = readWith(JsonMapping.VALUES, json, type, /* mayRoundFractions= */ true);
+        Object value =
+            readWith(
+                JsonMapping.VALUES.reader(SavedJson.MARK),
+                json,
+                type,
+                /* mayRoundFractions= */ true);
         if (isWrittenAs(value, json)) {
           return value;
         }
@@ -58,8 +75,7 @@ public final class WholeReading {
   }
 
   private static Object readWith(
-      JsonMapper mapper, String json, Type type, boolean mayRoundFractions) {
-    ObjectReader reader = mapper.reader(SavedJson.MARK);
+      ObjectReader reader, String json, Type type, boolean mayRoundFractions) {
     try (JsonParser in =
         new ExactNumberParser(
             reader.createParser(json), mayRoundFractions, new GetterMarks(() -> json))) {

@@ -1,6 +1,7 @@
 package io.tenure.runtime.binding;
 
 import io.tenure.api.Json;
+import io.tenure.api.spi.AbsentMembers;
 import io.tenure.api.spi.ExactNumberParser;
 import io.tenure.api.spi.GetterMarks;
 import io.tenure.api.spi.JsonMapping;
@@ -12,6 +13,7 @@ import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.values.SentDefaults;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -203,7 +205,8 @@ final class UserParameter {
   private ObjectReader readerFor(Reading reading) {
     ObjectReader reader = readers.get(reading.ordinal());
     if (reader == null) {
-      reader = mapperFor(reading).readerFor(type);
+      reader =
+          mapperFor(reading).readerFor(type).withAttribute(AbsentMembers.class, SentDefaults.RULE);
       readers.set(reading.ordinal(), reader);
     }
     return reader;

@@ -57,7 +57,7 @@ record FieldCodec(ValueCodec current, int version, Map<Integer, Migration> migra
           "version %d is stored, and this code has version %d and no migration from that one"
               .formatted(storedVersion, version));
     }
-    Object old = migration.old().decode(stored);
+    Object old = migration.old().decodeForMigration(stored);
     if (old == null) {
       return null;
     }

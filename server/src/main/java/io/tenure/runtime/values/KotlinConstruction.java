@@ -9,10 +9,10 @@ import java.util.List;
 
 /**
  * Makes a stored value of a Kotlin class by its primary constructor. Only that sets up the
- * properties that are declared {@code by lazy}, which are not stored.
+ * properties that are declared {@code by lazy}, which are not stored, and knows the defaults.
  */
 final class KotlinConstruction {
-  private final KotlinParameters parameters;
+  final KotlinParameters parameters;
 
   /** For each parameter, the position of its member. */
   private final List<Integer> positions;
@@ -38,9 +38,23 @@ final class KotlinConstruction {
     return fits ? new KotlinConstruction(parameters, positions) : null;
   }
 
+  /** The position of the parameter that the member keeps, or -1. */
+  int parameterOf(int member) {
+    return positions.indexOf(member);
+  }
+
+  /** An absent member is given its default, or zero if it has none. */
   Object newInstance(Struct struct, Object[] values) {
+    var arguments = new Object[positions.size()];
+    var defaulted = new BitSet();
+    for (int i = 0; i < arguments.length; i++) {
+      int member = positions.get(i);
+      boolean isAbsent = Struct.ABSENT.equals(values[member]);
+      arguments[i] = isAbsent ? struct.members[member].zero : values[member];
+      defaulted.set(i, isAbsent && parameters.hasDefault(i));
+    }
     try {
-      return parameters.call(null, positions.stream().map(i -> values[i]).toArray(), new BitSet());
+      return parameters.call(null, arguments, defaulted);
     } catch (InvocationTargetException e) {
       throw Struct.failureOfConstructor(struct.type, e);
     }

@@ -38,9 +38,14 @@ final class LazyProperty {
     }
   }
 
-  boolean hasCapturesIn(Object owner) {
+  /** The owner was made without arguments, so a parameter that it has captured is made up. */
+  void requireNoCapturesIn(Object owner) {
     try {
-      return !capturedIn(owner).isEmpty();
+      if (!capturedIn(owner).isEmpty()) {
+        throw new UnfitValue(
+                "it is lazy, and uses a constructor's argument that is not stored; let it use only properties")
+            .within(field.getDeclaringClass(), name());
+      }
     } catch (ReflectiveOperationException impossible) {
       throw new IllegalStateException(impossible);
     }
@@ -96,6 +101,10 @@ final class LazyProperty {
     return new UnfitValue(
             "it is lazy, and a copy would work out another value; make it an ordinary property",
             cause)
-        .within(field.getDeclaringClass(), field.getName().replace("$delegate", ""));
+        .within(field.getDeclaringClass(), name());
+  }
+
+  private String name() {
+    return field.getName().replace("$delegate", "");
   }
 }

@@ -16,12 +16,25 @@ import java.util.TreeMap;
  * the same value if it were absent, so that an older jar erases nothing by dropping it.
  *
  * <p>Among the singletons, a number in a Kotlin class has the name of what it stands for, such as a
- * Duration. An empty name at offset 0, where no part starts, says that every other number means
- * itself. Releases up to 0.3.0 named none, and pass over both kinds of entry. A value with an unset
- * member has that empty name too, which tells it from one of those releases.
+ * Duration. An empty name at offset 0 or 1, where no part starts, says that every other number
+ * means itself. Any value with a number or an unset member has it, and its offset tells the {@link
+ * Writer}.
  */
 final class Notes {
-  private static final Map<Integer, String> ONLY_PLAIN_NUMBERS = Map.of(0, "");
+  /** How the release that wrote the notes found out which members are unset. */
+  enum Writer {
+    /** It took most nulls and zeros for unset, named no number, and wrote no empty name. */
+    ASSUMED_ZEROS,
+
+    /** It went by the code of constructors, and wrote the empty name at offset 0. */
+    INFERRED_DEFAULTS,
+
+    /** It went by {@link Defaults}. */
+    KNEW_DEFAULTS
+  }
+
+  private static final int MARK = 1;
+  private static final Map<Integer, String> ONLY_PLAIN_NUMBERS = Map.of(MARK, "");
 
   private Map<Integer, String> singletons = Map.of();
   private final BitSet unset = new BitSet();
@@ -67,8 +80,8 @@ final class Notes {
   void addMeaning(int offset, String meaning) {
     if (singletons.isEmpty()) {
       singletons = ONLY_PLAIN_NUMBERS;
-    } else if (!singletons.containsKey(0)) {
-      addSingleton(0, "");
+    } else if (!singletons.containsKey(MARK)) {
+      addSingleton(MARK, "");
     }
     if (!meaning.isEmpty()) {
       addSingleton(offset, meaning);
@@ -77,7 +90,7 @@ final class Notes {
 
   /** It is empty for a number that means itself, and null if the writer did not say. */
   String meaningAt(int offset) {
-    return singletons.getOrDefault(offset, singletons.get(0));
+    return singletons.getOrDefault(offset, writer() == Writer.ASSUMED_ZEROS ? null : "");
   }
 
   void addUnset(int offset) {
@@ -85,9 +98,11 @@ final class Notes {
     addMeaning(offset, "");
   }
 
-  /** Whether a release up to 0.3.0 has listed the unset members, if there are any. */
-  boolean areOfFormerRelease() {
-    return !singletons.containsKey(0);
+  Writer writer() {
+    if (singletons.containsKey(MARK)) {
+      return Writer.KNEW_DEFAULTS;
+    }
+    return singletons.containsKey(0) ? Writer.INFERRED_DEFAULTS : Writer.ASSUMED_ZEROS;
   }
 
   /** Null if the part at this offset was no singleton. */

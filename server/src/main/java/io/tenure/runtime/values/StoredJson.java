@@ -1,5 +1,6 @@
 package io.tenure.runtime.values;
 
+import io.tenure.api.spi.RefusedMember;
 import io.tenure.api.spi.WholeReading;
 import java.lang.reflect.Type;
 import tools.jackson.core.JacksonException;
@@ -14,7 +15,9 @@ final class StoredJson {
 
   static Object read(String json, Type type) {
     try {
-      return WholeReading.read(json, type, /* mayRoundFractions= */ false);
+      return WholeReading.read(json, type, SentDefaults.RULE);
+    } catch (RefusedMember e) {
+      throw UnfitValue.of("it " + e.predicate(), e);
     } catch (JacksonException e) {
       throw UnfitValue.of(
           e instanceof UnrecognizedPropertyException

@@ -2,8 +2,8 @@ package io.tenure.runtime.values;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.api.WhenAbsent;
 import io.tenure.api.spi.ClassFiles;
-import io.tenure.api.spi.Initializers;
 import io.tenure.api.spi.KotlinClasses;
 import io.tenure.api.spi.KotlinValueClass;
 import io.tenure.api.spi.Singletons;
@@ -47,6 +47,8 @@ final class Struct implements ClassLayout {
     /** Whether it holds an object that its owner made for itself, so that a copy does as well. */
     final boolean isLock;
 
+    final boolean hasWhenAbsent;
+
     /** See {@link KotlinValueClass#meaningOf}. It is null unless a Kotlin class declares it. */
     final String meaning;
 
@@ -61,6 +63,7 @@ final class Struct implements ClassLayout {
       this.zero = zeroOf(field.getType());
       this.ifAbsent = field.getType() == Optional.class ? Optional.empty() : zero;
       this.isLock = !field.getDeclaringClass().isRecord() && ClassFiles.holdsOwnObject(field);
+      this.hasWhenAbsent = field.isAnnotationPresent(WhenAbsent.class);
       field.setAccessible(true);
     }
 
@@ -85,15 +88,11 @@ final class Struct implements ClassLayout {
   final Member[] members;
   final boolean isRecord;
 
+  /** False for Kotlin's records too, whose members have defaults. */
+  final boolean isJavaRecord;
+
   /** Whether making an instance runs code of the user's, which might fail or change a member. */
   final boolean runsUserCode;
-
-  /**
-   * Whether releases up to 0.3.0 missed defaults of such a class, since they ran no constructor of
-   * it or passed over its builder. They took a null, zero or false in it for unset, even if that
-   * member's default was another.
-   */
-  final boolean hadUnseenDefaults;
 
   /** A record's canonical constructor, or a class's without parameters. Null if it has none. */
   private final Constructor<?> constructor;
@@ -101,25 +100,23 @@ final class Struct implements ClassLayout {
   /** Null unless some instances of the class may be told by their identity. */
   final Singletons singletons;
 
+  /** Null unless a static field may hold an instance that would not equal its copy. */
+  final CopiedConstants constants;
+
   final PartialCopies partialCopies = new PartialCopies();
 
   /** Null unless the class has lazy properties, and its primary constructor can restore it. */
   private final KotlinConstruction kotlin;
 
-  /** Whether the class has no constructor without parameters, or has a primary one of Kotlin's. */
-  private final boolean needsArguments;
+  /** Whether a lazy property may hold an argument that no member keeps. */
+  private final boolean mayLoseCaptures;
 
   /** Null until needed. */
-  private volatile AddedMembers addedMembers;
+  private volatile Defaults defaults;
 
   private final List<LazyProperty> lazyProperties;
 
   private volatile ObjectInstantiator<?> allocator;
-
-  /**
-   * A new instance, which shows what a plain class's absent members would be. Null until needed.
-   */
-  private volatile Object fresh;
 
   Struct(Class<?> type) {
     this.type = type;
@@ -136,15 +133,14 @@ final class Struct implements ClassLayout {
     this.lazyProperties =
         fields.stream().filter(field -> !stored.contains(field)).map(LazyProperty::new).toList();
     this.singletons = Singletons.of(type).mayExist() ? Singletons.of(type) : null;
+    this.constants = CopiedConstants.of(type);
     this.members =
         stored.stream()
             .map(field -> new Member(nameAmong(stored, field), field))
             .toArray(Member[]::new);
-    this.needsArguments =
-        constructor == null || KotlinClasses.primaryConstructorOf(type).isPresent();
-    this.hadUnseenDefaults =
-        (constructor == null && KotlinConstruction.of(type, eager) == null)
-            || (!isRecord && Initializers.hasBuilder(type));
+    boolean hasPrimary = KotlinClasses.primaryConstructorOf(type).isPresent();
+    this.isJavaRecord = isRecord && !hasPrimary;
+    this.mayLoseCaptures = hasPrimary && kotlin == null && !lazyProperties.isEmpty();
     this.runsUserCode = !isRecord || !RecordConstructors.onlyAssignsFields(constructor, fields);
   }
 
@@ -158,45 +154,49 @@ final class Struct implements ClassLayout {
     return -1;
   }
 
+  List<Field> fields() {
+    return Arrays.stream(members).map(member -> member.field).toList();
+  }
+
   /** Whether a plain class's instance is made from these members by code that could change them. */
   boolean passesMembersToConstructor(Object[] values) {
-    return (needsArguments && !lazyProperties.isEmpty()) || needsAddedMembers(values);
+    return kotlin != null || Arrays.asList(values).contains(ABSENT);
   }
 
-  private boolean needsAddedMembers(Object[] values) {
-    return (needsArguments || !isRecord) && Arrays.asList(values).contains(ABSENT);
-  }
-
-  private AddedMembers addedMembers() {
-    if (addedMembers == null) {
-      addedMembers = new AddedMembers(this);
+  Defaults defaults() {
+    if (defaults == null) {
+      defaults = new Defaults(this);
     }
-    return addedMembers;
+    return defaults;
   }
 
   /** Throws {@link UnfitValue} if a {@link LazyProperty} holds something that a copy would lack. */
   void requireLazyPropertiesFollow(Object value) {
+    if (mayLoseCaptures) {
+      var _ = newBareObject();
+    }
     for (int i = 0; i < lazyProperties.size(); i++) {
       lazyProperties.get(i).requireSameInACopyOf(value);
     }
   }
 
-  /** Makes a plain class's instance. A member that is absent keeps what the constructor gave it. */
+  /** Makes a plain class's instance. */
   Object newPlainObject(Object[] stored) {
-    Object[] values = withAddedMembers(stored);
-    if (kotlin != null) {
-      return fill(kotlin.newInstance(this, values), values);
-    }
-    Object bare = newInstance();
-    // A lazy property that has captured a parameter would go by that parameter's default.
-    boolean hasDefaults =
-        needsArguments && lazyProperties.stream().anyMatch(it -> it.hasCapturesIn(bare));
-    return fill(hasDefaults ? addedMembers().remake(values) : bare, values);
+    Object[] values = withDefaults(stored);
+    return fill(kotlin != null ? kotlin.newInstance(this, values) : newBareObject(), values);
   }
 
-  /** Gives absent members their values, except in a Java record. */
-  Object[] withAddedMembers(Object[] stored) {
-    return needsAddedMembers(stored) ? addedMembers().addTo(stored) : stored;
+  private Object newBareObject() {
+    Object bare = newInstance();
+    for (int i = 0; mayLoseCaptures && i < lazyProperties.size(); i++) {
+      lazyProperties.get(i).requireNoCapturesIn(bare);
+    }
+    return bare;
+  }
+
+  /** Gives absent members their values. It returns the same array if there are none. */
+  Object[] withDefaults(Object[] stored) {
+    return Arrays.asList(stored).contains(ABSENT) ? defaults().addTo(stored) : stored;
   }
 
   /** Sets the members that are not absent, and returns the object. */
@@ -222,41 +222,32 @@ final class Struct implements ClassLayout {
     }
   }
 
-  /** Whether a value shares with one of two like values just what it shares with the other. */
-  @SuppressWarnings("ReferenceEquality")
-  boolean shareAlike(Object value, Object one, Object other) {
+  /** Whether a change to one of the values might show in the other. */
+  boolean share(Object one, Object other) {
     DeclaredType any = new DeclaredTypes(type.getClassLoader()).of(Object.class);
     try {
-      return one == other
-          || ValueWriter.referencesIn(Arrays.asList(value, one), any)
-              == ValueWriter.referencesIn(Arrays.asList(value, other), any);
+      return ValueWriter.referencesIn(Arrays.asList(one, other), any)
+          > ValueWriter.referencesIn(one, any) + ValueWriter.referencesIn(other, any);
     } catch (UnfitValue _) {
-      return false;
+      return one != null && other != null;
     }
   }
 
   /**
-   * Whether the member would be read as this same value if it were not stored. In a plain class
-   * only an empty value counts, since any other that a constructor gives may differ the next time.
+   * Whether the member would be read as this same value if it were not stored. Only an empty value
+   * counts, since any other that a constructor gives may differ the next time.
    */
   boolean isUnset(int index, Object value) {
     Member member = members[index];
-    if (isRecord && !needsArguments) {
-      return Objects.equals(member.ifAbsent, value);
-    } else if (!isEmpty(value)) {
-      return false;
-    } else if (needsArguments) {
-      return Objects.equals(member.zero, value) && addedMembers().leaveZero(index);
-    } else if (!addedMembers().haveDefault(index) || addedMembers().isLeftToBuilder(index, value)) {
-      return false;
-    }
-    if (fresh == null) {
-      fresh = newInstance();
-    }
-    Object initial = member.get(fresh);
-    return Objects.equals(value, initial)
-        && (value == null
-            || Container.forClass(value.getClass()) == Container.forClass(initial.getClass()));
+    return isJavaRecord && !member.hasWhenAbsent
+        ? Objects.equals(member.ifAbsent, value)
+        : isEmpty(value) && defaults().gives(index, value);
+  }
+
+  static boolean isSameEmptyValue(Object empty, Object other) {
+    return Objects.equals(empty, other)
+        && (empty == null
+            || Container.forClass(empty.getClass()) == Container.forClass(other.getClass()));
   }
 
   private static boolean isEmpty(Object value) {

@@ -32,7 +32,11 @@ public final class ValueCodec {
   private volatile OptionalLong fingerprint;
 
   public ValueCodec(DeclaredTypes types, Type type) {
-    this.type = types.of(type);
+    this(types.of(type));
+  }
+
+  ValueCodec(DeclaredType type) {
+    this.type = type;
     this.isJson = this.type.boxed == Json.class;
     this.fingerprint = TypeFingerprint.of(this.type);
   }
@@ -70,7 +74,7 @@ public final class ValueCodec {
       }
       ByteString bytes = out.toByteString();
       if (writer.needsReadBack() || (value == null && type.generic.isPrimitive())) {
-        read(bytes);
+        decode(bytes);
       }
       return bytes;
     } catch (ByteSink.Full _) {
@@ -84,8 +88,17 @@ public final class ValueCodec {
    * @throws UnfitValue if the type would change or lose any part of it
    */
   public Object decode(ByteString stored) {
+    return decode(stored, /* isMigrating= */ false, ValueCodec::refuseToDrop);
+  }
+
+  /** The same, as a migration's old type. That decides what an earlier release has left open. */
+  public Object decodeForMigration(ByteString stored) {
+    return decode(stored, /* isMigrating= */ true, ValueCodec::refuseToDrop);
+  }
+
+  private Object decode(ByteString stored, boolean isMigrating, Consumer<String> onDropped) {
     if (stored.byteAt(0) == MARKER) {
-      return read(stored);
+      return read(stored, isMigrating, onDropped);
     } else if (isJson) {
       return stored.equals(JSON_NULL) ? null : JsonTexts.trusted(stored.toStringUtf8());
     }
@@ -99,9 +112,7 @@ public final class ValueCodec {
    * @param onDropped is then told the name of such a member
    */
   public Object decodeKnownMembers(ByteString stored, Consumer<String> onDropped) {
-    return stored.byteAt(0) == MARKER
-        ? read(stored, /* mayBePartial= */ true, onDropped)
-        : decode(stored);
+    return decode(stored, /* isMigrating= */ false, onDropped);
   }
 
   /**
@@ -117,19 +128,15 @@ public final class ValueCodec {
     return type.toString();
   }
 
-  private Object read(ByteString bytes) {
-    return read(bytes, /* mayBePartial= */ false, ValueCodec::refuseToDrop);
-  }
-
   private static void refuseToDrop(String member) {
     throw new UnfitValue(member + ": it is stored, and the class has no such member");
   }
 
-  private Object read(ByteString bytes, boolean mayBePartial, Consumer<String> onDropped) {
+  private Object read(ByteString bytes, boolean isMigrating, Consumer<String> onDropped) {
     var span = new ByteSpan(bytes);
     var in = new ByteSource(span.array(), span.start(), span.end());
     in.seek(2);
-    var reader = new ValueReader(in, mayBePartial);
+    var reader = new ValueReader(in, isMigrating);
     Object value = reader.read(type);
     if (in.hasOverrun()) {
       throw new UnfitValue("the stored value is cut short");

@@ -32,7 +32,9 @@ final class ValueReader {
   };
 
   private final ByteSource in;
-  private final boolean mayBePartial;
+
+  /** Whether the type is a migration's old one, by which its author says what was stored. */
+  private final boolean isMigrating;
 
   /** The values to which later ones refer, by offset. Null until there is one. */
   private Map<Integer, Object> referenced;
@@ -63,12 +65,11 @@ final class ValueReader {
   private boolean isInSkippedPart;
 
   ValueReader(ByteSource in) {
-    this(in, /* mayBePartial= */ false);
+    this(in, /* isMigrating= */ false);
   }
 
-  /** A value may be partial if the caller goes on without a {@link #droppedMember}. */
-  ValueReader(ByteSource in, boolean mayBePartial) {
-    this.mayBePartial = mayBePartial;
+  ValueReader(ByteSource in, boolean isMigrating) {
+    this.isMigrating = isMigrating;
     this.in = in;
     this.start = in.position();
   }
@@ -230,6 +231,9 @@ final class ValueReader {
     if (!(declared.layout() instanceof Struct struct)) {
       throw mismatch("a record or a class", declared);
     }
+    if (struct.type == Object.class && in.peek() != 0) {
+      throw mismatch("a record or a class that is not named", declared);
+    }
     DeclaredType[] types = declared.members(struct);
     var values = new Object[types.length];
     Arrays.fill(values, Struct.ABSENT);
@@ -263,9 +267,7 @@ final class ValueReader {
       }
     }
     Object value =
-        struct.isRecord
-            ? newRecord(struct, types, struct.withAddedMembers(values))
-            : newPlainObject(struct, types, values);
+        struct.isRecord ? newRecord(struct, types, values) : newPlainObject(struct, types, values);
     Object restored =
         struct.singletons == null ? value : constantFor(struct, value, notes().singletonAt(offset));
     if (droppedCount > droppedBefore && restored == value) {
@@ -308,10 +310,16 @@ final class ValueReader {
   }
 
   /** A number that is not negative is the same whether its type is signed or not. */
-  private static void requireSameMeaning(Number number, String stored, String declared) {
-    if (stored != null
-        && !stored.equals(declared)
-        && (number.doubleValue() < 0 || stored.equals("Duration") || declared.equals("Duration"))) {
+  private void requireSameMeaning(Number number, String stored, String declared) {
+    boolean mayDiffer =
+        number.doubleValue() < 0 || "Duration".equals(stored) || declared.equals("Duration");
+    if (stored == null) {
+      if (mayDiffer && !declared.isEmpty() && number.doubleValue() != 0 && !isMigrating) {
+        throw new UnfitValue(
+            "an earlier release did not note whether this number is a %s; write a migration, whose old type says what it is"
+                .formatted(declared));
+      }
+    } else if (mayDiffer && !stored.equals(declared)) {
       throw new UnfitValue(
           "a %s is stored, which does not fit a %s"
               .formatted(
@@ -344,14 +352,21 @@ final class ValueReader {
     return -1;
   }
 
-  /** Version 0af4bc01 wrote no notes, but a record's null or empty Optional needs none. */
   private boolean isUnset(int offset, Struct owner) {
-    if (mayBePartial && owner.hadUnseenDefaults && notes().areOfFormerRelease()) {
-      return false;
+    if (notes().isEmpty()) {
+      // Early releases wrote no notes, but a record's null or empty Optional needs none.
+      return owner.isRecord && (in.hasAt(offset, NULL) || in.hasAt(offset, EMPTY_OPTIONAL));
     }
-    return notes().isEmpty()
-        ? owner.isRecord && (in.hasAt(offset, NULL) || in.hasAt(offset, EMPTY_OPTIONAL))
-        : notes().isUnset(offset);
+    return notes().isUnset(offset) && (isMigrating || isBelieved(notes().writer(), owner));
+  }
+
+  /** Earlier releases took some zeros for unset whose members had other defaults. */
+  private static boolean isBelieved(Notes.Writer writer, Struct owner) {
+    return switch (writer) {
+      case ASSUMED_ZEROS -> owner.isJavaRecord;
+      case INFERRED_DEFAULTS -> owner.defaults().areImplied();
+      case KNEW_DEFAULTS -> true;
+    };
   }
 
   private void refuseIfRenamed() {
@@ -379,14 +394,12 @@ final class ValueReader {
    */
   private static Object newRecord(Struct struct, DeclaredType[] types, Object[] values) {
     byte[][] contents = struct.runsUserCode ? new byte[values.length][] : null;
-    for (int i = 0; i < values.length; i++) {
-      if (Struct.ABSENT.equals(values[i])) {
-        values[i] = struct.members[i].ifAbsent;
-      } else if (contents != null && values[i] != null) {
+    for (int i = 0; contents != null && i < values.length; i++) {
+      if (values[i] != null && !Struct.ABSENT.equals(values[i])) {
         contents[i] = ValueWriter.contentsOf(values[i], types[i]);
       }
     }
-    Object record = struct.newInstance(values);
+    Object record = struct.newInstance(struct.withDefaults(values));
     for (int i = 0; contents != null && i < values.length; i++) {
       Struct.Member member = struct.members[i];
       if (contents[i] != null

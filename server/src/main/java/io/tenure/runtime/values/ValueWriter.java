@@ -258,6 +258,9 @@ final class ValueWriter {
       struct.partialCopies.requireWhole(value);
       struct.requireLazyPropertiesFollow(value);
       noteSingleton(value, struct);
+      if (struct.constants != null) {
+        struct.constants.requireEqualCopy(value, type);
+      }
     }
     out.writeByte(Tag.STRUCT);
     out.writeUnsigned(memberTypes.length);

@@ -270,7 +270,15 @@ public final class TypeGenerator {
     String name = newName();
     List<Member> members = members(depth);
     String fields =
-        members.stream().map(m -> "private %s %s;".formatted(m.type, m.name)).collect(joining());
+        members.stream()
+            .map(
+                m ->
+                    "%s private %s %s;"
+                        .formatted(
+                            m.name.equals("added") ? "@io.tenure.api.WhenAbsent(\"0\")" : "",
+                            m.type,
+                            m.name))
+            .collect(joining());
     String assignments =
         members.stream().map(m -> "this.%1$s = %1$s;".formatted(m.name)).collect(joining());
     declarations.append(
