@@ -59,6 +59,9 @@ public final class Application {
   /** It is kept here, because it outlasts the loader that met it. */
   private Optional<String> brokenSharedClass = Optional.empty();
 
+  /** Null until they are needed. */
+  private List<Place> places;
+
   private volatile String digest = "";
 
   private Application(
@@ -178,12 +181,22 @@ public final class Application {
     return Collections.unmodifiableSet(names);
   }
 
-  /** Where its objects leave values for later code to read. */
-  public List<Place> places() {
-    return typeNames().stream()
-        .flatMap(name -> type(name).orElseThrow().places().stream())
-        .distinct()
-        .toList();
+  /**
+   * Where its objects leave values for later code to read. The first use runs their constructors.
+   * Classes that did not come from jars are left out.
+   *
+   * @throws ApplicationException if a cell or a declared default could never work
+   */
+  public synchronized List<Place> places() {
+    if (places == null) {
+      List<Place> found = new ArrayList<>();
+      if (loader != null && !types.isEmpty()) {
+        found.addAll(JavaPlaces.of(loader.afresh(), this::inspectAllIn));
+      }
+      new TreeMap<>(scriptTypes).values().forEach(type -> found.addAll(type.places()));
+      places = found.stream().distinct().toList();
+    }
+    return places;
   }
 
   /**
@@ -240,9 +253,15 @@ public final class Application {
   private void loadAfresh() {
     spared.add(loader);
     loader = loader.afresh();
+    inspectAllIn(loader).forEach((name, type) -> types.get(name).replaceWith(type));
+  }
+
+  private SortedMap<String, UserType> inspectAllIn(JarLoader jars) {
     Map<String, Class<?>> byName = new HashMap<>();
-    types.forEach((name, type) -> byName.put(name, classNamed(type.className(), loader)));
-    types.forEach((name, type) -> type.replaceWith(inspect(name, byName.get(name), byName)));
+    types.forEach((name, type) -> byName.put(name, classNamed(type.className(), jars)));
+    SortedMap<String, UserType> inspected = new TreeMap<>();
+    byName.forEach((name, type) -> inspected.put(name, inspect(name, type, byName)));
+    return inspected;
   }
 
   private synchronized void stopUpTo(JarLoader old) {

@@ -6,6 +6,7 @@ import io.tenure.api.spi.GetterMarks;
 import io.tenure.runtime.Arguments;
 import io.tenure.runtime.Arguments.Reading;
 import io.tenure.runtime.ParameterForm;
+import io.tenure.runtime.values.TypeShapes;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -33,6 +34,10 @@ final class Binder {
       }
     }
     return values;
+  }
+
+  List<TypeShapes.Parameter> describeParameters() {
+    return parameters.stream().map(UserParameter::describe).toList();
   }
 
   ParameterForm formOf(String name) {

@@ -15,6 +15,7 @@ import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.loading.Signatures;
 import io.tenure.runtime.values.SentValues;
+import io.tenure.runtime.values.TypeShapes;
 import io.tenure.runtime.values.UnfitValue;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -124,6 +125,10 @@ public final class UserMethod {
     } catch (UnfitValue e) {
       throw new Violation(Limits.shorten("the result would arrive changed: " + e.getMessage()));
     }
+  }
+
+  public List<TypeShapes.Parameter> parameters() {
+    return binder.describeParameters();
   }
 
   public boolean readOnly() {

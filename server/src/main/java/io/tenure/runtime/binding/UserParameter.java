@@ -14,6 +14,7 @@ import io.tenure.runtime.Limits;
 import io.tenure.runtime.ParameterForm;
 import io.tenure.runtime.Violation;
 import io.tenure.runtime.values.SentDefaults;
+import io.tenure.runtime.values.TypeShapes;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -131,6 +132,11 @@ final class UserParameter {
 
   String name() {
     return name;
+  }
+
+  /** An Optional is sent as what it holds. */
+  TypeShapes.Parameter describe() {
+    return new TypeShapes.Parameter(name, type, hasDefault || nullable || empty != null);
   }
 
   ParameterForm form() {

@@ -1,11 +1,14 @@
 package io.tenure.runtime.fields;
 
 import com.google.protobuf.ByteString;
+import io.tenure.runtime.shapes.Shape;
 import io.tenure.runtime.values.UnfitValue;
 import io.tenure.runtime.values.ValueCodec;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -35,6 +38,13 @@ record FieldCodec(ValueCodec current, int version, Map<Integer, Migration> migra
 
   ByteString encode(Object value) {
     return current.encode(value, version);
+  }
+
+  /** For each version that it reads. */
+  Map<Integer, List<Shape>> shapes() {
+    Map<Integer, List<Shape>> shapes = new TreeMap<>(Map.of(version, current.shapes()));
+    migrations.forEach((from, migration) -> shapes.put(from, migration.old().shapes()));
+    return shapes;
   }
 
   /** Like {@link ValueCodec#fingerprint}, but it differs between versions too. */

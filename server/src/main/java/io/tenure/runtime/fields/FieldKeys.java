@@ -53,6 +53,16 @@ final class FieldKeys {
     return decodeWithSurrogates(headKey.substring(1));
   }
 
+  /** The head key of the field whose value is at this key. Null if the key holds no value. */
+  static ByteString headOfValueAt(ByteString key) {
+    int tag = key.byteAt(0) & 0xff;
+    if (tag != MAP_ENTRY && tag != LOG_ENTRY) {
+      return tag == FieldKind.CELL.headByte ? key : null;
+    }
+    FieldKind kind = tag == MAP_ENTRY ? FieldKind.MAP : FieldKind.LOG;
+    return bytes(kind.headByte).concat(key.substring(2, 2 + (key.byteAt(1) & 0xff)));
+  }
+
   static ByteString mapFingerprint(String name) {
     return bytes(MAP_FINGERPRINT).concat(fieldName(name));
   }

@@ -6,8 +6,12 @@ import io.tenure.api.Versioned;
 import io.tenure.runtime.Limits;
 import io.tenure.runtime.UserObject;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.values.UnfitValue;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -95,10 +99,42 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
   }
 
   private void refuseToErase(String member) {
-    String detail =
+    throw object.state().remember(Violation.jarMismatch(describeErasing(member), null));
+  }
+
+  private String describeErasing(String member) {
+    return Limits.shorten(
         "%s needs a migration, or the code that wrote it, to replace this value: %s is stored, and the class has no such member"
-            .formatted(describe(), member);
-    throw object.state().remember(Violation.jarMismatch(Limits.shorten(detail), null));
+            .formatted(describe(), member));
+  }
+
+  private String describeUnreadable(UnfitValue cause) {
+    return refusal("needs a migration, or the code that wrote it, to be read as", cause);
+  }
+
+  final String describeAsStoredIn(FieldKind other) {
+    return describe() + " is stored as a " + other;
+  }
+
+  /** What a turn would be told if it read the value and replaced it. This needs no turn. */
+  final Optional<String> whyRefused(ByteString stored) {
+    List<String> dropped = new ArrayList<>();
+    try {
+      var _ = codec.decode(stored, dropped::add);
+    } catch (UnfitValue e) {
+      return Optional.of(describeUnreadable(e));
+    } catch (RuntimeException | LinkageError e) {
+      return Optional.of(Limits.shorten("reading " + describe() + " threw " + e));
+    }
+    // A log's entries are never replaced.
+    return FieldKind.of(headKey) == FieldKind.LOG
+        ? Optional.empty()
+        : dropped.stream().findFirst().map(this::describeErasing);
+  }
+
+  final Place placeIn(String typeName) {
+    Place.Kind kind = Place.Kind.valueOf(FieldKind.of(headKey).name());
+    return new Place(Place.Language.JAVA, typeName, kind, name(), codec.version(), codec.shapes());
   }
 
   @SuppressWarnings("unchecked") // The codec is that of T.
@@ -106,8 +142,7 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
     try {
       return (T) codec.decode(stored, onDropped);
     } catch (UnfitValue e) {
-      String detail = refusal("needs a migration, or the code that wrote it, to be read as", e);
-      throw object.state().remember(Violation.jarMismatch(detail, e.getCause()));
+      throw object.state().remember(Violation.jarMismatch(describeUnreadable(e), e.getCause()));
     }
   }
 
@@ -128,7 +163,7 @@ abstract class StoredField<T, F> implements Versioned<T, F> {
           && state.get(other.headKeyLike(headKey)) != null
           && other.hasData(state, name())
           && !own.hasData(state, name())) {
-        throw state.remember(Violation.jarMismatch(describe() + " is stored as a " + other, null));
+        throw state.remember(Violation.jarMismatch(describeAsStoredIn(other), null));
       }
     }
   }

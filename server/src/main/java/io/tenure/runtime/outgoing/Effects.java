@@ -100,13 +100,24 @@ public final class Effects {
         Optional.ofNullable(answer.failure()));
   }
 
+  /** Empty if this jar could start the effect. It runs the constructors of its members. */
+  public Optional<String> whyUnreadable(Outgoing.Effect effect) {
+    try {
+      var _ = restore(effect.className(), effect.json());
+      return Optional.empty();
+    } catch (Violation e) {
+      return Optional.of(e.getMessage());
+    }
+  }
+
   private Effect restore(String className, ByteString json) {
     try {
       Class<?> type = Class.forName(className, /* initialize= */ false, loader);
       return inputs.read(json, type.asSubclass(Effect.class));
     } catch (ClassNotFoundException | ClassCastException | UnfitValue e) {
+      String why = e instanceof UnfitValue ? e.getMessage() : "the jar has no such effect";
       throw new Violation(
-          Limits.shorten("the effect " + className + " cannot be read back from JSON"), e);
+          Limits.shorten("the effect " + className + " cannot be read back from JSON: " + why), e);
     }
   }
 

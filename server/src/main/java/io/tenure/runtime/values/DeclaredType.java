@@ -112,9 +112,8 @@ final class DeclaredType {
   Subtype subtype(Class<?> actual) {
     Subtype found = subtypesByClass.get(actual);
     if (found == null) {
-      String simpleName = actual.getSimpleName();
-      boolean isVariant = variantNamed(simpleName) == actual;
-      String name = isVariant ? simpleName : actual.getName();
+      boolean isVariant = variantNamed(actual.getSimpleName()) == actual;
+      String name = storedNameOf(actual);
       DeclaredType type = subtypeNamed(name);
       if (type.boxed != actual) {
         throw new UnfitValue(actual.getName() + " is not among the application's classes");
@@ -123,6 +122,11 @@ final class DeclaredType {
       subtypesByClass.put(actual, found);
     }
     return found;
+  }
+
+  String storedNameOf(Class<?> subclass) {
+    String simpleName = subclass.getSimpleName();
+    return variantNamed(simpleName) == subclass ? simpleName : subclass.getName();
   }
 
   DeclaredType subtypeNamed(String name) {

@@ -58,7 +58,15 @@ final class Defaults {
       var _ = declaredValueOf(member);
       return true;
     }
-    return implied == null || implied.whyUnknown(member).isEmpty();
+    return whyUnknown(member).isEmpty();
+  }
+
+  private Optional<String> whyUnknown(int member) {
+    try {
+      return implied == null ? Optional.empty() : implied.whyUnknown(member);
+    } catch (UnfitValue constructorThrew) {
+      return Optional.of(constructorThrew.getMessage());
+    }
   }
 
   /** Whether a member that is added to this class might do without a declaration. */
@@ -69,7 +77,7 @@ final class Defaults {
   /** Throws {@link UnfitValue} unless a value may lack the member. */
   void requireKnown(int member) {
     if (!isKnown(member)) {
-      throw unknown(struct, member, implied.whyUnknown(member).orElseThrow());
+      throw unknown(struct, member, whyUnknown(member).orElseThrow());
     }
   }
 

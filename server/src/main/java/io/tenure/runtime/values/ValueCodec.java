@@ -3,6 +3,7 @@ package io.tenure.runtime.values;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.runtime.Limits;
+import io.tenure.runtime.shapes.Shape;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.OptionalLong;
@@ -121,6 +122,11 @@ public final class ValueCodec {
    */
   public OptionalLong fingerprint() {
     return fingerprint;
+  }
+
+  /** See {@link TypeShapes}. */
+  public List<Shape> shapes() {
+    return TypeShapes.of(type);
   }
 
   /** The name of the declared class. */

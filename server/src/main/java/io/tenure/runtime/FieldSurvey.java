@@ -1,0 +1,150 @@
+package io.tenure.runtime;
+
+import com.google.protobuf.ByteString;
+import io.tenure.api.Cell;
+import io.tenure.api.DurableLog;
+import io.tenure.api.DurableMap;
+import io.tenure.api.Effect;
+import io.tenure.api.spi.ObjectContext;
+import io.tenure.runtime.fields.DeclaredFields;
+import io.tenure.runtime.fields.GuardedState;
+import io.tenure.runtime.outgoing.CallJournal;
+import io.tenure.runtime.outgoing.Outgoing;
+import java.lang.reflect.Type;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Constructs an object on empty state, to learn its cells, maps and logs. Only its constructor
+ * knows their names and migrations. A constructor may not write, so nothing comes of it.
+ */
+final class FieldSurvey extends UserObject {
+  final DeclaredFields fields = new DeclaredFields();
+
+  private Optional<Throwable> failure = Optional.empty();
+  private Optional<String> refusedCell = Optional.empty();
+
+  /** Runs the user's code on this thread. The object is named as "type/name". */
+  FieldSurvey(UserType type, String object) {
+    super(type, object);
+    var offer = new ArrayDeque<ObjectContext>(List.of(this));
+    beginRun(new GuardedState(new EmptyState()), new Arguments(ByteString.EMPTY, false));
+    beginConstruction();
+    try {
+      var _ = ScopedValue.where(OFFERED, offer::poll).call(type::construct);
+    } catch (Throwable e) {
+      failure = Optional.of(e);
+    } finally {
+      endRun();
+    }
+  }
+
+  /** What the constructor threw. The fields that it would have declared later are then unknown. */
+  Optional<Throwable> failure() {
+    return failure;
+  }
+
+  /** Why a cell or its initial value cannot be stored, whatever the object's name and state. */
+  Optional<String> refusedCell() {
+    return refusedCell;
+  }
+
+  @Override
+  public <T> Cell<T> cell(String field, Type valueType, T initial) {
+    try {
+      return fields.add(super.cell(field, valueType, initial));
+    } catch (Violation e) {
+      refusedCell = Optional.of(e.getMessage());
+      throw e;
+    }
+  }
+
+  @Override
+  public <V> DurableMap<V> map(String field, Type valueType) {
+    return fields.add(super.map(field, valueType));
+  }
+
+  @Override
+  public <E> DurableLog<E> log(String field, Type entryType, long keep) {
+    return fields.add(super.log(field, entryType, keep));
+  }
+
+  @Override
+  public String startEffect(Effect effect) {
+    throw cannotWrite();
+  }
+
+  @Override
+  public Outcome run(String method, Arguments arguments, TurnState state) {
+    throw new UnsupportedOperationException("a survey serves no calls");
+  }
+
+  private static Violation cannotWrite() {
+    return new Violation("a constructor may not write");
+  }
+
+  private static final class EmptyState implements TurnState {
+    @Override
+    public ByteString get(ByteString key) {
+      return null;
+    }
+
+    @Override
+    public List<Map.Entry<ByteString, ByteString>> range(
+        ByteString from, ByteString to, int limit, boolean downwards) {
+      return List.of();
+    }
+
+    @Override
+    public long lastEvent() {
+      return 0;
+    }
+
+    @Override
+    public CallJournal callJournal() {
+      return new CallJournal();
+    }
+
+    @Override
+    public boolean hasFourthSqlFormat() {
+      return true;
+    }
+
+    @Override
+    public void put(ByteString key, ByteString value) {
+      throw cannotWrite();
+    }
+
+    @Override
+    public void delete(ByteString key) {
+      throw cannotWrite();
+    }
+
+    @Override
+    public void clear(ByteString from, ByteString to) {
+      throw cannotWrite();
+    }
+
+    @Override
+    public void deleteObject() {
+      throw cannotWrite();
+    }
+
+    @Override
+    public long emit(ByteString json) {
+      throw cannotWrite();
+    }
+
+    @Override
+    public void send(SocketOutput output) {
+      throw cannotWrite();
+    }
+
+    @Override
+    public void post(Outgoing item) {
+      throw cannotWrite();
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.tenure.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tenure.runtime.shapes.Place;
+import io.tenure.runtime.shapes.Place.Kind;
+import io.tenure.runtime.shapes.Shape;
+import io.tenure.runtime.shapes.Shape.IfAbsent;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a jar says that it stores and sends. */
+class JavaPlacesTest {
+  private static final String BANK =
+      """
+      public static class Account {
+        final String id;
+        %s final int limit;
+        public Account(String id, int limit) { this.id = id; this.limit = limit; }
+      }
+      public record Old(String name) {}
+      public record Notice(String text) implements Effect {
+        public Object run(Context context) { return null; }
+      }
+      public static class Bank extends DurableObject {
+        static int made;
+        final Sql db = sql().migrate(1, "create table t (n)");
+        final Cell<Account> own =
+            cell("own", Account.class).migrate(1, Old.class, old -> new Account(old.name(), 1));
+        final int rows = db.query(Long.class, "select n from t").size();
+        final DurableMap<Long> totals = map("totals", Long.class);
+        final DurableLog<String> history = log("history", String.class);
+        Bank() { made++; }
+        public int open(Account account) { return account.limit; }
+        public void pass() { object(Bank.class, "b").send(Bank::open, own.get()); }
+        @ReadOnly public int made() { return made; }
+      }
+      """;
+
+  @TempDir private Path folder;
+
+  @Test
+  void jarIsSurveyed_itsFieldsMessagesAndEffectsAreFound_andItsOwnClassesHaveNotRun()
+      throws IOException {
+    Application application = load(BANK.formatted(""));
+
+    assertThat(application.places())
+        .extracting(Place::type, Place::kind, Place::name, Place::version)
+        .containsExactly(
+            tuple("bank", Kind.CELL, "own", 2),
+            tuple("bank", Kind.MAP, "totals", 1),
+            tuple("bank", Kind.LOG, "history", 1),
+            tuple("bank", Kind.MESSAGE, "open", 1),
+            tuple("bank", Kind.MESSAGE, "pass", 0),
+            tuple("", Kind.EFFECT, "App$Notice", 1));
+    assertThat(application.places().getFirst().shapes()).containsOnlyKeys(1, 2);
+    assertThat(bankOf(application).call("made")).isEqualTo("1");
+  }
+
+  @Test
+  void memberHasNoDefault_itsShapeSaysSo_andAMessageWithoutItWaits() throws IOException {
+    Application application = load(BANK.formatted(""));
+
+    assertThat(limitIn(application)).isEqualTo(IfAbsent.UNKNOWN);
+    assertThat(bankOf(application).run("open", messageWithoutLimit()))
+        .isInstanceOf(Outcome.Unavailable.class);
+  }
+
+  @Test
+  void memberHasADeclaredDefault_itsShapeSaysSo_andAMessageWithoutItRuns() throws IOException {
+    Application application = load(BANK.formatted("@WhenAbsent(\"100\")"));
+
+    assertThat(limitIn(application)).isEqualTo(IfAbsent.IMPLIED);
+    assertThat(bankOf(application).run("open", messageWithoutLimit()))
+        .isEqualTo(TestObject.returned("100"));
+  }
+
+  @Test
+  void declaredDefaultDoesNotFit_theJarIsRefused() throws IOException {
+    assertThatThrownBy(load(BANK.formatted("@WhenAbsent(\"'many'\")"))::places)
+        .isInstanceOf(ApplicationException.class)
+        .hasMessageContainingAll("Account.limit", "'many'");
+  }
+
+  @Test
+  void initialValueIsAConstantThatWouldNotEqualItsCopy_theJarIsRefused() throws IOException {
+    Application application =
+        load(
+            """
+            public static class Board { static final Board EMPTY = new Board(); int moves; }
+            public static class Game extends DurableObject {
+              final Cell<Board> board = cell("board", Board.EMPTY);
+            }
+            """);
+
+    assertThatThrownBy(application::places).hasMessageContaining("the constant Board.EMPTY");
+  }
+
+  @Test
+  void typesDifferOnlyInWhatTheReaderConverts_theyHaveOneShape() throws IOException {
+    List<Place> places =
+        load("""
+                public record A(int n, List<A> more, Set<String> tags) {}
+                public record B(HashSet<String> tags, Long n, Collection<B> more) {}
+                public record C(double n, List<C> more, Set<String> tags) {}
+                public sealed interface S { record X(int n) implements S {} enum Y implements S { ON } }
+                public static class Box extends DurableObject {
+                  final Cell<A> a = cell("a", A.class);
+                  final Cell<C> c = cell("c", C.class);
+                  final Cell<S> s = cell("s", S.class);
+                  final Cell<B> b = cell("b", B.class);
+                }
+                """)
+            .places();
+
+    assertThat(places.get(3).shapes()).isEqualTo(places.get(0).shapes());
+    assertThat(places.get(1).shapes()).isNotEqualTo(places.get(0).shapes());
+    assertThat(((Shape.Variants) places.get(2).shapes().get(1).getFirst()).byName())
+        .containsOnlyKeys("X", "Y");
+  }
+
+  private static Arguments messageWithoutLimit() {
+    return new Arguments(
+        TestObject.body("{'account':{'id':'a'}}").json(),
+        false,
+        Optional::empty,
+        0,
+        "bank/a",
+        false,
+        null,
+        List.of(),
+        Arguments.Reading.AS_STORED_OR_LATER);
+  }
+
+  private static IfAbsent limitIn(Application application) {
+    var account = (Shape.Struct) application.places().getFirst().shapes().get(2).getFirst();
+    return account.members().get("limit").ifAbsent();
+  }
+
+  private static TestObject bankOf(Application application) {
+    return new TestObject(application.type("bank").orElseThrow());
+  }
+
+  private Application load(String members) throws IOException {
+    return Application.load(List.of(Jars.compile(folder, "App", members, "-parameters")));
+  }
+}
