@@ -7,3 +7,5 @@
 - **Not chosen:** Refusing every added field that has an initializer is simpler, but `List<String> tags = new ArrayList<>()` is the commonest change of all. A default was at first trusted if it reproduced the stored members. That proves nothing for `minOf(w, 3)`.
 - **Cost:** A constructor now runs at each read of an older value that needs it, with its side effects. Some values that were read with a wrong zero now need a migration. The reading errs on the side of refusal: code outside the class that is handed the new object counts as changing all of it.
 - **Tests:** `AddedFieldsTest`, and in `KotlinAndLombokTest` `addedPropertyMayRestOnAnArgumentThatIsLost_itIsRefused`, `addedPropertyRestsOnArgumentsThatAreStored_itIsWorkedOutFromThem` and `lombokClassGainsFields_eachHasItsDefault`.
+
+The reading of constructors has since been replaced by [declared defaults](../declared-defaults.md).

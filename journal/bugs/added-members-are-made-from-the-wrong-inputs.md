@@ -33,3 +33,5 @@ A parameter that was always there, and only now is kept in a member, cannot be t
 ## Tests
 
 `AddedFieldsTest`, the plots in `KotlinAndLombokTest`, and the scripts in `checks/defects/members`.
+
+The reading of constructors has since been replaced by [declared defaults](../declared-defaults.md).

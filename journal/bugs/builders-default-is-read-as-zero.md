@@ -12,8 +12,8 @@ That guess is gone. The constructors alone give the value. If they give null, ze
 
 The cost is a migration where `build()` merely passes the default on, or turns it into zero. A constructor that takes the builder needs none.
 
-## What is open
+## The last fix
 
-A default is still not seen if `builder()`, a setter or `build()` makes it, if the builder's field has another name than the member, or if the builder is not nested in the class or a superclass. Nothing stored says which of those methods ran, so no fix was tried.
+A default was still not seen if `builder()`, a setter or `build()` made it. With [declared defaults](../declared-defaults.md), a class that has a builder gives no member a default by itself.
 
-`AddedFieldsTest` has the tests and the expected failure. The scripts are in `checks/defects/members`.
+`AddedFieldsTest` has the tests. The scripts are in `checks/defects/members`.

@@ -7,3 +7,5 @@
 - **Not chosen:** To refuse at any difference is simpler, but would also refuse an added `val tax = 7`, which is read rightly.
 - **Cost:** Such a value needs a migration. The check does not tell one parameter from another, so it may refuse a value that could be read, such as one whose `var` began as a parameter and has changed since.
 - **What that left open:** A method that `init` calls was not read, and `val width = width * 3` was tripled twice. `KotlinDefaults` has therefore been [replaced](added-field-is-read-as-zero.md), and the tests are named there.
+
+The reading of constructors has since been replaced by [declared defaults](../declared-defaults.md).

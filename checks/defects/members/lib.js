@@ -19,7 +19,10 @@ module.exports.added = ({ kotlin, type, make, text, mustOpen }) => lib.check(asy
   const [first, second] = await Promise.all([1, 2].map(async n => kotlin ? lib.kotlinJars(`v${n}`, version(source, n)) : [await javaJar('Box', version(source, n))]));
   const { a } = await lib.Cluster.start(lib.THREE_NODES, { tree, apps: first, flags: ['--accept-unsigned-deploys', '--warm-up=false'] });
   await must(write(a, 'box/stored/put'));
-  await lib.deploy(a, ...second);
+  const refusal = await lib.deploy(a, ...second).then(() => '', failure => `${failure.stdout}${failure.stderr}`);
+  if (refusal && !/@WhenAbsent|migration/.test(refusal)) throw new Error(refusal);
+  if (refusal && mustOpen) lib.defect(`the deploy is refused: ${refusal}`);
+  if (refusal) return `the deploy is refused: ${refusal}`;
   await must(write(a, 'box/fresh/put'));
   const stored = await write(a, 'box/stored/touch'), fresh = await must(write(a, 'box/fresh/touch'));
   if (stored.status !== 200 && !lib.refused(stored)) throw new Error(show(stored));

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Json;
 import io.tenure.api.spi.JsonMapping;
+import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.SentValues;
+import io.tenure.runtime.values.UnfitValue;
 import io.tenure.runtime.values.ValueCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -403,6 +406,14 @@ class KotlinAndLombokTest {
         .hasMessageContainingAll("InDuration.wait", "write a migration");
     assertThat(codecOf("InDuration").decodeForMigration(former)).hasToString("InDuration(wait=5s)");
     assertThat(codecOf("InMillis").decode(former)).hasToString("InMillis(wait=10000000000)");
+  }
+
+  @Test
+  void numberWasSentAndItsPrivatePropertyIsNowADuration_itIsRefused() {
+    ByteString sent = JsonEncoder.ARGUMENTS.encode(Map.of("count", 1, "period", 5000, "offset", 1));
+
+    assertThatThrownBy(() -> SentValues.read(sent, classOf("Meter")))
+        .isInstanceOf(UnfitValue.class);
   }
 
   @Test

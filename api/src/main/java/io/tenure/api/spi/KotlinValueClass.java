@@ -223,8 +223,14 @@ public final class KotlinValueClass {
   /** JSON that version 0af4bc01 saved has the raw bits of a private property. */
   private Object innerOfBitsOrMeaning(
       Json shown, JavaType meaning, DeserializationContext context) {
+    boolean isOfLaterRelease =
+        context.getParser() instanceof ExactNumberParser whole
+            && whole.marks() != null
+            && whole.marks().areComplete();
     Optional<Object> bits =
-        SavedJson.isReadBy(context) ? read(shown, unbox.getReturnType()) : Optional.empty();
+        SavedJson.isReadBy(context) && !isOfLaterRelease
+            ? read(shown, unbox.getReturnType())
+            : Optional.empty();
     return bits.or(() -> read(shown, meaning.getRawClass()).map(this::innerOf))
         .orElseThrow(Misfit::new);
   }

@@ -93,11 +93,12 @@ final class ConstructorDefaults implements Defaults.Implied {
   }
 
   @Override
-  public boolean gives(int member, Object empty) {
-    return whyNoDefault(member).isEmpty()
-        && (isInitialized(member)
-            || others.stream().allMatch(each -> each.members().equals(List.of(ORIGINAL))))
-        && Struct.isSameEmptyValue(empty, struct.members[member].get(fresh()));
+  public Object certainValueOf(int member) {
+    boolean isCertain =
+        whyNoDefault(member).isEmpty()
+            && (isInitialized(member)
+                || others.stream().allMatch(each -> each.members().equals(List.of(ORIGINAL))));
+    return isCertain ? struct.members[member].get(fresh()) : Struct.ABSENT;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
@@ -22,8 +23,8 @@ final class Defaults {
     /** Why this class gives the member no value. Empty if it does. */
     Optional<String> whyUnknown(int member);
 
-    /** Whether the member is certain to be given this empty value. It runs as values are stored. */
-    boolean gives(int member, Object empty);
+    /** What the member is given whatever the others are, or else {@link Struct#ABSENT}. */
+    Object certainValueOf(int member);
 
     /** Whether the class is of a kind that gives any member a value. */
     boolean applies();
@@ -39,6 +40,9 @@ final class Defaults {
 
   /** For each member, the method in which Lombok keeps its {@code Builder.Default}. */
   private final List<Optional<Method>> lombokDefaults;
+
+  /** These are only compared, as values are stored. Null until needed. */
+  private volatile Object[] certainValues;
 
   Defaults(Struct struct) {
     this.struct = struct;
@@ -83,12 +87,21 @@ final class Defaults {
 
   /** Whether the member would come back as this empty value if it were not stored. */
   boolean gives(int member, Object empty) {
-    if (isDeclared(member)) {
-      return Struct.isSameEmptyValue(empty, declaredValueOf(member));
+    if (certainValues == null) {
+      certainValues =
+          IntStream.range(0, struct.members.length).mapToObj(this::certainValueOf).toArray();
     }
-    return implied == null
-        ? Struct.isSameEmptyValue(empty, struct.members[member].ifAbsent)
-        : implied.gives(member, empty);
+    Object given = certainValues[member];
+    return Objects.equals(empty, given)
+        && (empty == null
+            || Container.forClass(empty.getClass()) == Container.forClass(given.getClass()));
+  }
+
+  private Object certainValueOf(int member) {
+    if (isDeclared(member)) {
+      return declaredValueOf(member);
+    }
+    return implied == null ? struct.members[member].ifAbsent : implied.certainValueOf(member);
   }
 
   /**

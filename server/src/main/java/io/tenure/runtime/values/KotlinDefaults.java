@@ -2,7 +2,6 @@ package io.tenure.runtime.values;
 
 import io.tenure.api.spi.KotlinClasses;
 import io.tenure.api.spi.KotlinParameters;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -56,15 +55,16 @@ final class KotlinDefaults implements Defaults.Implied {
   }
 
   @Override
-  public boolean gives(int member, Object empty) {
+  public Object certainValueOf(int member) {
     int parameter = primary.parameterOf(member);
     if (parameter < 0) {
-      return others.gives(member, empty);
+      return others.certainValueOf(member);
     }
-    return Objects.equals(struct.members[member].zero, empty)
-        && (parameters.hasDefault(parameter)
+    boolean isZero =
+        parameters.hasDefault(parameter)
             ? parameters.defaultsToZero(parameter)
-            : whyUnknown(member).isEmpty());
+            : whyUnknown(member).isEmpty();
+    return isZero ? struct.members[member].zero : Struct.ABSENT;
   }
 
   @Override

@@ -244,12 +244,6 @@ final class Struct implements ClassLayout {
         : isEmpty(value) && defaults().gives(index, value);
   }
 
-  static boolean isSameEmptyValue(Object empty, Object other) {
-    return Objects.equals(empty, other)
-        && (empty == null
-            || Container.forClass(empty.getClass()) == Container.forClass(other.getClass()));
-  }
-
   private static boolean isEmpty(Object value) {
     return switch (value) {
       case null -> true;
