@@ -33,7 +33,7 @@ class CheckValuesTest {
       """
       public static class Account {
         final String id;
-        %s final int limit;
+        DECLARATION final int limit;
         public Account(String id, int limit) { this.id = id; this.limit = limit; }
       }
       public record Notice(Account account) implements Effect {
@@ -130,7 +130,7 @@ class CheckValuesTest {
   }
 
   private int run(Path backup, String declaration) throws Exception {
-    Path jar = Jars.compile(folder, "App", BANK.formatted(declaration), "-parameters");
+    Path jar = Jars.compile(folder, "App", BANK.replace("DECLARATION", declaration), "-parameters");
     var writer = new PrintWriter(output, /* autoFlush= */ true);
     return new CommandLine(new CheckValuesCommand())
         .setOut(writer)

@@ -109,7 +109,7 @@ final class ConstructorDefaults implements Defaults.Implied {
       for (int i : Defaults.absentIn(values)) {
         Struct.Member member = struct.members[i];
         boolean agrees =
-            again == null || varies(i)
+            (again == null || varies(i))
                 ? isInitialized(i)
                 : struct.areAlike(member.get(made), member.get(again));
         if (!agrees) {

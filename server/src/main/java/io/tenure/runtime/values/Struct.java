@@ -239,7 +239,7 @@ final class Struct implements ClassLayout {
    */
   boolean isUnset(int index, Object value) {
     Member member = members[index];
-    return isJavaRecord && !member.hasWhenAbsent
+    return (isJavaRecord && !member.hasWhenAbsent)
         ? Objects.equals(member.ifAbsent, value)
         : isEmpty(value) && defaults().gives(index, value);
   }
