@@ -42,6 +42,7 @@ import picocli.CommandLine.RunLast;
       LogsCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      CheckValuesCommand.class,
       CertCommand.class,
       TokenCommand.class
     })

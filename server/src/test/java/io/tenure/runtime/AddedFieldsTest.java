@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.ByteString;
 import io.tenure.api.WhenAbsent;
+import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.values.DeclaredTypes;
 import io.tenure.runtime.values.SentValues;
 import io.tenure.runtime.values.ValueCodec;
 import java.beans.PropertyChangeSupport;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -519,6 +522,20 @@ class AddedFieldsTest {
   @Test
   void memberWithADeclaredDefaultIsRenamed_theValueIsRefused() {
     assertThatThrownBy(() -> readAs(RenamedAndDeclared.class)).hasMessageContaining("renamed");
+  }
+
+  record Timed(String id, Instant width) {}
+
+  record TimedAsANumber(String id, @JsonFormat(shape = JsonFormat.Shape.NUMBER) Instant width) {}
+
+  @Test
+  void numberWasSentAndItsMemberIsNowATime_itIsRefused_unlessThatIsWrittenAsANumber() {
+    ByteString sent = JsonEncoder.ARGUMENTS.encode(new Earlier("a", 4));
+    var timed = new TimedAsANumber("a", Instant.ofEpochSecond(4));
+
+    assertThatThrownBy(() -> SentValues.read(sent, Timed.class))
+        .hasMessageContaining("Timed.width");
+    assertThat(Route.TO_AN_OBJECT.carry(timed, TimedAsANumber.class)).isEqualTo(timed);
   }
 
   @Test

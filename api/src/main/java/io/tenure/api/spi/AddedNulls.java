@@ -18,9 +18,6 @@ final class AddedNulls extends DeserializationProblemHandler {
       ValueDeserializer<?> reader,
       Object owner,
       String name) {
-    return in.hasToken(JsonToken.VALUE_NULL)
-        && context.getParser() instanceof ExactNumberParser whole
-        && whole.marks() != null
-        && whole.marks().areComplete();
+    return in.hasToken(JsonToken.VALUE_NULL) && GetterMarks.areCompleteIn(context);
   }
 }

@@ -1,5 +1,6 @@
 package io.tenure.api.spi;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.math.BigDecimal;
 import java.time.Month;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.ContextualKeyDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.jdk.EnumDeserializer;
@@ -35,7 +37,7 @@ final class ExactReaders extends ValueDeserializerModifier {
     TextRules.Rule rule = TextRules.of(bean.getBeanClass());
     ValueDeserializer<?> reader =
         standard instanceof FromStringDeserializer ? new WholeTextReader(standard) : standard;
-    return rule == null ? reader : new TextReader(reader, rule);
+    return rule == null ? reader : new TextReader(reader, rule, /* hasChosenShape= */ false);
   }
 
   @Override
@@ -103,14 +105,18 @@ final class ExactReaders extends ValueDeserializerModifier {
   private static final class TextReader extends DelegatingDeserializer {
     private final TextRules.Rule rule;
 
-    TextReader(ValueDeserializer<?> standard, TextRules.Rule rule) {
+    /** Whether the author may have asked for it to be written as a number. */
+    private final boolean hasChosenShape;
+
+    TextReader(ValueDeserializer<?> standard, TextRules.Rule rule, boolean hasChosenShape) {
       super(standard);
+      this.hasChosenShape = hasChosenShape;
       this.rule = rule;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> standard) {
-      return new TextReader(standard, rule);
+      return new TextReader(standard, rule, hasChosenShape);
     }
 
     /** The rules know nothing of a pattern that the author chose. */
@@ -118,9 +124,13 @@ final class ExactReaders extends ValueDeserializerModifier {
     public ValueDeserializer<?> createContextual(
         DeserializationContext context, BeanProperty member) {
       ValueDeserializer<?> reader = super.createContextual(context, member);
-      return findFormatOverrides(context, member, handledType()).hasPattern()
+      JsonFormat.Value format = findFormatOverrides(context, member, handledType());
+      boolean isChosen =
+          format.hasShape()
+              || (member != null && member.getAnnotation(JsonSerialize.class) != null);
+      return format.hasPattern()
           ? reader.getDelegatee()
-          : reader;
+          : new TextReader(reader.getDelegatee(), rule, isChosen);
     }
 
     @Override
@@ -135,8 +145,20 @@ final class ExactReaders extends ValueDeserializerModifier {
         return context.reportInputMismatch(
             this, "a time is ISO 8601 text, or a number without quotes");
       }
+      if (in.currentToken().isNumeric()
+          && !hasChosenShape
+          && isFromAnObject(context)
+          && GetterMarks.areCompleteIn(context)) {
+        // A Java object writes a time as text, so its jar has a number here, in an unknown unit.
+        return context.reportInputMismatch(this, "a number was sent, and not a time");
+      }
       Object value = rule.read(text, () -> super.deserialize(in, context));
       return value != null ? value : context.reportInputMismatch(this, "it would change");
+    }
+
+    private static boolean isFromAnObject(DeserializationContext context) {
+      return SavedJson.isReadBy(context)
+          || context.getAttribute(ComputedMembersReader.class) != null;
     }
 
     /** Merging replaces such a value, and would otherwise go round the check. */

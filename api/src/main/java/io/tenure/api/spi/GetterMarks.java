@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.util.MinimalPrettyPrinter;
+import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
@@ -73,6 +74,13 @@ public final class GetterMarks {
   /** Whether the writer had a field for every member that is not marked. */
   boolean areComplete() {
     return text().charAt(text().length() - 1) == END;
+  }
+
+  /** Whether the text that is being read has all its marks, as one that a Java object writes. */
+  static boolean areCompleteIn(DeserializationContext context) {
+    return context.getParser() instanceof ExactNumberParser whole
+        && whole.marks() != null
+        && whole.marks().areComplete();
   }
 
   /** Whether every member of this name is marked, in whichever object of the text it is. */

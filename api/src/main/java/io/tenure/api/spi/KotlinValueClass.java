@@ -223,12 +223,11 @@ public final class KotlinValueClass {
   /** JSON that version 0af4bc01 saved has the raw bits of a private property. */
   private Object innerOfBitsOrMeaning(
       Json shown, JavaType meaning, DeserializationContext context) {
-    boolean isOfLaterRelease =
-        context.getParser() instanceof ExactNumberParser whole
-            && whole.marks() != null
-            && whole.marks().areComplete();
+    if (isDuration() && GetterMarks.areCompleteIn(context) && !shown.toString().startsWith("\"")) {
+      throw new Misfit();
+    }
     Optional<Object> bits =
-        SavedJson.isReadBy(context) && !isOfLaterRelease
+        SavedJson.isReadBy(context) && !GetterMarks.areCompleteIn(context)
             ? read(shown, unbox.getReturnType())
             : Optional.empty();
     return bits.or(() -> read(shown, meaning.getRawClass()).map(this::innerOf))
