@@ -20,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -410,7 +409,8 @@ class KotlinAndLombokTest {
 
   @Test
   void numberWasSentAndItsPrivatePropertyIsNowADuration_itIsRefused() {
-    ByteString sent = JsonEncoder.ARGUMENTS.encode(Map.of("count", 1, "period", 5000, "offset", 1));
+    record EarlierMeter(int count, long period, int offset) {}
+    ByteString sent = JsonEncoder.ARGUMENTS.encode(new EarlierMeter(1, 5000, 1));
 
     assertThatThrownBy(() -> SentValues.read(sent, classOf("Meter")))
         .isInstanceOf(UnfitValue.class);
