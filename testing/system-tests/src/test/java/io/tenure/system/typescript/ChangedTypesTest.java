@@ -23,21 +23,6 @@ class ChangedTypesTest {
   private static final Name WALLET = new Name("wallet", "ann");
   private static final String RENAME = "has lost 'euros' and gained 'cents'";
 
-  private static final String SOURCE =
-      """
-      import { DurableObject, readOnly } from "tenure-objects";
-
-      export class Wallet extends DurableObject {
-        #balance = this.cell<{ %1$s?: number }>("balance", {})%2$s;
-        fill() { this.#balance.set({ %1$s: 5 }); }
-        @readOnly get() { return this.#balance.get(); }
-      }
-
-      export class Unused extends DurableObject {
-        #value = this.cell<%3$s>("value");
-      }
-      """;
-
   private final Path euros = build("euros", "", "string");
   private final Path renamed = build("cents", "", "string");
 
@@ -127,7 +112,19 @@ class ChangedTypesTest {
         project.resolve("tsconfig.json"), "{\"extends\": \"%s\"}".formatted(settings));
     Files.writeString(
         Files.createDirectory(project.resolve("src")).resolve("index.ts"),
-        SOURCE.formatted(member, migration, unusedType));
+        """
+      import { DurableObject, readOnly } from "tenure-objects";
+
+      export class Wallet extends DurableObject {
+        #balance = this.cell<{ %1$s?: number }>("balance", {})%2$s;
+        fill() { this.#balance.set({ %1$s: 5 }); }
+        @readOnly get() { return this.#balance.get(); }
+      }
+
+      export class Unused extends DurableObject {
+        #value = this.cell<%3$s>("value");
+      }
+      """.formatted(member, migration, unusedType));
     return Path.of(TypeScriptProjects.build(project.toString(), "changed-types-build"));
   }
 }
