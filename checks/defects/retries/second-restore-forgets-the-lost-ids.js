@@ -3,7 +3,7 @@
 const { check, defect, control, tmp, sleep, Cluster, THREE_NODES, QUICK, jar, write, must, once, lines, command, commandOf, succeed, urlOf, awaitRestore } = require('./lib');
 const OLD = process.env.OLD_TREE ?? '../old', WAYS = ['root', 'callee', 'read', 'freeread', 'nested'];
 check(async () => {
-  const cluster = await Cluster.start(THREE_NODES, { tree: OLD, heap: '512m', flags: [...QUICK, '--partitions', '1'], apps: [await jar(`${__dirname}/types/Types.java`, OLD)] }), { a } = cluster;
+  const cluster = await Cluster.start(THREE_NODES, { tree: OLD, heap: '512m', flags: [...QUICK, '--partitions', '1'], apps: [await jar(`${__dirname}/types/Payers.java`, OLD)] }), { a } = cluster;
   for (let i = 0; i < 5; i++) await must(write(a, `shop/warm${i}-shop/buy`));
   await Promise.all(WAYS.map(async way => {
     await must(write(a, `shop/${way}-books/work`, { millis: 0 }));

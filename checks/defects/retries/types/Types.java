@@ -20,7 +20,7 @@ public final class Types {
     private void book() { peer("books").within(Duration.ofSeconds(1)).call(Shop::work, 0L); }
     private String charge() {
       String line = "paid at " + now();
-      peer("card").independently().call(Shop::note, line);
+      peer("card").independently("charge").call(Shop::note, line);
       return line;
     }
 
@@ -41,7 +41,7 @@ public final class Types {
 
     public String showAndBuy(int boards) {
       head.set("last order at " + now());
-      for (int i = 0; i < boards; i++) peer("board" + i).independently().call(Shop::show, number.get());
+      for (int i = 0; i < boards; i++) peer("board" + i).independently("show").call(Shop::show, number.get());
       String line = charge();
       book();
       return line;
@@ -58,13 +58,13 @@ public final class Types {
     public String nested() { return peer("clerk").independently().call(Shop::buy); }
     @ReadOnly public String time() { return now().toString(); }
     public String lockedTime() { return time(); }
-    public String readTime(boolean locks) { String t = locks ? peer("clerk").call(Shop::lockedTime) : peer("clerk").call(Shop::time); peer("card").independently().call(Shop::note, t); book(); return t; }
+    public String readTime(boolean locks) { String t = locks ? peer("clerk").call(Shop::lockedTime) : peer("clerk").call(Shop::time); peer("card").independently("charge").call(Shop::note, t); book(); return t; }
     public String twice() { String t = peer("clerk").call(Shop::serve, 1L) + peer("clerk").call(Shop::serve, 1L) + charge() + peer("clerk").call(Shop::serve, now().toEpochMilli()); book(); return t; }
 
     public long enqueue(String who) { head.set(who); return now().toEpochMilli(); }
     public String admitNext() {
       String line = head.get() + " admitted at " + now().toEpochMilli();
-      peer("card").independently().call(Shop::note, line);
+      peer("card").independently("admit " + head.get()).call(Shop::note, line);
       book();
       return line;
     }
@@ -128,7 +128,7 @@ public final class Types {
       for (String id : change.joined()) {
         ObjectRef<Shop> audit = peer("card").independently();
         here.put(id, switch (name().split("-")[1]) {
-          case "timed" -> audit.call(Shop::note, id + " joined at " + now());
+          case "timed" -> peer("card").independently(id).call(Shop::note, id + " joined at " + now());
           case "ticket" -> audit.call(Shop::note, "ticket");
           default -> audit.call(Shop::note, id + " joined");
         });

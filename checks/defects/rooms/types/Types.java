@@ -116,7 +116,7 @@ public final class Types {
     public void pass() { the("shop").call(Shop::order, "plain"); }
     public boolean tryOrder() { try { order("plain"); return true; } catch (Rejected e) { return false; } }
     public void order(String way) {
-      the("card").independently().call(Shop::charge, way.equals("timed") ? "at " + now() : way);
+      (way.equals("timed") ? the("card").independently("charge") : the("card").independently()).call(Shop::charge, way.equals("timed") ? "at " + now() : way);
       lines.append("shipped");
     }
     public void charge(String way) {
@@ -126,8 +126,8 @@ public final class Types {
     }
 
     public void showAndBuy() {
-      the("board").independently().call(Shop::note, cents.get() + " visitors at " + now());
-      the("card").independently().call(Shop::pay, "paid at " + now());
+      the("board").independently("show").call(Shop::note, cents.get() + " visitors at " + now());
+      the("card").independently("charge").call(Shop::pay, "paid at " + now());
       the("books").within(Duration.ofSeconds(1)).call(Shop::work, 0L);
     }
     public void pay(String line) { lines.append(line); }

@@ -15,7 +15,7 @@ public final class Door extends DurableObject {
   public void open(long millis) { the("account").within(java.time.Duration.ofSeconds(2)).independently().call(Door::logIn, millis); }
 
   public void logIn(long millis) throws InterruptedException {
-    the("audit").independently().call(Door::note, "failed login at " + now());
+    the("audit").independently("failed login").call(Door::note, "failed login at " + now());
     Thread.sleep(millis);
     throw new Rejected("wrong_password", "wrong password");
   }

@@ -67,7 +67,7 @@ public final class Stall extends DurableObject {
   }
 
   public void chargeNow() {
-    stall("audit").independently().call(Stall::record, now().toString());
+    stall("audit").independently("stamp").call(Stall::record, now().toString());
   }
 
   /** Holds the stock for a moment, and then needs the shop. */
@@ -83,7 +83,7 @@ public final class Stall extends DurableObject {
       Instant began = now();
       Runnable note = () -> lines.append("" + Duration.between(began, now()).toMillis());
       try {
-        stall("worker").independently().call(Stall::work, millis);
+        stall("worker").independently("work " + i).call(Stall::work, millis);
         if (!inFinally) {
           note.run();
         }

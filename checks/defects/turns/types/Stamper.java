@@ -6,14 +6,14 @@ public final class Stamper extends DurableObject {
 
   public String buy() {
     String line = "paid at " + now();
-    object(Stamper.class, "card").independently().call(Stamper::note, line);
+    object(Stamper.class, "card").independently("charge").call(Stamper::note, line);
     object(Stamper.class, "clerk").call(Stamper::audit);
     object(Stamper.class, "shelf").call(Stamper::search);
     return line;
   }
 
   public void audit() {
-    object(Stamper.class, "card").independently().call(Stamper::note, "seen at " + now());
+    object(Stamper.class, "card").independently("seen").call(Stamper::note, "seen at " + now());
   }
 
   public void search() throws InterruptedException {

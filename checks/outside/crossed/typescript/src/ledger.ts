@@ -194,7 +194,7 @@ export abstract class Ledger extends DurableObject<string> {
       const isApart = leg.how === "apart";
       try {
         const method = leg.how === "peek" ? "readingLeg" : "leg";
-        const got = (isApart ? callee.independently() : callee).call(method, { id, leg });
+        const got = (isApart ? callee.independently(`leg ${leg.path}`) : callee).call(method, { id, leg });
         sum = { paid: sum.paid + got.paid, lines: sum.lines + got.lines };
       } catch (error) {
         const mayFail = (code: string) => (code === "timeout" ? leg.millis < 5000 : isApart);

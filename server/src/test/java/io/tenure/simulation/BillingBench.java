@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.edge.Result;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -17,8 +16,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * {@link Biller}s on a simulated cluster. The payer lives in one shard, and the rest in another. At
- * the first format, the first bill has to leave no trace, and the format is then raised.
+ * {@link Biller}s on a simulated cluster. The payer lives in one shard, and the rest in another.
  */
 final class BillingBench {
   static final String PAYER = "biller/payer";
@@ -28,14 +26,11 @@ final class BillingBench {
   final SimNetwork network;
 
   int lostAnswers;
-  private boolean isAtFirstFormat;
 
-  BillingBench(Duration keyWindow, int format) {
+  BillingBench(Duration keyWindow) {
     bench = new Workbench(1, keyWindow, Biller.class);
     world = bench.world;
     network = bench.cluster.network;
-    bench.cluster.setFormat(format, network.nodes.values());
-    isAtFirstFormat = format == Formats.FIRST;
     setMood("payer", "");
     bench.home = "c";
     setMood("account", "");
@@ -47,13 +42,9 @@ final class BillingBench {
 
   void begin(String turn, String style) {
     bench.call(PAYER, "begin", Map.of("turn", turn, "style", style));
-    if (isAtFirstFormat) {
-      raiseFormatAfter(() -> world.runFor(900));
-      world.runFor(1000);
-    }
   }
 
-  /** Its calls are saved at once. New hosts then go on with it, at the first format. */
+  /** Its calls are saved at once. New hosts then go on with it. */
   void beginOnOlderHosts(String turn, String style, BiConsumer<Call, ObjectOrigin.Builder> change) {
     FirstFormat.withOlderCallers(
         bench,
@@ -62,27 +53,10 @@ final class BillingBench {
           bench.call(PAYER, "begin", Map.of("turn", turn, "style", style));
           world.runFor(2500);
         });
-    FirstFormat.enter(bench);
     assertThat(notesOf("account")).isNotEmpty();
   }
 
-  /** At the first format, this demands that the bill is refused, and then raises the format. */
-  void finishUpgradeAfterRefusalOf(String style, String key) {
-    if (isAtFirstFormat) {
-      raiseFormatAfter(
-          () -> FirstFormat.assertRefused(bench.await(PAYER, "bill", Map.of("style", style), key)));
-    }
-  }
-
-  private void raiseFormatAfter(Runnable attempt) {
-    attempt.run();
-    assertThat(List.of("payer", "account")).allMatch(it -> notesOf(it).isEmpty());
-    FirstFormat.leave(bench);
-    isAtFirstFormat = false;
-  }
-
   Result bill(String style, String key) {
-    finishUpgradeAfterRefusalOf(style, key);
     return bench.await(PAYER, "bill", Map.of("style", style), key);
   }
 

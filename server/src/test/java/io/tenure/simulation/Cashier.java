@@ -45,6 +45,7 @@ public final class Cashier extends DurableObject {
 
   public String play(List<Deed> script) {
     var seen = new StringBuilder();
+    int notesMade = 0;
     for (Deed deed : script) {
       ObjectRef<Cashier> other = object(Cashier.class, deed.target());
       switch (deed.kind()) {
@@ -92,6 +93,16 @@ public final class Cashier extends DurableObject {
         case "read independently" -> seen.append(other.independently().call(Cashier::total));
         case "try" -> seen.append(attempt(other, deed.script()));
         case "note" -> seen.append(other.independently().call(Cashier::note, seen.toString()));
+        case "note under a name" ->
+            seen.append(
+                other.independently("note " + notesMade++).call(Cashier::note, seen.toString()));
+        case "call under a name" ->
+            seen.append(other.independently("play").call(Cashier::play, deed.script()));
+        case "read the time" -> seen.append(other.call(Cashier::time));
+        case "read the time independently" ->
+            seen.append(other.independently().call(Cashier::time));
+        case "have it keep the time" -> other.call(Cashier::keepTheTime);
+        case "have it draw a ticket" -> other.independently("draw").call(Cashier::drawATicket);
         case "ticket" -> seen.append(other.independently().call(Cashier::note, "ticket"));
         case "throw once" -> {
           if (other.independently().call(Cashier::note, "attempt") == 1) {
@@ -141,6 +152,19 @@ public final class Cashier extends DurableObject {
         : object(Cashier.class, drawer).call(Cashier::idOf, drawer);
   }
 
+  @ReadOnly
+  public String time() {
+    return now().toString();
+  }
+
+  public void keepTheTime() {
+    total.set(now().toEpochMilli());
+  }
+
+  public void drawATicket() {
+    object(Cashier.class, "book").independently().call(Cashier::note, "ticket");
+  }
+
   public long note(String text) {
     notes.append(text);
     return notes.size();
@@ -163,7 +187,8 @@ public final class Cashier extends DurableObject {
   }
 
   private long millisOfAnIndependentCall(ObjectRef<Cashier> callee) {
-    return millisOf(() -> callee.independently().call(Cashier::note, "timed"));
+    return millisOf(
+        () -> callee.independently("timed " + notes.size()).call(Cashier::note, "timed"));
   }
 
   private long millisOf(Runnable call) {

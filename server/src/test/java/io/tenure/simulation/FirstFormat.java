@@ -1,38 +1,15 @@
 package io.tenure.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tenure.edge.Code;
-import io.tenure.edge.Result;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.ObjectOrigin;
 import java.util.function.BiConsumer;
 
-/** For tests of calls in a cluster that still has nodes of 0af4bc01. */
+/** For tests of work that 0af4bc01 has begun, which saved each call at once. */
 final class FirstFormat {
-  static final String REFUSAL =
-      "calls of other objects' writing methods wait until the cluster's upgrade from format 1 is"
-          + " finished. See ./tenure status";
-
   private FirstFormat() {}
 
-  static void enter(Workbench bench) {
-    bench.cluster.setFormat(Formats.FIRST, bench.cluster.network.nodes.values());
-  }
-
-  static void leave(Workbench bench) {
-    bench.cluster.setFormat(Formats.SECOND, bench.cluster.network.nodes.values());
-  }
-
-  static void assertRefused(Result result) {
-    assertThat(result.code()).isEqualTo(Code.OVERLOADED);
-    assertThat(result.explanation().detail()).isEqualTo(REFUSAL);
-    assertThat(result.mayHaveApplied()).isFalse();
-  }
-
   /** The atomic call as an older host would have sent it, to be saved at once under its key. */
-  static Call asPlain(Call call) {
+  private static Call asPlain(Call call) {
     return call.toBuilder()
         .setOrigin(call.getOrigin().toBuilder().clearTransaction().clearAge().clearHasChainedKeys())
         .build();
@@ -40,13 +17,12 @@ final class FirstFormat {
 
   /**
    * During the task, callees save each call at once, as if older hosts had sent it. The calls pass
-   * for independent ones, or callees that know the second format would refuse them.
+   * for independent ones, since no others are saved at once.
    */
   static void withOlderCallers(
       Workbench bench, BiConsumer<Call, ObjectOrigin.Builder> change, Runnable task) {
     SimNetwork network = bench.cluster.network;
     SimNetwork.Forger before = network.forger;
-    leave(bench);
     network.forger =
         (from, to, message) -> {
           if (message instanceof Call call && call.getOrigin().hasTransaction()) {

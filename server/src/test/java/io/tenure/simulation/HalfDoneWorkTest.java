@@ -5,25 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
-import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Operation;
 import io.tenure.wire.StateKeys;
-import io.tenure.wire.WakeUp;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Work that 0af4bc01 has left half done is finished without paying twice. Each scenario starts from
@@ -31,17 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * recorded.
  */
 class HalfDoneWorkTest {
-  /** These ways make a writing call that their log does not list as applied. */
-  private static final Set<String> NEED_A_NEW_CALL =
-      Set.of(
-          "each",
-          "each that is open",
-          "fallback",
-          "finally",
-          "looks up in between",
-          "notes failures",
-          "one more");
-
   private final Workbench bench =
       new Workbench(1, Chooser.class, Checkout.class, Payroll.class, Tally.class);
   private final SimNetwork network = bench.cluster.network;
@@ -105,34 +88,6 @@ class HalfDoneWorkTest {
 
   @ParameterizedTest
   @MethodSource("scenarios")
-  void newHostTakesOverDuringTheUpgrade(
-      String turn, String way, String changed, String charges, long finished) throws IOException {
-    FirstFormat.enter(bench);
-    takeOverAndChange(turn, way, changed);
-    String chargedByOldHosts = charges();
-    if (turn.equals("client")) {
-      Result retry = bench.await("chooser/payer", "bill", Map.of(), "key");
-      assertThat(retry.mayHaveApplied()).isTrue();
-      if (NEED_A_NEW_CALL.contains(way)) {
-        // An edge that has sent the call twice cannot speak for the first copy.
-        assertThat(retry.code()).isIn(Code.OVERLOADED, Code.TIMEOUT);
-        assertThat(retry.explanation().detail()).isEqualTo(FirstFormat.REFUSAL);
-      }
-    }
-    mendTheMailerAndWait();
-    assertThat(count("payer", "finished")).isEqualTo(NEED_A_NEW_CALL.contains(way) ? 0 : finished);
-    assertThat(charges()).as("nobody is charged twice").matches("[01] [01]");
-    if (NEED_A_NEW_CALL.contains(way)) {
-      assertThat(charges()).isEqualTo(chargedByOldHosts);
-    }
-
-    FirstFormat.leave(bench);
-
-    assertEndsWith(turn, charges, finished);
-  }
-
-  @ParameterizedTest
-  @MethodSource("scenarios")
   void newHostTakesOverAfterTheUpgrade(
       String turn, String way, String changed, String charges, long finished) throws IOException {
     takeOverAndChange(turn, way, changed);
@@ -169,8 +124,8 @@ class HalfDoneWorkTest {
     }
   }
 
-  static Stream<Arguments> seatsGivenBack() {
-    return atBothFormats(
+  static Stream<String> seatsGivenBack() {
+    return Stream.of(
         "gives the seat back",
         "gives it back on any failure",
         "charges first",
@@ -188,8 +143,7 @@ class HalfDoneWorkTest {
 
   @ParameterizedTest
   @MethodSource("seatsGivenBack")
-  void alarmGaveItsSeatBack_itDoesNotBelieveInTheSeat(int format, String way) throws IOException {
-    bench.cluster.setFormat(format, network.nodes.values());
+  void alarmGaveItsSeatBack_itDoesNotBelieveInTheSeat(String way) throws IOException {
     takeOver(way, "setReady", Map.of("to", false));
     makeReadyAndWait("checkout/wallet", "checkout/order");
 
@@ -199,8 +153,8 @@ class HalfDoneWorkTest {
         .containsOnly(0L);
   }
 
-  static Stream<Arguments> fallbacks() {
-    return atBothFormats(
+  static Stream<String> fallbacks() {
+    return Stream.of(
         "falls back and throws",
         "falls back without a receipt",
         "pays cy unless ann is paid",
@@ -215,9 +169,7 @@ class HalfDoneWorkTest {
 
   @ParameterizedTest
   @MethodSource("fallbacks")
-  void fallbackWasPaidAndTheFirstChoiceRecovers_thatIsNotPaidToo(int format, String way)
-      throws IOException {
-    bench.cluster.setFormat(format, network.nodes.values());
+  void fallbackWasPaidAndTheFirstChoiceRecovers_thatIsNotPaidToo(String way) throws IOException {
     takeOver(way, "setReady", Map.of("to", false));
     makeReadyAndWait("payroll/ann", "payroll/bob");
 
@@ -229,10 +181,8 @@ class HalfDoneWorkTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {Formats.FIRST, Formats.SECOND})
-  void hookHasPassedAnEffectsValue_itIsGivenTheSameValueAgain(int format) throws IOException {
-    bench.cluster.setFormat(format, network.nodes.values());
+  @Test
+  void hookHasPassedAnEffectsValue_itIsGivenTheSameValueAgain() throws IOException {
     takeOver("drawn", "setStyle", Map.of("style", ""));
     network.loses = _ -> false;
     bench.world.runFor(40_000);
@@ -241,25 +191,15 @@ class HalfDoneWorkTest {
     assertThat(read("tally/total", "sum")).isPositive().isEqualTo(-read("tally/part", "sum"));
   }
 
-  private static Stream<Arguments> atBothFormats(String... ways) {
-    return Stream.of(Formats.FIRST, Formats.SECOND)
-        .flatMap(format -> Stream.of(ways).map(way -> Arguments.of(format, way)));
-  }
-
-  /** The method is any that writes. Wake-ups are lost until the test mends the network. */
   private void takeOver(String scenario, String method, Map<String, ?> arguments)
       throws IOException {
-    network.loses = it -> it instanceof WakeUp;
     network.tap =
         message -> {
           if (message instanceof Batch batch) {
             batch.getOperationsList().forEach(this::noteLogRows);
           }
         };
-    commitsOf(scenario).forEach((object, commits) -> store(object, commits, method, arguments));
-    bench.cluster.hosts.forEach(SimNode::kill);
-    bench.cluster.hosts.forEach(SimNode::start);
-    bench.world.runFor(20_000);
+    RecordedCommits.of("0af4bc01", scenario).giveTo(bench, method, arguments);
   }
 
   private void noteLogRows(Operation operation) {
@@ -278,58 +218,11 @@ class HalfDoneWorkTest {
   private void makeReadyAndWait(String... objects) {
     Stream.of(objects).forEach(it -> bench.call(it, "setReady", Map.of("to", true)));
     network.loses = _ -> false;
-    bench.world.runFor(60_000);
-    FirstFormat.leave(bench);
-    bench.world.runFor(10_000);
+    bench.world.runFor(70_000);
   }
 
   private long read(String object, String method) {
     return bench.call(object, method, Map.of()).asLong();
-  }
-
-  /** The shard gets these commits in place of the one that the object's host sends. */
-  private void store(String object, List<Commit> commits, String method, Map<String, ?> arguments) {
-    network.forger =
-        (_, _, message) ->
-            message instanceof Batch batch ? replace(batch, object, commits) : message;
-    bench.call(object, method, arguments);
-    network.forger = (_, _, message) -> message;
-  }
-
-  private static Batch replace(Batch batch, String object, List<Commit> commits) {
-    Batch.Builder forged = batch.toBuilder().clearOperations();
-    for (Operation operation : batch.getOperationsList()) {
-      if (operation.hasCommit() && operation.getObject().equals(object)) {
-        long epoch = operation.getCommit().getEpoch();
-        commits.forEach(
-            it ->
-                forged.addOperations(
-                    operation.toBuilder().setCommit(it.toBuilder().setEpoch(epoch))));
-      } else {
-        forged.addOperations(operation);
-      }
-    }
-    return forged.build();
-  }
-
-  private static Map<String, List<Commit>> commitsOf(String scenario) throws IOException {
-    try (var in =
-        new GZIPInputStream(
-            HalfDoneWorkTest.class.getResourceAsStream("half-done-by-0af4bc01.gz"))) {
-      Batch recorded;
-      do {
-        recorded = Batch.parseDelimitedFrom(in);
-      } while (!recorded.getOperations(0).getObject().equals(scenario));
-      Map<String, List<Commit>> commits = new TreeMap<>();
-      recorded.getOperationsList().stream()
-          .skip(1)
-          .forEach(
-              it ->
-                  commits
-                      .computeIfAbsent(it.getObject(), _ -> new ArrayList<>())
-                      .add(it.getCommit()));
-      return commits;
-    }
   }
 
   private void setValue(String name, long value) {

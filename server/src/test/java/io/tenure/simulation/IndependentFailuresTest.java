@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IndependentFailuresTest {
   public static final class Buyer extends DurableObject {
     private final Cell<Long> balance = cell("balance", 0L);
+    private final Cell<Boolean> isRenamed = cell("isRenamed", false);
 
     public void begin(String turn, String way) {
       switch (turn) {
@@ -104,9 +105,33 @@ class IndependentFailuresTest {
           at("stock").call(Buyer::add, -1L);
           add(-1);
         }
+        case "named" ->
+            at("card").independently("charge").call(Buyer::addAt, -1L, now().toString());
+        case "both cards" -> {
+          if (!tryCard()) {
+            at("empty card").independently().call(Buyer::add, -1L);
+          }
+        }
+        case "read in between" -> {
+          if (!tryCard()) {
+            throw new Rejected("it has " + at("card").independently().call(Buyer::balance));
+          }
+        }
+        case "gives back" -> {
+          at("seat").independently().call(Buyer::add, 1L);
+          buy("itself");
+        }
+        case "fallback if open", "callee's fallback if open" -> {
+          boolean isPaid = way.startsWith("callee") ? at("broker").call(Buyer::tryCard) : tryCard();
+          if (!isPaid && at("stock").call(Buyer::balance) > 0) {
+            buy("spare");
+          }
+          add(-1);
+        }
         default -> {
           try {
-            at("card").independently().call(Buyer::add, -1L);
+            (isRenamed.get() ? at("card").independently("again") : at("card").independently())
+                .call(Buyer::add, -1L);
           } catch (Rejected declined) {
             at("audit").independently().call(Buyer::add, 1L);
             throw declined;
@@ -122,6 +147,14 @@ class IndependentFailuresTest {
       } catch (Rejected _) {
         return false;
       }
+    }
+
+    public void rename() {
+      isRenamed.set(true);
+    }
+
+    public void addAt(long amount, String time) {
+      add(amount);
     }
 
     public void add(long amount) {
@@ -173,21 +206,52 @@ class IndependentFailuresTest {
     assertThat(balanceOf("x")).isOne();
   }
 
-  /** The wanted outcome is a charge. The host cannot tell these from hooks with a fallback. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "replaced",
-        "replaced by itself",
         "hidden",
         "hidden from agent",
-        "hidden from independent agent"
+        "hidden from independent agent",
+        "named",
+        "both cards",
+        "read in between"
       })
-  void hookThrowsAnExceptionOfItsOwn_itGetsPastTheRejection_expectedToFail(String way) {
+  void hookThrowsAndNoCallWasAppliedAfterTheRejection_itGetsPastThat(String way) {
     letTheHookThrowAndTopUp(way);
 
+    assertThat(balanceOf("card")).isOne();
+    assertThat(balanceOf("finished")).isOne();
+  }
+
+  /** Each makes the same calls as a hook that has paid a fallback, or has given a seat back. */
+  @ParameterizedTest
+  @ValueSource(strings = {"replaced", "replaced by itself", "gives back"})
+  void hookHasCalledAfterTheRejection_thatStandsUntilTheChargeHasAnotherName(String way) {
+    letTheHookThrowAndTopUp(way);
     assertThat(balanceOf("card")).isEqualTo(2);
     assertThat(balanceOf("finished")).isZero();
+
+    bench.call("buyer/x", "rename", Map.of());
+    bench.call("buyer/broker", "rename", Map.of());
+    bench.world.runFor(200_000);
+
+    assertThat(balanceOf("card")).isOne();
+    assertThat(balanceOf("finished")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fallback if open", "callee's fallback if open"})
+  void aLaterAttemptDoesNotReachThePaidFallback_theCardIsNotChargedToo(String way) {
+    bench.call("buyer/stock", "add", Map.of("amount", 1));
+    bench.call("buyer/x", "begin", Map.of("turn", "hook", "way", way));
+    bench.world.runFor(3000);
+    assertThat(balanceOf("spare")).isOne();
+    bench.call("buyer/stock", "add", Map.of("amount", -1));
+    bench.restartHosts();
+    bench.call("buyer/card", "add", Map.of("amount", 2));
+    bench.world.runFor(100_000);
+
+    assertThat(balanceOf("card")).isEqualTo(2);
   }
 
   @ParameterizedTest

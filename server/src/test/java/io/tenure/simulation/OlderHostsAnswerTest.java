@@ -2,13 +2,12 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.wire.Formats;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** A hook has made a call as d105f5d5 did, so that its callee has kept no copy of the answer. */
 class OlderHostsAnswerTest {
-  private final BillingBench billing = new BillingBench(Duration.ofSeconds(20), Formats.FIRST);
+  private final BillingBench billing = new BillingBench(Duration.ofSeconds(20));
 
   @Test
   void hookGoesOnFailingBeyondTheKeyWindow_itStillGetsThatAnswer() {
@@ -17,7 +16,6 @@ class OlderHostsAnswerTest {
         "undelivered",
         "plain",
         (call, origin) -> origin.clear().setObject(call.getOrigin().getObject()));
-    FirstFormat.leave(billing.bench);
     billing.world.runFor(60_000);
 
     billing.setMood("payer", "");

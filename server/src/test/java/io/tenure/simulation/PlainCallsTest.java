@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.simulation.Actor.Deed;
-import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -155,9 +153,8 @@ class PlainCallsTest {
     assertThat(stage.totals()).isEqualTo("300 0 0 0");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"a-host", "c-host", "host"})
-  void turnBeganBeforeTheRaise_itsRetryPaysOnceWhicheverHostsHaveHeard(String informed) {
+  @Test
+  void olderHostsBeganTheTurn_itsRetryAfterARestartPaysOnce() {
     Deed[] script = {call("d", add()), call("b", call("c", add()), add()), add()};
     stage.loseAnswersOf("c", "play");
     FirstFormat.withOlderCallers(
@@ -168,43 +165,10 @@ class PlainCallsTest {
         });
     stage.mend();
     assertThat(stage.totals()).isEqualTo("0 0 1 1");
-    setFormat(Formats.FIRST, "");
-    setFormat(Formats.SECOND, informed);
-    if (informed.equals("c-host")) {
-      assertThat(stage.await("a", "key", script).explanation().detail())
-          .isEqualTo(FirstFormat.REFUSAL);
-      assertThat(stage.totals()).isEqualTo("0 0 1 1");
-      setFormat(Formats.SECOND, "a-host");
-    }
+    stage.bench.restartHosts();
 
     assertThat(stage.await("a", "key", script).code()).isEqualTo(Code.OK);
     assertThat(stage.totals()).isEqualTo("1 1 1 1");
-  }
-
-  @Test
-  void plainCallArrivesAfterItsAtomicRetry_evenAHostWhoseMapLagsRefusesIt() {
-    setFormat(Formats.FIRST, "");
-    setFormat(Formats.SECOND, "a-host");
-    stage.network.loses = it -> it instanceof Call call && call.hasOrigin();
-    assertThat(stage.await("a", "key", call("b", add())).code()).isEqualTo(Code.TIMEOUT);
-    Call delayed = FirstFormat.asPlain(stage.lastCalls.get("play")).toBuilder().setShard(3).build();
-    stage.mend();
-    assertThat(stage.await("a", "key", call("b", add())).code()).isEqualTo(Code.OK);
-    SimNode callee = stage.hostOf("b");
-    stage.crash(callee);
-    callee.start();
-    stage.world.runFor(20_000);
-    stage.play("b");
-
-    stage.repeat(delayed);
-
-    assertThat(stage.totals()).isEqualTo("0 1 0 0");
-  }
-
-  private void setFormat(int format, String nodes) {
-    stage.bench.cluster.setFormat(
-        format,
-        stage.network.nodes.values().stream().filter(it -> it.id().contains(nodes)).toList());
   }
 
   private static Deed addTo(String name) {

@@ -7,13 +7,10 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.Internal;
 import io.tenure.api.ReadOnly;
-import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.Batch;
-import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +19,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class RandomIdsTest {
@@ -36,16 +32,6 @@ class RandomIdsTest {
           List.of(randomId(), object(Drawer.class, "helper").call(Drawer::fresh), randomId());
       holdAll(ids);
       return ids;
-    }
-
-    public void drawForHelper() {
-      List<String> ids = List.of(randomId(), randomId(), randomId());
-      object(Drawer.class, "helper").call(Drawer::holdAll, ids);
-      ids.forEach(this::hold);
-    }
-
-    public void holdNames() {
-      holdAll(List.of("ann", "bob", "cyd"));
     }
 
     public void holdAll(List<String> ids) {
@@ -100,47 +86,12 @@ class RandomIdsTest {
   @CsvSource({"x, draw", "x, drawLater", "sender, drawByMessage"})
   void ownerIsLostAfterAnotherObjectHasKeptTheIds_theNextOwnerDrawsTheSame(
       String name, String method) {
-    assertThat(loseOwnerAndRetry(name, method, () -> {}).code()).isEqualTo(Code.OK);
+    assertThat(loseOwnerAndRetry(name, method).code()).isEqualTo(Code.OK);
 
     assertThat(heldBy("budget")).hasSize(3).isEqualTo(heldBy("x"));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"draw", "drawForHelper"})
-  void backupLacksTheSecret_aRetryThatPassesIdsIsRefused(String method) {
-    Result retry = retryAfterRestore(method);
-
-    assertThat(retry.code()).isEqualTo(Code.OBJECT_FAILED);
-    assertThat(retry.explanation().detail()).contains("before the restore");
-    assertThat(retry.mayHaveApplied()).isTrue();
-    assertThat(heldBy("x")).isEmpty();
-    assertThat(heldBy("budget")).hasSize(3);
-  }
-
-  @Test
-  void backupLacksTheSecret_aRetryWithoutIdsAndNewRequestsSucceed() {
-    assertThat(retryAfterRestore("holdNames").code()).isEqualTo(Code.OK);
-    assertThat(bench.await("drawer/x", "draw", Map.of(), "another").code()).isEqualTo(Code.OK);
-
-    assertThat(heldBy("budget")).hasSize(6).isEqualTo(heldBy("x"));
-  }
-
-  /** The map changes in this way when a backup by release 0.3.0 is restored. */
-  private Result retryAfterRestore(String method) {
-    ClusterMap.Builder map = bench.cluster.layout.map().toBuilder();
-    map.setIdSecret(RandomIds.newSecret()).getRestoreBuilder().setHasLostIdSecret(true);
-    var restored = new Layout(map.build());
-    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
-    return loseOwnerAndRetry(
-        "x",
-        method,
-        () -> {
-          bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
-          bench.cluster.hosts.forEach(it -> bench.cluster.laterLayouts.put(it.id(), restored));
-        });
-  }
-
-  private Result loseOwnerAndRetry(String name, String method, Runnable meanwhile) {
+  private Result loseOwnerAndRetry(String name, String method) {
     List<Object> lost = new ArrayList<>();
     bench.cluster.network.loses = it -> savesIdsOfX(it) && lost.add(it);
     bench.send("drawer/" + name, method, Map.of(), "key", _ -> {});
@@ -148,7 +99,6 @@ class RandomIdsTest {
       bench.world.runFor(10);
     }
     assertThat(lost).isNotEmpty();
-    meanwhile.run();
     bench.cluster.hosts.forEach(bench::restart);
     bench.cluster.network.loses = _ -> false;
     bench.world.runFor(30_000);

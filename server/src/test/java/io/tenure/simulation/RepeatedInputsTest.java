@@ -7,7 +7,6 @@ import io.tenure.edge.Result;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Reply;
 import io.tenure.wire.StateKeys;
 import io.tenure.wire.Status;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A further attempt at a turn may choose other calls than the first, and only its own are applied.
@@ -137,22 +135,16 @@ class RepeatedInputsTest {
   }
 
   /** The records of d105f5d5 have no fingerprint that ignores the order of a set. */
-  @ParameterizedTest
-  @ValueSource(ints = {Formats.FIRST, Formats.SECOND})
-  void firstCallCameFromAnOlderHost_aRepeatInTheSameOrderStillMatchesIt(int formatOfTheRepeat) {
+  @Test
+  void firstCallCameFromAnOlderHost_aRepeatInTheSameOrderStillMatchesIt() {
     loseAnswersOf("first");
     FirstFormat.withOlderCallers(
         bench, (_, it) -> it.clearUnorderedFingerprint(), () -> beginAndWait("message", "set"));
     assertThat(charges()).isEqualTo("1 0 0");
     // The call times out first, so that the repeat belongs to another attempt.
-    bench.cluster.setFormat(formatOfTheRepeat, network.nodes.values());
     network.loses = it -> it instanceof Call call && call.getOrigin().hasTransaction();
     bench.world.runFor(5000);
     mendAndRetry("message", 30_000);
-    assertThat(charges()).isEqualTo("1 0 0");
-    assertThat(count("payer", "finished")).isEqualTo(formatOfTheRepeat == Formats.FIRST ? 0 : 1);
-    FirstFormat.leave(bench);
-    bench.world.runFor(30_000);
 
     assertFinishedWithCharges("1 0 0");
   }

@@ -7,7 +7,6 @@ import io.tenure.wire.Address;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Formats;
 import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Question;
 import io.tenure.wire.SnapshotOrder;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,22 +26,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * An alarm, a hook or a message that calls another object takes effect, and its calls apply once.
  */
-@ParameterizedClass
-@ValueSource(ints = {Formats.FIRST, Formats.SECOND})
 class SavedWorkTest {
   private static final Duration HOUR = Duration.ofHours(1);
   private static final Duration SHORT_WINDOW = Duration.ofSeconds(6);
 
-  private final int format;
-
-  SavedWorkTest(int format) {
-    this.format = format;
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"alarm", "effect", "undelivered", "message"})
   void turnPassesTheTimeAndItsOwnerCrashes_bothObjectsHaveTheSameTimes(String turn) {
-    var billing = new BillingBench(HOUR, format);
+    var billing = new BillingBench(HOUR);
     var calls = new CallWatch(billing.network);
     billing.loseAnswersFromCharge(2);
     billing.begin(turn, "dated");
@@ -56,18 +46,17 @@ class SavedWorkTest {
     assertThat(billing.notesOf("payer")).hasSize(2).isEqualTo(billing.notesOf("account"));
   }
 
-  @Test
-  void messagePassesTheTimeAndIsPutOffAgainAndAgain_itIsNeverFailedForGood() {
-    var billing = new BillingBench(HOUR, format);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messagePassesTheTimeAndIsPutOffAgainAndAgain_itIsNeverFailedForGood(boolean isOld) {
+    var billing = new BillingBench(HOUR);
     billing.setMood("payer", "times out");
-    if (format == Formats.FIRST) {
+    if (isOld) {
       billing.beginOnOlderHosts("message", "dated", passingOnTheClock());
     } else {
       billing.begin("message", "dated");
     }
-    billing.world.runFor(10_000);
-    billing.bench.cluster.setFormat(Formats.SECOND, billing.network.nodes.values());
-    billing.world.runFor(10_000);
+    billing.world.runFor(20_000);
     billing.setMood("payer", "");
     billing.world.runFor(20_000);
 
@@ -76,7 +65,7 @@ class SavedWorkTest {
 
   @Test
   void clientsCallPassesTheTimeAndIsRetried_itSeesTheSameTimes() {
-    var billing = new BillingBench(HOUR, format);
+    var billing = new BillingBench(HOUR);
     billing.loseAnswersFromCharge(2);
     assertThat(billing.bill("dated", "key").code()).isEqualTo(Code.TIMEOUT);
     billing.mendNetwork();
@@ -87,7 +76,7 @@ class SavedWorkTest {
 
   @Test
   void alarmPassesTheTimeToOneMethodOfTwoObjects_aFurtherAttemptSeesBothTimes() {
-    var billing = new BillingBench(HOUR, format);
+    var billing = new BillingBench(HOUR);
     billing.setMood("payer", "throws");
     billing.begin("alarm", "dated twice");
     billing.world.runFor(3000);
@@ -99,7 +88,7 @@ class SavedWorkTest {
 
   @Test
   void clientUsesTheKeyOfATimedOutCallForAnother_onlyOneOfThemIsApplied() {
-    var billing = new BillingBench(HOUR, format);
+    var billing = new BillingBench(HOUR);
     billing.loseAnswersFromCharge(1);
     assertThat(billing.bill("one", "key").code()).isEqualTo(Code.TIMEOUT);
     billing.mendNetwork();
@@ -115,7 +104,7 @@ class SavedWorkTest {
   @ValueSource(strings = {"alarm", "effect", "undelivered"})
   void argumentComesFromStateThatChangesBetweenAttempts_theTurnNotesOnlyWhatWasApplied(
       String turn) {
-    var billing = new BillingBench(HOUR, format);
+    var billing = new BillingBench(HOUR);
     billing.setMood("payer", "throws");
     billing.begin(turn, "by mood");
     billing.world.runFor(3000);
@@ -141,7 +130,7 @@ class SavedWorkTest {
   })
   void oneObjectFailsForLongerThanTheKeyWindow_theTurnTakesEffectAfterwards(
       String turn, String style, String failing, String mood) {
-    var billing = new BillingBench(SHORT_WINDOW, format);
+    var billing = new BillingBench(SHORT_WINDOW);
     billing.setMood(failing, mood);
     billing.begin(turn, style);
     billing.world.runFor(40_000);
@@ -157,7 +146,7 @@ class SavedWorkTest {
   @ParameterizedTest
   @ValueSource(strings = {"alarm", "effect", "undelivered", "message"})
   void callerIsAwayInMidCallForLongerThanTheKeyWindow_itStillGetsTheResult(String turn) {
-    var billing = new BillingBench(SHORT_WINDOW, format);
+    var billing = new BillingBench(SHORT_WINDOW);
     billing.loseAnswersFromCharge(1);
     billing.begin(turn, "plain");
     billing.world.runFor(3000);
@@ -174,7 +163,7 @@ class SavedWorkTest {
 
   @Test
   void turnCaughtARejectionAndChargedAnotherInstead_aFurtherAttemptDoesNotChargeBoth() {
-    var billing = new BillingBench(HOUR, format);
+    var billing = new BillingBench(HOUR);
     billing.setMood("account", "rejects");
     billing.setMood("payer", "throws");
     billing.begin("alarm", "with fallback");
@@ -191,7 +180,7 @@ class SavedWorkTest {
 
   @Test
   void calleeAndFallbackBothRejectAndOnlyTheCalleeRecovers_theTurnTakesEffect() {
-    var billing = new BillingBench(HOUR, format);
+    var billing = new BillingBench(HOUR);
     billing.setMood("account", "rejects");
     billing.setMood("fallback", "rejects");
     billing.begin("alarm", "with fallback");
@@ -205,9 +194,16 @@ class SavedWorkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"plain, 1", "through broker, 1", "large, 3"})
-  void turnHasTakenEffect_itsCalleesKeepNoAnswerOfIt(String style, int rows) {
-    var billing = new BillingBench(HOUR, format);
+  @CsvSource({
+    "plain, 0",
+    "through broker, 0",
+    "large, 0",
+    "plain, 1",
+    "through broker, 1",
+    "large, 3"
+  })
+  void turnHasTakenEffect_itsCalleesKeepNoAnswerOfIt(String style, int rowsOfOlderHosts) {
+    var billing = new BillingBench(HOUR);
     Set<Object> kept = new HashSet<>();
     Set<Object> dropped = new HashSet<>();
     billing.network.tap =
@@ -219,23 +215,22 @@ class SavedWorkTest {
                 .forEach(row -> (row.hasValue() ? kept : dropped).add(row.getKey()));
           }
         };
-    if (format == Formats.FIRST) {
+    if (rowsOfOlderHosts > 0) {
       List.of("payer", "broker").forEach(it -> billing.setMood(it, "times out"));
       billing.beginOnOlderHosts("message", style, (_, _) -> {});
       List.of("payer", "broker").forEach(it -> billing.setMood(it, ""));
-      FirstFormat.leave(billing.bench);
     } else {
       billing.begin("alarm", style);
     }
     billing.world.runFor(5000);
 
     assertThat(billing.notesOf("account")).hasSize(1);
-    assertThat(dropped).hasSize(format == Formats.FIRST ? rows : 0).isEqualTo(kept);
+    assertThat(dropped).hasSize(rowsOfOlderHosts).isEqualTo(kept);
   }
 
   @Test
   void olderHostFinishesACallThatIsRepeatedAfterTheWindow_itAppliesOnce() {
-    var billing = new BillingBench(SHORT_WINDOW, Formats.FIRST);
+    var billing = new BillingBench(SHORT_WINDOW);
     billing.setMood("payer", "throws");
     // An older host neither sends nor reads this field.
     billing.beginOnOlderHosts("undelivered", "with check", (_, it) -> it.clearIsSavedWork());
@@ -243,7 +238,6 @@ class SavedWorkTest {
     billing.bench.cluster.hosts.forEach(SimNode::start);
     billing.world.runFor(40_000);
     assertThat(billing.notesOf("account")).hasSize(1);
-    billing.bench.cluster.setFormat(format, billing.network.nodes.values());
     billing.world.runFor(90_000);
 
     assertThat(billing.notesOf("account")).hasSize(1);
@@ -251,7 +245,7 @@ class SavedWorkTest {
 
   @Test
   void callersShardHasTakenItsSnapshot_noCallLeavesUntilTheHoldEnds() {
-    var billing = new BillingBench(HOUR, format);
+    var billing = new BillingBench(HOUR);
     Question takeSnapshot =
         Question.newBuilder()
             .setSnapshot(SnapshotOrder.newBuilder().setAction(SnapshotOrder.Action.TAKE))

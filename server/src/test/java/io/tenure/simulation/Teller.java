@@ -9,10 +9,20 @@ import io.tenure.api.Undelivered;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Charges a card independently in some way, in any kind of turn, and then calls "gate". */
 public final class Teller extends DurableObject {
   static final List<String> TURNS = List.of("request", "message", "alarm", "hook");
+
+  /** That of the cluster in which earlier releases have run this class. */
+  static final String ID_SECRET = "the secret behind the random ids";
+
+  /** It has the effect of a change of state, which would let pending work run first. */
+  static final AtomicBoolean HAS_CHANGED = new AtomicBoolean();
+
+  /** If not, it stands for the jar from before its author named the calls. */
+  static final AtomicBoolean NAMES_ITS_CALLS = new AtomicBoolean();
 
   private final DurableLog<String> notes = log("notes", String.class);
 
@@ -46,7 +56,8 @@ public final class Teller extends DurableObject {
   }
 
   public String act(String way) {
-    List<String> people = notes.size() == 0 ? List.of("ann", "bob") : List.of("bob", "ann");
+    boolean hasChanged = notes.size() > 0 || HAS_CHANGED.get();
+    List<String> people = hasChanged ? List.of("bob", "ann") : List.of("ann", "bob");
     return switch (way) {
       case "time" -> charge("paid at " + now());
       case "letters" -> charge("i".repeat((int) (now().getEpochSecond() % 1000)));
@@ -54,7 +65,10 @@ public final class Teller extends DurableObject {
       case "constant" -> charge("paid");
       case "id" -> charge(randomId());
       case "sweep" -> {
-        notes().forEach(_ -> now());
+        if (hasChanged) {
+          now();
+          now();
+        }
         yield charge("paid at " + now());
       }
       case "time, unused" -> {
@@ -124,7 +138,7 @@ public final class Teller extends DurableObject {
   }
 
   private ObjectRef<Teller> apart(String name, String callName) {
-    return at(name).independently(callName);
+    return NAMES_ITS_CALLS.get() ? at(name).independently(callName) : at(name).independently();
   }
 
   @ReadOnly

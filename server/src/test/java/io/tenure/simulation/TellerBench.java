@@ -5,11 +5,21 @@ import io.tenure.wire.Call;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster in which the {@link Teller} "x" works. */
 final class TellerBench {
   final Workbench bench = new Workbench(1, Duration.ofMinutes(10), Teller.class);
+
+  TellerBench() {
+    Teller.NAMES_ITS_CALLS.set(true);
+    Teller.HAS_CHANGED.set(false);
+  }
+
+  static Predicate<Object> callsTo(String object) {
+    return it -> it instanceof Call call && call.getObject().equals(object);
+  }
 
   /** Leaves the work half done, since "gate" cannot be reached. */
   void beginAndStall(String turn, String way) {
@@ -36,8 +46,7 @@ final class TellerBench {
   }
 
   void holdCallsTo(String name) {
-    bench.cluster.network.loses =
-        it -> it instanceof Call call && call.getObject().equals("teller/" + name);
+    bench.cluster.network.loses = callsTo("teller/" + name)::test;
   }
 
   List<String> notesOf(String name) {

@@ -8,7 +8,6 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
 import java.time.Duration;
@@ -19,14 +18,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a caller is told about a turn that has called others is true. */
-@ParameterizedClass
-@ValueSource(ints = {Formats.FIRST, Formats.SECOND})
 class TrueAnswersTest {
   /** It makes its call only in the first run of its turn. */
   public static final class Fickle extends DurableObject {
@@ -41,13 +36,7 @@ class TrueAnswersTest {
 
   private static final String ACCOUNT = "biller/account";
 
-  private final int format;
-  private final BillingBench billing;
-
-  TrueAnswersTest(int format) {
-    this.format = format;
-    this.billing = new BillingBench(Duration.ofHours(1), format);
-  }
+  private final BillingBench billing = new BillingBench(Duration.ofHours(1));
 
   @ParameterizedTest
   @CsvSource({
@@ -65,7 +54,6 @@ class TrueAnswersTest {
     if (style.equals("only read")) {
       assertThat(billing.bench.await(PAYER, "bill", Map.of("style", style), "key").code())
           .isEqualTo(Code.REJECTED);
-      billing.finishUpgradeAfterRefusalOf("plain", "another key");
     }
 
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -94,7 +82,6 @@ class TrueAnswersTest {
 
   @Test
   void keyedTurnsCallTimesOutAtTheOutputGate_itNeverLeavesAndTheRetryAppliesOnce() {
-    billing.finishUpgradeAfterRefusalOf("plain", "key");
     SimNode owner = billing.ownerOf("payer");
     long epoch = billing.bench.await(PAYER, "notes", Map.of(), "").epoch();
     billing.bench.cluster.stores.forEach(SimNode::freeze);
@@ -119,7 +106,6 @@ class TrueAnswersTest {
 
   @Test
   void keyedTurnsCallTimesOutAtTheOutputGate_andNoResendIsLost_itAppliesOnce() {
-    billing.finishUpgradeAfterRefusalOf("plain", "key");
     var calls = new CallWatch(billing.network);
     long epoch = billing.bench.await(PAYER, "notes", Map.of(), "").epoch();
     billing.bench.cluster.stores.forEach(SimNode::freeze);
@@ -139,12 +125,6 @@ class TrueAnswersTest {
   @Test
   void turnLeavesOutItsCallWhenItRunsAgain_itFails() {
     var bench = new Workbench(1, Fickle.class, Dialer.class);
-    bench.cluster.setFormat(format, bench.cluster.network.nodes.values());
-    if (format == Formats.FIRST) {
-      Fickle.CALLS.set(true);
-      FirstFormat.assertRefused(bench.await("fickle/x", "draw", Map.of(), ""));
-      FirstFormat.leave(bench);
-    }
     Fickle.CALLS.set(true);
 
     Result result = bench.await("fickle/x", "draw", Map.of(), "");
@@ -164,7 +144,6 @@ class TrueAnswersTest {
             charges.add(call);
           }
         };
-    billing.bench.cluster.setFormat(Formats.SECOND, billing.network.nodes.values());
     // A host turns away a call for an unknown shard, so neither arrives until both have been made.
     Set<String> callers = new HashSet<>();
     billing.network.forger =
@@ -204,7 +183,6 @@ class TrueAnswersTest {
           }
         };
     // Payer, account and checker wait for each other.
-    billing.bench.cluster.setFormat(Formats.SECOND, billing.network.nodes.values());
     billing.bench.cluster.edges.getLast().freeze();
     billing.bench.send(PAYER, "bill", Map.of("style", "with check"), "key", _ -> {});
     billing.bench.send("biller/checker", "consult", Map.of("other", "payer"), "", _ -> {});

@@ -12,7 +12,6 @@ import io.tenure.simulation.Actor.Deed;
 import io.tenure.wire.Batch;
 import io.tenure.wire.Call;
 import io.tenure.wire.Commit;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Reply;
@@ -34,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 class TurnOutputTest {
   private static final Deed TOTAL = deed("total");
   private static final Deed NOTE = deed("note", "book");
+  private static final Deed NAMED_NOTE = deed("note under a name", "book");
   private static final Deed TICKET = deed("ticket", "book");
   private static final Deed THROW_ONCE = deed("throw once", "attempts");
   private static final Deed GATE = deed("call briefly", "gate", add());
@@ -73,8 +73,9 @@ class TurnOutputTest {
   @ValueSource(strings = {"now", "id", "effect"})
   void aTurnLosesAConflict_whatItAndItsCalleesPassedOnStaysTheSame(String kind) {
     Deed draw = deed(kind);
+    Deed note = kind.equals("now") ? NAMED_NOTE : NOTE;
     Result result =
-        loseAConflict(draw, NOTE, call("x", draw), NOTE, call("middle", draw, NOTE, call("gate")));
+        loseAConflict(draw, note, call("x", draw), note, call("middle", draw, note, call("gate")));
 
     assertThat(result.code()).isEqualTo(Code.OK);
     assertThat(notes()).hasSize(3);
@@ -145,7 +146,7 @@ class TurnOutputTest {
 
   @Test
   void aTurnHasReadTheClock300Times_itsNextReadingIsTheSameInEachRun() {
-    play("root", deed("stamp"), deed("now"), NOTE);
+    play("root", deed("stamp"), deed("now"), NAMED_NOTE);
 
     assertThat(notes()).hasSize(1);
   }
@@ -203,12 +204,11 @@ class TurnOutputTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"key", "\"key\""})
-  void theFormatRisesBetweenTwoAttempts_eachIndependentCallAppliesOnce(String key) {
+  void allHostsRestartBetweenTwoAttempts_eachIndependentCallAppliesOnce(String key) {
     Map<String, ?> script = script(TICKET, call("middle", TICKET, deed("id"), NOTE), TICKET, GATE);
-    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
     holdCallsTo("gate");
     assertThat(bench.await("cashier/root", "play", script, key).code().word).isEqualTo("timeout");
-    bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
+    bench.restartHosts();
     assertThat(bench.await("cashier/root", "play", script, key).code().word).isEqualTo("timeout");
     holdCallsTo("nobody");
 
@@ -218,7 +218,7 @@ class TurnOutputTest {
 
   @Test
   void anIndependentCallPassesTheTime_aRetryAppliesItOnce() {
-    Map<String, ?> script = script(deed("now"), NOTE, GATE);
+    Map<String, ?> script = script(deed("now"), NAMED_NOTE, GATE);
     holdCallsTo("gate");
     assertThat(bench.await("cashier/root", "play", script, "key").code().word).isEqualTo("timeout");
     holdCallsTo("nobody");
@@ -230,15 +230,13 @@ class TurnOutputTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"send", "alarm", "hook"})
-  void theFormatRisesWhileSavedWorkIsHalfDone_eachIndependentCallAppliesOnce(String kind) {
-    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
+  void allHostsRestartWhileSavedWorkIsHalfDone_eachIndependentCallAppliesOnce(String kind) {
     holdCallsTo("gate");
     Deed nested = deed("call independently", "x", deed("id"), NOTE, GATE);
     play("older", deed(kind, "root", TICKET, call("middle", TICKET, nested)));
     bench.world.runFor(5000);
     assertThat(notes()).hasSize(3);
 
-    bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
     bench.restartHosts();
     holdCallsTo("nobody");
     bench.world.runFor(60_000);
@@ -272,9 +270,9 @@ class TurnOutputTest {
   }
 
   @Test
-  void anAlarmHasThrownAndLosesAConflict_theTimeThatItsCalleePassedOnStaysTheSame() {
+  void anAlarmHasThrownAndLosesAConflict_itsCalleesCallWithTheTimeAppliesOnce() {
     loseAConflictWithin(
-        10_000, deed("alarm", THROW_ONCE, call("x", deed("now"), NOTE), call("gate"), add()));
+        10_000, deed("alarm", THROW_ONCE, call("x", deed("now"), NAMED_NOTE), call("gate"), add()));
 
     assertThat(play("root", TOTAL)).isEqualTo("1");
     assertThat(notes()).hasSize(1);

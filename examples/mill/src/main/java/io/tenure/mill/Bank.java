@@ -189,7 +189,7 @@ public final class Bank extends DurableObject {
     return switch (call.kind) {
       case "LOCK" -> callee.call(Bank::lock, call);
       case "PEEK" -> callee.call(Bank::peek, call);
-      case "INDEPENDENT" -> callee.independently().call(Bank::pay, call);
+      case "INDEPENDENT" -> callee.independently(call.id).call(Bank::pay, call);
       default -> callee.call(Bank::pay, call);
     };
   }

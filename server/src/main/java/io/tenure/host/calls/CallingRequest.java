@@ -2,6 +2,7 @@ package io.tenure.host.calls;
 
 import io.tenure.cluster.Layout;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.calls.legacy.SavedReadings;
 import io.tenure.host.idempotency.KeyedRequest;
 import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.Turn;
@@ -17,7 +18,6 @@ import java.util.function.Supplier;
 public abstract class CallingRequest extends KeyedRequest implements Turn.IdSource {
   private CallingTurn calls;
   private String spareKey;
-  private CallHistory history;
 
   protected CallingRequest(Call call) {
     super(call);
@@ -76,18 +76,6 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
     return spareKey;
   }
 
-  /** To be called before the first run of a turn that has no key. */
-  public void follow(CallHistory earlier) {
-    history = earlier;
-    spareKey = earlier.turnKey();
-    noteCallLog(earlier.log());
-  }
-
-  /** Null unless it {@linkplain #follow follows} one. */
-  CallHistory history() {
-    return history;
-  }
-
   /** What runs next is another turn than before, and shares no call and no key with that. */
   public void beginAnotherTurn() {
     abandonAttempt();
@@ -129,7 +117,7 @@ public abstract class CallingRequest extends KeyedRequest implements Turn.IdSour
 
   /** The journal with which the turn for a call in a transaction begins. */
   public CallJournal firstJournal() {
-    return CalleeClocks.journalFor(call);
+    return SavedReadings.journalOfCallee(call.getOrigin().getTransaction());
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tenure.cluster.Context;
 import io.tenure.host.alarms.AlarmAttempt;
+import io.tenure.host.calls.legacy.PlainCalls;
 import io.tenure.host.turn.Messaging;
 import io.tenure.host.turn.Turn;
 import io.tenure.runtime.Limits;
@@ -16,10 +17,7 @@ import io.tenure.runtime.outgoing.TurnClock;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallLog;
 import io.tenure.wire.CallProgress;
-import io.tenure.wire.ClockReadings;
 import io.tenure.wire.CommitDecision;
-import io.tenure.wire.Formats;
-import io.tenure.wire.KeyRecord;
 import io.tenure.wire.KeyedCall;
 import io.tenure.wire.ListedStep;
 import io.tenure.wire.MessageId;
@@ -28,13 +26,14 @@ import io.tenure.wire.ObjectOrigin;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Signal;
 import io.tenure.wire.Status;
-import io.tenure.wire.TimedCalls;
+import io.tenure.wire.StoredAnswer;
 import io.tenure.wire.Transaction;
 import io.tenure.wire.TurnAge;
 import io.tenure.wire.TurnKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,18 +57,9 @@ public final class CallingTurn {
 
   private static final long REPLY_NANOS = Duration.ofMillis(500).toNanos();
 
-  /**
-   * How a turn ends at a call that should be atomic, while the cluster has the first format. Saved
-   * at once, that call would stay applied if a retry of the turn went another way.
-   */
-  public static final Outcome AWAITS_UPGRADE =
-      Outcome.notRun(
-          "calls of other objects' writing methods wait until the cluster's upgrade from format 1 is"
-              + " finished. See ./tenure status");
-
-  private static final Outcome HAS_LOST_IDS =
-      new Outcome.Failed(
-          "an attempt at this turn before the restore made an independent call that may have been applied. The backup lacks its random ids, so repeating it could apply it twice");
+  private static final String NEEDS_A_NAME =
+      ": an independent call needs a name once its turn or a callee has read now(), since a retry"
+          + " reads another time and could apply it twice. Name it, as in independently(\"charge\")";
 
   private static final Outcome TOO_MANY_CALLS =
       new Outcome.Failed(
@@ -86,6 +76,8 @@ public final class CallingTurn {
   private final Context context;
   private final Messaging messaging;
   private final EarlierAttempts earlier;
+  private final PlainCalls plainCalls;
+  private final CallAdmission admission;
   private final ObjectOrigin origin;
 
   /** Every attempt has the same, so the turn is the oldest in the end and cannot starve. */
@@ -96,25 +88,21 @@ public final class CallingTurn {
 
   private final boolean hasChainedKeys;
 
-  private final CalleeClocks calleeClocks = new CalleeClocks();
-
-  private final RetryClock retryClock;
-
   private final IndependentCalls announced = new IndependentCalls();
 
   /** The independent calls that the journal has answers to. */
   private final List<OutgoingCall> independentCalls = new ArrayList<>(0);
+
+  /** By the index of a call that has failed: the key of the independent call behind that. */
+  private final Map<Integer, String> failedKeys = new HashMap<>(0);
 
   private CallJournal journal;
 
   /** Null unless an attempt is open. */
   private Transaction.Builder transaction;
 
-  private boolean isAtomic;
   private boolean isAborted;
   private Outcome refusal;
-  private String latestCallee = "";
-  private long openedNanos;
   private long deadlineNanos;
   private long ballotNanos;
 
@@ -138,6 +126,7 @@ public final class CallingTurn {
   private boolean hasAppliedPlainCall;
   private boolean hasTimeFromCallee;
 
+  /** The journal is null unless the turn has run already. */
   private CallingTurn(
       CallingObject activation,
       CallingRequest request,
@@ -149,13 +138,11 @@ public final class CallingTurn {
     this.messaging = activation.tenancy().messaging();
     this.origin = request.call.getOrigin();
     this.earlier = earlier;
-    this.retryClock = new RetryClock(earlier.timedCalls());
-    this.journal = journal;
-    this.hasChainedKeys =
-        request.history() != null
-            ? request.history().hasChainedKeys()
-            : request.hasChainedKeys(
-                request.alarm() != null || context.layout().hasFormat(Formats.FOURTH));
+    this.plainCalls = new PlainCalls(earlier.log());
+    this.journal =
+        journal != null ? journal : new CallJournal(TurnClock.readingsOf(plainCalls.startOver()));
+    this.hasChainedKeys = request.hasChainedKeys(/* ifUndecided= */ true);
+    this.admission = new CallAdmission(activation, request, earlier, hasChainedKeys);
     this.spareKey = request.spareKey(() -> CallKeys.fresh(context));
     this.ballotNanos = context.layout().timeouts().tenancyNanos();
     this.age =
@@ -184,20 +171,7 @@ public final class CallingTurn {
     EarlierAttempts earlier = EarlierAttempts.read(request, state);
     return earlier == null
         ? null
-        : new CallingTurn(
-            activation,
-            request,
-            earlier,
-            new CallJournal(TurnClock.readingsOf(earlier.startOver())));
-  }
-
-  /** How long ago the latest attempt came to its first call. */
-  public long nanosSinceFirstCall() {
-    return context.nanoTime() - openedNanos;
-  }
-
-  public String latestCallee() {
-    return latestCallee;
+        : new CallingTurn(activation, request, earlier, /* journal= */ null);
   }
 
   public CallJournal journal() {
@@ -232,21 +206,12 @@ public final class CallingTurn {
 
   /** One that is gathering votes waits for no lock, so nobody needs to abort it. */
   public boolean mayBeWounded() {
-    return isOpen() && isAtomic && ballot == null;
+    return isOpen() && ballot == null;
   }
 
   /** Whether some call may stay done although the turn does not take effect. */
   public boolean mayHaveChangedOthers() {
     return callsIndependently || hasAppliedPlainCall || (call != null && wantsPlainWrite());
-  }
-
-  public boolean callsIndependently() {
-    return callsIndependently;
-  }
-
-  /** How many calls of methods that write the open attempt and its callees have made. */
-  public int writingCalls() {
-    return isOpen() ? transaction.getProgress().getWritingCalls() : 0;
   }
 
   boolean hasChainedKeys() {
@@ -273,12 +238,14 @@ public final class CallingTurn {
       return excess.get();
     }
     ObjectCall wanted = journal.wanted();
-    latestCallee = wanted.callee();
     if (wanted.isNamed() && isUsed(CallKeys.nameOf(activation.object(), wanted))) {
       return refuse(
           Limits.shorten(
               "a turn may use each name for one call, but it called %s independently(\"%s\") twice"
                   .formatted(wanted, wanted.name())));
+    }
+    if (needsAName(wanted) && mayWrite(wanted)) {
+      return refuse(Limits.shorten("calling " + wanted) + NEEDS_A_NAME);
     }
     callsIndependently |= wanted.isIndependent() && mayWrite(wanted);
     return null;
@@ -293,7 +260,12 @@ public final class CallingTurn {
   /** Each turn that waits for this one ends too, so no code can catch the failure. */
   private Outcome refuse(String reason) {
     transaction.getProgressBuilder().setRefusal(reason);
-    return new Outcome.Failed(reason);
+    return isRoot() ? admission.endWith(reason) : new Outcome.Failed(reason);
+  }
+
+  /** Its arguments are in its key, and a retry may work out other ones. */
+  private boolean needsAName(ObjectCall wanted) {
+    return wanted.isIndependent() && !wanted.isNamed() && request.knowsTime(journal);
   }
 
   private void open() {
@@ -301,15 +273,12 @@ public final class CallingTurn {
         isRoot()
             ? Transaction.newBuilder().setId(activation.decisions().begin())
             : origin.getTransaction().toBuilder();
-    transaction
-        .getProgressBuilder()
-        .putAllClockReadings(calleeClocks.kept())
-        .addAllKeyedCalls(settledCalls());
     transaction.setFollowsPlainCalls(
         request.earlierAttempt().getMayHaveChangedOthers() || hasAppliedPlainCall);
-    isAtomic = messaging.areCallsAtomic();
+    if (isRoot()) {
+      admission.open(transaction);
+    }
     long nowNanos = context.nanoTime();
-    openedNanos = nowNanos;
     long leftNanos = Math.min(request.leftNanos(nowNanos), LONGEST_WAIT_NANOS);
     // A called turn gives up a little sooner, so that its caller still hears which call was late.
     // The margin shrinks with the depth, or it would use up a long chain's time.
@@ -331,41 +300,26 @@ public final class CallingTurn {
         : Optional.empty();
   }
 
-  /** Until calls are atomic, only one that is independent or in a call log may write. */
   private boolean mayWrite(ObjectCall wanted) {
-    return wanted.mayWrite()
-        && (wanted.isIndependent()
-            ? !isTakenForARead(wanted)
-            : isAtomic || earlier.hasLoggedWanted(journal));
-  }
-
-  private boolean mayOnlyReadUntilUpgrade(ObjectCall wanted) {
-    return wanted.mayWrite() && !wanted.isIndependent() && !mayWrite(wanted);
+    return wanted.mayWrite() && !(wanted.isIndependent() && isTakenForARead(wanted));
   }
 
   /**
    * Whether this host's code says that the method only reads. That does not count if an earlier
    * attempt may have applied the call under other code, or if a callee has turned out to run other
-   * code.
+   * code. A call that would be refused as a write is always tried as a read.
    */
   private boolean isTakenForARead(ObjectCall wanted) {
-    return !request.isSavedWork()
-        && !transaction.getFollowsPlainCalls()
-        && !hasMistakenAWrite
-        && isReadOnlyHere(wanted);
+    boolean mayBeARepeat = request.isSavedWork() || transaction.getFollowsPlainCalls();
+    return (!mayBeARepeat || needsAName(wanted)) && !hasMistakenAWrite && isReadOnlyHere(wanted);
   }
 
   private boolean isReadOnlyHere(ObjectCall wanted) {
     return messaging.typeOf(wanted.callee()).readOnlyMethods().contains(wanted.method());
   }
 
-  private boolean writesHere(ObjectCall wanted) {
-    return messaging.typeOf(wanted.callee()).methods().contains(wanted.method())
-        && !isReadOnlyHere(wanted);
-  }
-
   private boolean wantsPlainWrite() {
-    return mayWrite(journal.wanted()) && (journal.wanted().isIndependent() || !isAtomic);
+    return journal.wanted().isIndependent() && mayWrite(journal.wanted());
   }
 
   /**
@@ -395,35 +349,31 @@ public final class CallingTurn {
    */
   public void callOut(Runnable resume) {
     if (hasSavedNotice) {
-      transaction.setRootKeys(rootKeys());
-    }
-    if (!isRoot() && !earlier.setsTheClock()) {
-      CalleeClocks.report(request.call, journal, transaction.getProgressBuilder());
+      transaction.setRootKeys(independentKeys());
     }
     if (request.hasRandomId()) {
       transaction.getProgressBuilder().setHasRandomId(true);
     }
     ObjectCall wanted = journal.wanted();
-    boolean isPart = isAtomic && !wanted.isIndependent();
-    long id = EarlierAttempts.idOfWanted(journal);
-    var outgoing = new OutgoingCall(activation, request, wanted, mayWrite(wanted));
+    boolean isPart = !wanted.isIndependent();
+    long id = PlainCalls.idOfWanted(journal);
+    var outgoing =
+        new OutgoingCall(
+            activation, request, wanted, mayWrite(wanted), transaction.getFirstFingerprintsMap());
     CallAnswer ownAnswer =
         outgoing
             .cycleIn(transaction.getProgress())
-            .orElseGet(() -> earlier.loggedAnswerTo(id, outgoing.fingerprint, isPart));
+            .orElseGet(() -> loggedAnswerTo(id, outgoing, isPart));
     messaging.calls.increment();
     if (ownAnswer != null) {
       journal.answer(ownAnswer);
-      resume.run();
-    } else if (mayOnlyReadUntilUpgrade(wanted) && writesHere(wanted)) {
-      refusal = AWAITS_UPGRADE;
       resume.run();
     } else if (wanted.isIndependent() && mayWrite(wanted) && !transaction.hasRootKeys()) {
       transaction.getProgressBuilder().setWantsRootKeys(true);
       isAborted = true;
       resume.run();
     } else {
-      address(outgoing, wanted, isPart);
+      address(outgoing, isPart);
       Runnable send = () -> send(outgoing, id, isPart, resume);
       if (wanted.isIndependent() && mayWrite(wanted)) {
         checkBeforeIndependentCall(outgoing, () -> (isAborted ? resume : send).run());
@@ -431,6 +381,11 @@ public final class CallingTurn {
         send.run();
       }
     }
+  }
+
+  private CallAnswer loggedAnswerTo(long id, OutgoingCall outgoing, boolean isPart) {
+    StoredAnswer logged = plainCalls.loggedAnswerTo(id, outgoing.fingerprint, isPart);
+    return logged == null ? null : StoredAnswers.answerIn(logged);
   }
 
   private void send(OutgoingCall outgoing, long id, boolean isPart, Runnable resume) {
@@ -450,56 +405,31 @@ public final class CallingTurn {
 
   /** The call may rest on any step so far, and on the state of any turn that waits for this one. */
   private void checkBeforeIndependentCall(OutgoingCall outgoing, Runnable then) {
-    Map<Long, ClockReadings> readings = transaction.getProgress().getClockReadingsMap();
     List<ListedStep> held = new ArrayList<>(transaction.getCallersList());
     held.addAll(transaction.getProgress().getStepsList());
-    if (!mayCheckLocks()) {
-      then.run();
-      return;
-    }
-    KeyedCall announcement = outgoing.announcement(transaction.getProgress());
-    if (isRoot() && !(calleeClocks.keep(readings) && admits(announcement))) {
-      isAborted = true;
-      then.run();
-    } else if (held.isEmpty()) {
+    KeyedCall announcement = announcementOf(outgoing);
+    if ((isRoot() && !admits(announcement)) || held.isEmpty()) {
       then.run();
     } else {
-      checkLocks(
-          held, Signal.newBuilder().putAllClockReadings(readings).setAnnounced(announcement), then);
+      checkLocks(held, Signal.newBuilder().setAnnounced(announcement), then);
     }
   }
 
-  /**
-   * Every independent call of a transaction passes here, at its root. Neither the call nor the
-   * answer to its announcement leaves before what this saves is durable.
-   */
+  private KeyedCall announcementOf(OutgoingCall outgoing) {
+    KeyedCall.Builder announcement = outgoing.announcement(transaction.getProgress());
+    if (!hasMistakenAWrite && isReadOnlyHere(journal.wanted())) {
+      return announcement.setChangedNothing(true).clearFollowsRandomId().build();
+    } else if (!request.keepsIndependentFailures()) {
+      announcement.addAllFollowsFailures(HookFailures.failuresIn(transaction.getProgress()));
+    }
+    return announcement.setKnowsTime(request.knowsTime(journal)).build();
+  }
+
+  /** Every independent call of a transaction passes here, at its root. */
   private boolean admits(KeyedCall call) {
-    if (call.getFollowsRandomId() && hasLostIds()) {
-      refusal = HAS_LOST_IDS;
-      return false;
-    } else if (earlier.setsTheClock()) {
-      return true;
-    }
-    RetryClock.Verdict verdict =
-        retryClock.admit(call, Readings.of(journal.clockReadings(), calleeClocks.kept()));
-    if (verdict == RetryClock.Verdict.SAVE_AND_SEND) {
-      activation.saveUnfinished(turn -> earlier.save(retryClock.saved(), request, turn));
-    }
-    return verdict != RetryClock.Verdict.START_OVER;
-  }
-
-  /** A restored cluster has the fourth format, so a record without chained keys is the backup's. */
-  private boolean hasLostIds() {
-    KeyRecord attempt = request.earlierAttempt();
-    return attempt.getMayHaveChangedOthers()
-        && !attempt.getHasChainedKeys()
-        && !request.isSavedWork()
-        && context.layout().map().getRestore().getHasLostIdSecret();
-  }
-
-  /** Older hosts do not know the question. */
-  private boolean mayCheckLocks() {
-    return context.layout().hasFormat(Formats.FOURTH);
+    isAborted = isAborted || !admission.admits(call, transaction.getKeysToRetryList());
+    refusal = admission.refusal();
+    return !isAborted;
   }
 
   /**
@@ -514,7 +444,7 @@ public final class CallingTurn {
           case Outcome.Harmed harm -> !harm.stillRuns();
           default -> true;
         };
-    return isThrow && isOpen() && mayCheckLocks() && !stepsOfOwnCalls().isEmpty();
+    return isThrow && isOpen() && !stepsOfOwnCalls().isEmpty();
   }
 
   /** The task runs when the throw may count, or when the attempt {@link #isAborted}. */
@@ -553,84 +483,41 @@ public final class CallingTurn {
     if (waits && question.hasAnnounced()) {
       announced.announce(question.getAnnounced());
     }
-    return waits
-        && calleeClocks.keep(question.getClockReadingsMap())
-        && (!isRoot() || !question.hasAnnounced() || admits(question.getAnnounced()));
+    return waits && (!isRoot() || !question.hasAnnounced() || admits(question.getAnnounced()));
   }
 
-  private void address(OutgoingCall outgoing, ObjectCall wanted, boolean isPart) {
-    outgoing.setInsists(mayRunAfresh(wanted) && earlier.asksAfresh(isPart));
-    // A hook may catch its callee's failure, so only its own throw lets that callee ask afresh.
-    if (request.isSavedWork()
-        && (request.keepsIndependentFailures() || !earlier.asksAfresh(/* canRollBack= */ false))
-        && context.layout().hasFormat(Formats.FOURTH)) {
+  private void address(OutgoingCall outgoing, boolean isPart) {
+    if (request.isSavedWork() && request.keepsIndependentFailures()) {
       outgoing.keepIndependentFailures();
     }
-    if (isAtomic) {
-      outgoing.setAge(age);
+    if (request.knowsTime(journal)) {
+      outgoing.passOnTime();
     }
-    TurnKeys own = request.keys();
-    if (wanted.isIndependent()) {
-      outgoing.makeIndependentOf(transaction);
-      if (wanted.isNamed()) {
-        outgoing.deriveKeysFromName(transaction, independentKeys());
-      } else if (hasChainedKeys) {
-        outgoing.deriveKeysOfCaller(transaction, independentKeys(), independentCalls);
-      } else {
-        outgoing.deriveKeysFromRoot(transaction);
-      }
-    } else if (isPart) {
+    outgoing.setAge(age);
+    if (isPart) {
+      TurnKeys own = request.keys();
       outgoing.makePartOf(transaction, hasAppliedPlainCall ? orSpare(own) : own, journal);
+      outgoing.setInsists(plainCalls.asksAfresh(/* canRollBack= */ true));
       if (hasChainedKeys) {
         outgoing.chainCalleeKeys(independentKeys(), journal);
       } else if (own.getKey().isEmpty()) {
         outgoing.passOnSpareKey(orSpare(own), journal);
       }
-    } else if (mayWrite(wanted)) {
-      outgoing.makePlain(own, journal);
+      return;
     }
-  }
-
-  /** Whether the call may run again if an earlier attempt has left a failure under its key. */
-  private boolean mayRunAfresh(ObjectCall wanted) {
-    return !(wanted.isIndependent() && request.keepsIndependentFailures());
+    outgoing.makeIndependentOf(transaction);
+    if (outgoing.isKeyedByName) {
+      outgoing.deriveKeysFromName(transaction, independentKeys());
+    } else if (hasChainedKeys) {
+      outgoing.deriveKeysOfCaller(transaction, independentKeys(), independentCalls);
+    } else {
+      outgoing.deriveKeysFromRoot(transaction);
+    }
+    outgoing.setInsists(transaction.getKeysToRetryList().contains(outgoing.key()));
   }
 
   private TurnKeys independentKeys() {
     return orSpare(request.independentKeys());
-  }
-
-  private TurnKeys rootKeys() {
-    return request.history() == null
-        ? independentKeys()
-        : TurnKeys.newBuilder().setKey(request.history().rootKey()).build();
-  }
-
-  private List<KeyedCall> settledCalls() {
-    return request.history() == null ? List.of() : request.history().settled();
-  }
-
-  /**
-   * What a further turn at the same work has to follow. Null if no call of that work can stay done.
-   *
-   * @param isOver whether this turn's part of the work is never run again
-   */
-  public CallHistory history(boolean isOver) {
-    if (request.history() == null && !mayHaveChangedOthers()) {
-      return null;
-    }
-    List<KeyedCall> settled =
-        isOver && isOpen()
-            ? transaction.getProgress().getKeyedCallsList().stream()
-                .map(it -> KeyedCall.newBuilder().setKey(it.getKey()).build())
-                .toList()
-            : settledCalls();
-    return new CallHistory(
-        spareKey,
-        rootKeys().getKey(),
-        hasChainedKeys,
-        request.earlierAttempt().getCallLog(),
-        settled);
   }
 
   private TurnKeys orSpare(TurnKeys keys) {
@@ -648,37 +535,31 @@ public final class CallingTurn {
     call = null;
     transaction.setProgress(
         announced.moveInto(outgoing.progressAfter(transaction.getProgress(), reply)));
-    if (refusal != null || retryClock.wantsToStartOver()) {
+    if (isAborted) {
       // The callee was refused a call, but its abort may have been lost.
-      isAborted = true;
-    } else if (!transaction.getProgress().getRefusal().isEmpty()) {
+      return;
+    }
+    if (!transaction.getProgress().getRefusal().isEmpty()) {
       refusal = refuse(transaction.getProgress().getRefusal());
     } else if (reply.getStatus() == Status.ABORTED) {
-      messaging.noteAtomicCalls();
       callsIndependently |= transaction.getProgress().getWantsRootKeys();
       isAborted = true;
-    } else if (reply.getStatus() == Status.NOT_READ_ONLY
-        && mayOnlyReadUntilUpgrade(journal.wanted())) {
-      refusal = AWAITS_UPGRADE;
     } else if (reply.getStatus() == Status.NOT_READ_ONLY
         && journal.wanted().isIndependent()
         && journal.wanted().mayWrite()
         && !hasMistakenAWrite) {
       // The next run reaches the call again, and makes it as one that writes.
       hasMistakenAWrite = true;
-    } else if (earlier.accept(id, journal.wanted().callee(), reply, isPart)) {
+    } else if (plainCalls.accept(id, journal.wanted().callee(), reply, isPart)) {
       hasOutlivedKey |= reply.getStatus() == Status.KEY_EXPIRED || reply.getHasOutlivedKey();
       hasTimedOutCall |= OutgoingCall.isTimeout(reply);
-      if (reply.getIsRepeat() && reply.getStatus() != Status.OK && mayRunAfresh(journal.wanted())) {
-        earlier.noteOldFailure();
-      }
-      if (!request.keepsIndependentFailures()
-          && reply.getProgress().getKeyedCallsList().stream()
-              .anyMatch(KeyedCall::getIsOldFailure)) {
-        earlier.noteOldFailureInCallee();
-      }
-      if (journal.wanted().isIndependent()) {
+      hasTimeFromCallee |= outgoing.bringsTime(reply);
+      if (!isPart) {
         independentCalls.add(outgoing);
+      }
+      if (reply.getStatus() != Status.OK) {
+        failedKeys.put(
+            journal.answeredCalls(), isPart ? reply.getProgress().getEscapedKey() : outgoing.key());
       }
       journal.answer(outgoing.answerIn(reply));
     } else {
@@ -688,44 +569,34 @@ public final class CallingTurn {
 
   /** Drops the steps and answers of this turn's calls, but stays in the same attempt. */
   private void startOver() {
-    renewJournal(/* keepsClock= */ !earlier.setsTheClock());
+    renewJournal(/* keepsClock= */ !plainCalls.setsTheClock());
     if (isOpen()) {
       List<String> locked = transaction.getProgress().getLockedList();
       transaction.setProgress(
           origin.getTransaction().getProgress().toBuilder().clearLocked().addAllLocked(locked));
+      if (isRoot()) {
+        admission.open(transaction);
+      }
     }
   }
 
   /** A plain call that has passed on a reading of the clock must be repeated with the same. */
   private void renewJournal(boolean keepsClock) {
-    List<TurnClock.Stretch> logged = TurnClock.readingsOf(earlier.startOver());
+    List<TurnClock.Stretch> logged = TurnClock.readingsOf(plainCalls.startOver());
     journal.rewind();
-    journal = new CallJournal(keepsClock ? journal.clockReadings() : logged);
+    List<TurnClock.Stretch> readings = keepsClock ? journal.clockReadings() : logged;
+    journal = admission.startOver().orElseGet(() -> new CallJournal(readings));
     independentCalls.clear();
-    retryClock
-        .startOver()
-        .ifPresent(
-            chosen -> {
-              journal = new CallJournal(chosen.ofRoot());
-              calleeClocks.replaceWith(chosen.ofCallees());
-            });
+    failedKeys.clear();
+    hasTimeFromCallee = false;
   }
 
   /** How the turn ends after a run that was not cut short. Null if it is to run again. */
   public Outcome judge(Outcome ran) {
-    if (retryClock.isInTrial()
-        && !(ran instanceof Outcome.Unavailable || ran instanceof Outcome.Harmed)) {
-      retryClock.giveUpTrial();
-      if (isOpen()) {
-        close(List.of());
-      }
-      renewJournal(/* keepsClock= */ false);
-      return null;
-    }
     Outcome outcome =
         excess()
             .filter(_ -> ran instanceof Outcome.Returned)
-            .orElseGet(() -> earlier.checked(journal.checked(ran)));
+            .orElseGet(() -> plainCalls.checked(journal.checked(ran)));
     // A client can start afresh under another key, but saved work would fail so for ever.
     boolean mayRecover =
         switch (outcome) {
@@ -733,11 +604,31 @@ public final class CallingTurn {
           case Outcome.Unavailable _ -> true;
           default -> false;
         };
-    if (mayRecover && !hasTimedOutCall && earlier.freshenAfter(outcome, journal.fatalCall())) {
+    if (mayRecover && !hasTimedOutCall && plainCalls.freshenAfter(outcome, journal.fatalCall())) {
       startOver();
       return null;
     }
-    return outcome;
+    return retriesFailuresAfter(outcome) ? null : outcome;
+  }
+
+  /** A hook that has thrown starts over once in each attempt, if it may make failed calls again. */
+  private boolean retriesFailuresAfter(Outcome outcome) {
+    boolean hasThrown = outcome instanceof Outcome.Failed || outcome instanceof Outcome.Rejected;
+    if (!hasThrown || !isRoot() || !isOpen() || transaction.getKeysToRetryCount() > 0) {
+      return false;
+    }
+    List<String> keys =
+        admission.keysToRetry(transaction.getProgress().getKeyedCallsList(), escapedKey());
+    if (!keys.isEmpty()) {
+      transaction.addAllKeysToRetry(keys);
+      startOver();
+    }
+    return !keys.isEmpty();
+  }
+
+  /** That of the independent call whose failure has ended the last run, or else empty. */
+  private String escapedKey() {
+    return failedKeys.getOrDefault(journal.fatalCall(), "");
   }
 
   /** Whether callees have to prepare before the turn, which has returned, may commit. */
@@ -775,19 +666,6 @@ public final class CallingTurn {
     }
     if (request.isOverAfter(outcome)) {
       earlier.deleteRows(saved);
-    } else if (request.isSavedWork() && !(outcome instanceof Outcome.Unavailable)) {
-      forgetCallsThatRunAnew(saved);
-    }
-  }
-
-  /** After a throw, all of an alarm's calls are new ones, and a hook's failed calls run again. */
-  private void forgetCallsThatRunAnew(Turn saved) {
-    if (request.alarm() != null && retryClock.saved().getCallsCount() > 0) {
-      earlier.save(TimedCalls.getDefaultInstance(), request, saved);
-    } else if (!request.keepsIndependentFailures()
-        && isOpen()
-        && retryClock.forgetLastFailures(transaction.getProgress().getKeyedCallsList())) {
-      earlier.save(retryClock.saved(), request, saved);
     }
   }
 
@@ -832,12 +710,13 @@ public final class CallingTurn {
               .clearLocked()
               .addAllLocked(calls.mayBeLocked());
     }
-    CalleeClocks.report(called.call, journal, progress);
+    progress.setEscapedKey(called.isInMidTurn() ? called.calls().escapedKey() : "");
     List<ListedStep> steps = before.getStepsList();
     if (step != null) {
       Stream<ListedStep> others =
           progress.getStepsList().stream().filter(it -> !it.getObject().equals(step.getObject()));
-      steps = Stream.concat(others, Stream.of(step)).toList();
+      ListedStep own = step.toBuilder().setKnowsTime(called.knowsTime(journal)).build();
+      steps = Stream.concat(others, Stream.of(own)).toList();
       if (!progress.getLockedList().contains(step.getObject())) {
         progress.addLocked(step.getObject());
       }
@@ -860,7 +739,7 @@ public final class CallingTurn {
 
   private Set<String> mayBeLocked() {
     Set<String> locked = new LinkedHashSet<>(transaction.getProgress().getLockedList());
-    if (call != null && isAtomic && !journal.wanted().isIndependent()) {
+    if (call != null && !journal.wanted().isIndependent()) {
       locked.add(journal.wanted().callee());
     }
     return locked;

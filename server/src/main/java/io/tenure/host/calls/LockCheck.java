@@ -27,7 +27,7 @@ final class LockCheck {
    * Prepares the questions.
    *
    * @param held steps, and the calls for which turns are waiting
-   * @param question names the transaction. Only its root is told the readings of the clock
+   * @param question names the transaction
    * @param then hears once whether all are still held
    */
   LockCheck(
@@ -40,9 +40,6 @@ final class LockCheck {
     this.missingAnswers = held.size();
     for (ListedStep step : held) {
       Signal.Builder signal = question.toBuilder().setStep(step.getStep());
-      if (!step.getObject().equals(question.getTransaction().getRoot())) {
-        signal.clearClockReadings();
-      }
       // As with a vote, the answer then relies on no clock.
       Call.Builder call =
           Exchange.signal(asker, step.getObject(), Methods.CHECK, signal).setQuorum(true);

@@ -1,5 +1,7 @@
 package io.tenure.host.calls;
 
+import com.google.protobuf.ByteString;
+import io.tenure.host.calls.legacy.UnnamedCalls;
 import io.tenure.host.idempotency.Fingerprints;
 import io.tenure.host.reply.Replies;
 import io.tenure.runtime.outgoing.CallAnswer;
@@ -19,12 +21,17 @@ import io.tenure.wire.TurnAge;
 import io.tenure.wire.TurnKeys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One call of a turn as it goes to its callee, and what the reply to it means. */
 final class OutgoingCall {
+  private static final ByteString NO_ARGUMENTS = ByteString.copyFromUtf8("{}");
+  private static final ByteString NO_RESULT = ByteString.copyFromUtf8("null");
+
   /**
    * The callee takes a call for a repeat if this is the same. It stands for the name, or else for
    * the method and the arguments, in whatever order a set's elements are listed.
@@ -34,16 +41,29 @@ final class OutgoingCall {
   /** A {@linkplain CallKeys#nameOf digest}, or empty if the call has no name. */
   final String name;
 
+  /** A named call of work from an earlier release is not. See {@link UnnamedCalls}. */
+  final boolean isKeyedByName;
+
   private final CallingObject caller;
   private final ObjectCall wanted;
   private final Call.Builder call = Call.newBuilder();
   private final ObjectOrigin.Builder origin = ObjectOrigin.newBuilder();
 
-  OutgoingCall(CallingObject caller, CallingRequest request, ObjectCall wanted, boolean mayWrite) {
+  OutgoingCall(
+      CallingObject caller,
+      CallingRequest request,
+      ObjectCall wanted,
+      boolean mayWrite,
+      Map<String, Long> firstFingerprints) {
     this.caller = caller;
     this.wanted = wanted;
     this.name = wanted.isNamed() ? CallKeys.nameOf(caller.object(), wanted) : "";
-    this.fingerprint = wanted.isNamed() ? Hashes.of(name) : Fingerprints.unorderedOf(wanted);
+    this.isKeyedByName = wanted.isNamed() && request.hasNamedKeys();
+    this.fingerprint =
+        isKeyedByName
+            ? Hashes.of(name)
+            : Objects.requireNonNullElseGet(
+                firstFingerprints.get(name), () -> Fingerprints.unorderedOf(wanted));
     // A write needs no clock, so neither may any answer that it rests on.
     call.setObject(wanted.callee())
         .setMethod(wanted.method())
@@ -93,6 +113,15 @@ final class OutgoingCall {
     return origin.getCallNumber();
   }
 
+  String key() {
+    return call.getKey();
+  }
+
+  /** An independent callee has nothing of this turn but its arguments. */
+  void passOnTime() {
+    origin.setKnowsTime(!wanted.isIndependent() || !NO_ARGUMENTS.equals(wanted.arguments()));
+  }
+
   void setInsists(boolean insists) {
     origin.setInsists(insists);
   }
@@ -130,13 +159,6 @@ final class OutgoingCall {
     origin.setSpareKey(
         CallKeys.ofCall(spare, caller.object(), wanted.method(), journal.earlierCallsLikeWanted())
             .getKey());
-  }
-
-  /** Makes it the repeat of a call that 0af4bc01 has logged. */
-  void makePlain(TurnKeys turnKeys, CallJournal journal) {
-    setKeys(
-        CallKeys.ofCall(
-            turnKeys, caller.object(), wanted.method(), journal.earlierCallsLikeWanted()));
   }
 
   void makeIndependentOf(Transaction.Builder transaction) {
@@ -190,12 +212,10 @@ final class OutgoingCall {
     return wanted.isIndependent() ? keyed.setFingerprint(fingerprint) : keyed;
   }
 
-  KeyedCall announcement(CallProgress progress) {
+  KeyedCall.Builder announcement(CallProgress progress) {
     return keyed()
-        .setKind(CallForms.kindOf(wanted))
-        .setWording(CallForms.wordingOf(wanted))
-        .setFollowsRandomId(progress.getHasRandomId())
-        .build();
+        .setKind(UnnamedCalls.kindOf(wanted))
+        .setFollowsRandomId(progress.getHasRandomId());
   }
 
   private void setKeys(TurnKeys keys) {
@@ -226,10 +246,21 @@ final class OutgoingCall {
       after.addKeyedCalls(
           keyed()
               .setAnswerBytes(reply.getValue().size())
+              .setHasSucceeded(reply.getStatus() == Status.OK)
               .setIsOldFailure(reply.getIsRepeat() && reply.getStatus() != Status.OK)
               .setChangedNothing(!mayHaveApplied(reply) && !reply.getMayHaveChangedOthers()));
     }
     return after;
+  }
+
+  /**
+   * Whether the reply may hold a reading of the clock that a retry would not get again. A retry
+   * gets a recorded answer as it was, and no result or a timeout holds nothing.
+   */
+  boolean bringsTime(Reply reply) {
+    boolean isRecorded = wanted.isIndependent() && !reply.getIsReadOnly();
+    boolean isEmpty = reply.getStatus() == Status.OK && NO_RESULT.equals(reply.getValue());
+    return reply.getKnowsTime() && !isRecorded && !isEmpty && !isTimeout(reply);
   }
 
   CallAnswer answerIn(Reply reply) {
@@ -239,7 +270,7 @@ final class OutgoingCall {
     String detail = "it did not answer in time";
     if (!reply.getValue().isEmpty()) {
       detail += " (" + reply.getValue().toStringUtf8() + ")";
-    } else if (origin.hasAge()) {
+    } else {
       detail += ". Other turns may have locked it. " + Replies.CONTENTION_REMEDIES;
     }
     return new CallAnswer.Failed(CallAnswer.TIMEOUT, detail);

@@ -34,6 +34,9 @@ public final class Messaging {
   /** Logs the messages that wait because this host's jar lacks their type or method. */
   public final Failures misfits;
 
+  /** Logs the independent calls that were refused, or whose failure stands. */
+  public final Failures refusedCalls;
+
   public final Counter delivered;
   public final Counter undelivered;
   public final Counter duplicates;
@@ -83,6 +86,7 @@ public final class Messaging {
     this.shardClocks = new ShardClocks(context.loop());
     this.ageClock = new AgeClock(context.loop());
     this.misfits = new Failures("a message", context::nanoTime);
+    this.refusedCalls = new Failures("a turn", context::nanoTime);
     MeterRegistry meters = context.meters();
     delivered = meters.counter("tenure.host.messages.delivered");
     undelivered = meters.counter("tenure.host.messages.undelivered");

@@ -46,19 +46,6 @@ public final class TurnClock {
         .toList();
   }
 
-  /** Whether a turn that has taken all the readings has taken those of the start first. */
-  public static boolean startsWith(List<Stretch> all, List<Stretch> start) {
-    return firstOf(all, new TurnClock(start).settled).equals(start);
-  }
-
-  /** What a turn had read when it had taken only so many readings. */
-  public static List<Stretch> firstOf(List<Stretch> all, long count) {
-    var cut = new TurnClock(all);
-    cut.settled = count;
-    cut.rewind();
-    return cut.readings();
-  }
-
   Instant now(InstantSource clock) {
     taken++;
     if (current < stretches.size() && taken > stretches.get(current).end) {
@@ -108,6 +95,9 @@ public final class TurnClock {
   }
 
   List<Stretch> settledReadings() {
-    return firstOf(stretches, settled);
+    var cut = new TurnClock(stretches);
+    cut.settled = settled;
+    cut.rewind();
+    return cut.readings();
   }
 }

@@ -242,7 +242,7 @@ public final class Shop extends DurableObject {
   }
 
   private void tellMonitor() {
-    party("monitor").independently().call(Party::charge, COURIERS);
+    party("monitor").independently("report").call(Party::charge, COURIERS);
   }
 
   private ObjectRef<Party> party(String role) {
