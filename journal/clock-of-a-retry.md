@@ -1,5 +1,7 @@
 # The clock of a retry
 
+[Named calls](named-calls.md) have replaced this design, and its classes and tests are gone.
+
 ## The problem
 
 An independent call's key includes its arguments, so [one that passes `now()` applied again](bugs/independent-call-that-passes-the-time-applies-twice.md) in every retry. Two things are wanted, and they conflict. The call must be a repeat, and a retry must see a deadline that has passed since.

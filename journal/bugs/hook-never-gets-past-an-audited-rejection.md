@@ -22,17 +22,19 @@ Commit 35ac07aa got both shapes past the rejection. The tester of that fix showe
 | After an exception that no call's failure has caused, any callee of the hook may ask afresh, as in 0.3.0 | A hook paid by card and by its fallback. Another sold a seat that it had released (`fallbacks/hook-sells-a-seat-that-it-has-released`) |
 | A hook that has thrown names the failed calls with which its transaction ended, and its callees insist on those | An earlier attempt may have paid a fallback after those calls (`fallbacks/hook-charges-the-card-after-its-fallback-was-paid`) |
 
-## What is open
+## Fix
 
-Both shapes are open. So is a failure that the hook has caught from its own call, if another independent call follows. These two hooks make the same calls and throw alike, for as long as the second is not ready:
+The root saves which independent calls have followed a failure, in any attempt. [If none may have been applied](../named-calls.md#a-hook-that-throws), the call is made again, which mends `boolean`.
+
+In `other` a call has followed. These two hooks make the same calls and throw alike, for as long as the second is not ready:
 
 ```java
 try { charge(card); } catch (Rejected e) { charge(other); throw new Rejected("later"); }
 try { charge(card); } catch (Rejected e) { charge(other); } if (!ready) throw new Rejected("later");
 ```
 
-The first ends only if the card is asked again, and the second then pays twice. No rule serves both, so Tenure takes the choice that never pays twice.
+The first ends only if the card is asked again, and the second then pays twice. No rule serves both, so the failure stands, and the log says so. The author of the first throws `e` as the cause, or makes the call under another name.
 
 ## Tests
 
-In `IndependentFailuresTest`, `hookThrowsAnExceptionOfItsOwn_itGetsPastTheRejection_expectedToFail` has five shapes. The two tests after it guard the other side.
+`IndependentFailuresTest` has both sides, and an attempt that does not reach the fallback which an earlier one has paid.

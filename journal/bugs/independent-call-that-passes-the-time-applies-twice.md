@@ -23,7 +23,7 @@ The arguments were left out of the key, so that the callee refuses a repeat whos
 
 It also broke a sound program that passes no time at all. In `PlainCallsTest` a turn passes on a total that has changed before its retry, and that retry failed for good. A callee cannot tell such a call from a repeat, so the change was dropped.
 
-## Fix
+## The first fix
 
 The root saves the readings before each independent call. A retry uses them only if it comes to a call that differs by its time alone. [The design](../clock-of-a-retry.md) has the other options.
 
@@ -35,13 +35,17 @@ The root saves the readings before each independent call. A retry uses them only
 - An alarm that is cleared while it is half done leaves a row until its object is deleted, or another alarm of its name saves readings.
 - Format 4 brings `TimedCalls`, in keys' records and in the rows `e0` and `f6`.
 
-## What is open
+## What that left open
 
 - A time that is passed as a word without a digit, such as the name of a weekday, looks like another decision. That call applies again.
 - A retry that has made a new call with the present time forgets the saved calls that it has not yet repeated. So a set in another order can still be paid twice.
 - Readings are given back by their position. A retry that reads the clock more often before its call repeats it (`retries/one-more-reading-of-the-clock-charges-twice`). No fix was built, since any other alignment is a guess.
 - An attempt that ran before format 4 has saved no readings.
 
+## Fix
+
+[The author names the call](../named-calls.md), and one without a name is refused after a reading of the clock. The saved readings are gone.
+
 ## Tests
 
-`RetryClockTest`, which has expected failures for the first three of those, and `TurnOutputTest.anIndependentCallPassesTheTime_aRetryAppliesItOnce`.
+`NamedCallsTest`, `UnnamedCallsTest`, and `NamingOldCallsTest` for work of earlier releases.

@@ -5,5 +5,5 @@
 - **Cause:** Only the first restored cluster's map said that [the secret behind the ids was lost](restore-charges-twice-with-random-id.md). Its backup had a secret, the new one, and so looked complete.
 - **Fix:** The manifest has `inheritsLostIds`, and each restore puts that into its map again. It concerns only records from before format 4, so newer calls are retried as usual.
 - **Cost:** One member in the manifest.
-- **What is left:** The second restore does not again refuse `--replace` for unfinished alarms, hooks and messages. A callee's kept answer does not show its age, so that would refuse nearly every later backup of a busy cluster. The first restore has named those callees. If its hold was never released, `--replace` at the second has the effect of `--release`.
-- **Test:** `BackupWriterTest`, and `retries/second-restore-forgets-the-lost-ids`.
+- **Alarms, hooks and messages:** At first only `restore` guarded those, and only the first restore. Now the host holds any work from before format 4 that has drawn an id and comes to an independent call, however many restores lie between.
+- **Test:** `BackupWriterTest`, `NamingOldCallsTest`, and `retries/second-restore-forgets-the-lost-ids`.

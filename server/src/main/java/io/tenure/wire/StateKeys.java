@@ -47,7 +47,7 @@ public final class StateKeys {
   /** The first byte of the key of a {@link CommitDecision}. */
   public static final byte DECISION = (byte) 0xf8;
 
-  /** The whole key of an empty row, which says that the object has been prepared at some time. */
+  /** The whole key of an empty row that earlier releases have left in prepared objects. */
   public static final byte WAS_PREPARED = (byte) 0xf9;
 
   /** Its value is a {@link DeadLetterHead}. The key of each {@link DeadLetter} starts with it. */

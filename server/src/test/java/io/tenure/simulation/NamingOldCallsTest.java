@@ -33,7 +33,9 @@ class NamingOldCallsTest {
 
   @BeforeEach
   void takeTheOldSecret() {
-    setMap(bench.cluster.layout.map().toBuilder().setIdSecret(ByteString.copyFromUtf8(Teller.ID_SECRET)));
+    setMap(
+        bench.cluster.layout.map().toBuilder()
+            .setIdSecret(ByteString.copyFromUtf8(Teller.ID_SECRET)));
   }
 
   private static Stream<Arguments> inEachTurn(String release, String... ways) {

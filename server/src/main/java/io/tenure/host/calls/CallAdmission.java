@@ -26,11 +26,6 @@ final class CallAdmission {
       "an attempt at this turn before the restore made an independent call that may have been"
           + " applied. The backup lacks its random ids, so repeating it could apply it twice";
 
-  private static final String FAILURE_STANDS =
-      "the hook keeps getting the first failure of its call to %s, since a later independent call"
-          + " may have been its fallback or have undone an earlier one. Return from the hook, make"
-          + " the call under another name, or throw that failure if the later calls only report it";
-
   private final CallingObject root;
   private final CallingRequest request;
   private final EarlierAttempts earlier;
@@ -134,9 +129,18 @@ final class CallAdmission {
       calls.stream()
           .filter(it -> it.hasFingerprint() && it.getIsOldFailure())
           .findFirst()
-          .ifPresent(it -> warn(FAILURE_STANDS.formatted(it.getCallee())));
+          .ifPresent(this::warnThatFailureStands);
     }
     return keys;
+  }
+
+  private void warnThatFailureStands(KeyedCall call) {
+    warn(
+        "the hook keeps getting the first failure of its call to "
+            + call.getCallee()
+            + ", since a later independent call may have been its fallback or have undone an"
+            + " earlier one. Return from the hook, make the call under another name, or throw that"
+            + " failure if the later calls only report it");
   }
 
   /** Nobody waits for the answer of an alarm or a hook. */

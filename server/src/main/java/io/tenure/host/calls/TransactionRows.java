@@ -18,7 +18,7 @@ import java.util.Map;
  * <pre>
  * f7 n             piece n of the object's one PreparedCommit. The number has 4 bytes
  * f8 epoch number  CommitDecision of a transaction whose root this is. Each has 8 bytes
- * f9               empty: the object has been prepared, so its cluster has Formats.SECOND
+ * f9               empty, and no longer written or read
  * </pre>
  *
  * <p>They outlive the object's deletion, and go with it into a move or a backup.
@@ -51,7 +51,6 @@ public final class TransactionRows {
       switch (row.getKey().byteAt(0)) {
         case StateKeys.PREPARED -> prepared = prepared.concat(row.getValue());
         case StateKeys.DECISION -> decisions.add(CommitDecision.parseFrom(row.getValue()));
-        case StateKeys.WAS_PREPARED -> activation.tenancy().messaging().noteAtomicCalls();
         default -> {}
       }
     }
@@ -68,7 +67,6 @@ public final class TransactionRows {
       state.put(
           keyOfPiece(piece), whole.substring(from, Math.min(from + PIECE_BYTES, whole.size())));
     }
-    state.put(keyOf(StateKeys.WAS_PREPARED), ByteString.EMPTY);
   }
 
   static void put(TurnState state, CommitDecision decision) {
