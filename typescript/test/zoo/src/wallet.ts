@@ -38,6 +38,16 @@ export class Wallet extends DurableObject<string> {
     }
   }
 
+  tipAfterTheClock({ to, name }: { to: string; name?: string }): void {
+    const other = this.object(Wallet, to);
+    this.emit(this.now().toISOString());
+    try {
+      (name ? other.independently(name) : other.independently()).call("receive", { amount: 1n });
+    } catch {
+      this.emit("caught");
+    }
+  }
+
   post({ to, amount }: Payment): void {
     this.#balance.update((balance) => balance - amount);
     this.object(Wallet, to).send("receive", { amount });
