@@ -429,7 +429,6 @@ public final class Host implements Receiver {
     } else if (call.getMethod().equals(Methods.RELEASE_ANSWERS)) {
       return new Work.Planned(KeptAnswers.release(call));
     } else if (call.getOrigin().hasTransaction() && workOfEdge(call) instanceof Work.Invoke) {
-      shared.messaging().noteAtomicCalls();
       return new Work.Step();
     }
     return workOfEdge(call);

@@ -12,7 +12,6 @@ import io.tenure.runtime.Failures;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.EffectThreads;
 import io.tenure.wire.CallRouter;
-import io.tenure.wire.Formats;
 import io.tenure.wire.ObjectNames;
 import java.util.function.LongSupplier;
 
@@ -64,8 +63,6 @@ public final class Messaging {
   /** An activation stays on one loop, so this orders its calls, attempts and steps. */
   public long lastCallNumber;
 
-  private boolean hasSeenAtomicCalls;
-  private final Context context;
   private final LongSupplier objectBytes;
   private final CodeSource code;
 
@@ -82,7 +79,6 @@ public final class Messaging {
     this.effectPayloads = new PayloadBudget(context.loop(), () -> objectBytes.getAsLong() / 4);
     this.router = router;
     this.effectThreads = effectThreads;
-    this.context = context;
     this.shardClocks = new ShardClocks(context.loop());
     this.ageClock = new AgeClock(context.loop());
     this.misfits = new Failures("a message", context::nanoTime);
@@ -106,18 +102,6 @@ public final class Messaging {
   /** With the payloads, outboxes take seven eighths of the memory for objects at most. */
   public boolean hasRoomForItems() {
     return pendingItemBytes < objectBytes.getAsLong() / 4;
-  }
-
-  /** Until every node knows {@link Formats#SECOND}, a turn is given up at a call that writes. */
-  public boolean areCallsAtomic() {
-    return hasSeenAtomicCalls || context.layout().hasFormat(Formats.SECOND);
-  }
-
-  /**
-   * Some host has made an atomic call, so the format has been raised even if this host's map lags.
-   */
-  public void noteAtomicCalls() {
-    hasSeenAtomicCalls = true;
   }
 
   /** The type that the host's present code has for this "type/name". */
