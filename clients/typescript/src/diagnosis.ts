@@ -63,6 +63,9 @@ export class Diagnosis {
       this.#hadTokenRefused && (!followsRefusedToken || this.#awaitsRenewalOf(token));
     if (problem.retryable || mayGetToken) {
       return problem;
+    } else if (this.#hasConnected && problem.code === "unreachable") {
+      // No edge has answered. A proxy may give any status while it has no route to one.
+      return { ...problem, retryable: true };
     }
     throw new RefusedError(problem);
   }

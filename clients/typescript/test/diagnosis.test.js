@@ -60,6 +60,22 @@ test("an edge that is only too busy for the socket is waited for", async (t) => 
   assert.ok(attempts > 7);
 });
 
+test("a proxy's 404 ends only a subscription that has never connected", async (t) => {
+  let sockets = 0;
+  const problems = [];
+  const noRoute = (response) => response.writeHead(404).end("404 page not found");
+  const edge = await choosyEdge(t, () => [2, 6].includes(++sockets), noRoute);
+  await assert.rejects(chatAt(edge).subscribe({}).closed, { code: "unreachable" });
+
+  const subscription = chatAt(edge, { heartbeatMs: 30_000 }).subscribe({
+    onProblem: ({ status, retryable }) => problems.push([status, retryable]),
+    onEvent: (_, seq) => seq === 2 && subscription.close(),
+  });
+  await subscription.closed;
+
+  assert.deepEqual(problems, Array(3).fill([404, true]));
+});
+
 for (const [story, seconds, isRenewed] of [
   ["a token whose key is withdrawn is tried until the application has another", 3600, true],
   ["an application that keeps handing out an expired token is told so", -1, false],

@@ -836,6 +836,8 @@ var Diagnosis = class {
     const mayGetToken = this.#hadTokenRefused && (!followsRefusedToken || this.#awaitsRenewalOf(token));
     if (problem.retryable || mayGetToken) {
       return problem;
+    } else if (this.#hasConnected && problem.code === "unreachable") {
+      return { ...problem, retryable: true };
     }
     throw new RefusedError(problem);
   }

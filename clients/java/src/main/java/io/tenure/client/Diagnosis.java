@@ -35,6 +35,9 @@ final class Diagnosis {
     boolean mayGetToken = hadTokenRefused && (!followsRefusedToken || awaitsRenewalOf(token));
     if (problem.retryable() || mayGetToken) {
       return problem;
+    } else if (hasConnected && problem.body() == null) {
+      // No edge has answered. A proxy may give any status while it has no route to one.
+      return new Problem(problem.code(), problem.detail(), problem.status(), true, false, null);
     }
     throw new RefusedException(problem);
   }

@@ -25,6 +25,9 @@ final class ScriptedSockets implements AutoCloseable {
   /** A script that answers the handshake with 401. */
   static final List<String> REFUSE_TOKEN = List.of("refuse the token");
 
+  /** A script that answers the handshake as a proxy does which has no route to an edge. */
+  static final List<String> NO_ROUTE = List.of("no route");
+
   private static final int TEXT_FRAME = 0x81;
   private static final int MASK_BYTES = 4;
 
@@ -56,8 +59,9 @@ final class ScriptedSockets implements AutoCloseable {
     var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
     OutputStream out = socket.getOutputStream();
     String key = readHandshake(in);
-    if (script.equals(REFUSE_TOKEN)) {
-      String head = "HTTP/1.1 401 Unauthorized\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+    if (script.equals(REFUSE_TOKEN) || script.equals(NO_ROUTE)) {
+      String status = script.equals(NO_ROUTE) ? "404 Not Found" : "401 Unauthorized";
+      String head = "HTTP/1.1 " + status + "\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
       out.write(head.getBytes(ISO_8859_1));
       return;
     }

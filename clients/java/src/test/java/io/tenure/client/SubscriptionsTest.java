@@ -2,6 +2,7 @@ package io.tenure.client;
 
 import static io.tenure.client.ScriptedSockets.AWAIT_TEXT;
 import static io.tenure.client.ScriptedSockets.CLOSE;
+import static io.tenure.client.ScriptedSockets.NO_ROUTE;
 import static io.tenure.client.ScriptedSockets.REFUSE_TOKEN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
@@ -163,6 +164,18 @@ class SubscriptionsTest implements Subscriber<Json> {
 
       assertThat(heard.take()).isEqualTo("event 6");
     }
+  }
+
+  @Test
+  void proxyHasNoRoute_onlyASubscriptionThatHasNeverConnectedEnds() throws Exception {
+    play(List.of(NO_ROUTE, List.of(HELLO, CLOSE), NO_ROUTE, NO_ROUTE, List.of(HELLO, event(6))));
+    try (Subscription subscription = client.object("chat", "x").subscribe(Json.class, this)) {
+      assertThatThrownBy(subscription.closed()::get).hasCauseInstanceOf(RefusedException.class);
+    }
+
+    subscribeAndAwait(5, "event 6");
+
+    assertThat(problems).extracting(Problem::status).containsExactly(404, 404);
   }
 
   @Test

@@ -486,11 +486,7 @@ public class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
       case WebSocketFrame _ when writer.isClosing() || dismissal != null -> {}
       case TextWebSocketFrame _ when seat.isWaiting() && waitUnparsed(frame.content()) -> {}
       case TextWebSocketFrame _ -> receive(ByteBufUtil.getBytes(frame.content()), session.caller());
-      case PingWebSocketFrame _ -> {
-        if (channel.isWritable()) {
-          writer.pong(ByteBufUtil.getBytes(frame.content()));
-        }
-      }
+      case PingWebSocketFrame _ -> writer.pong(ByteBufUtil.getBytes(frame.content()));
       case PongWebSocketFrame _ -> {}
       default -> receiveBinary(ByteBufUtil.getBytes(frame.content()));
     }

@@ -71,6 +71,12 @@ public final class SocketWriter {
   private boolean waitsBehindCrowd;
   private boolean closing;
 
+  /** What {@link #sentBytes} will be once the last pong has gone. */
+  private long lastPongEnd;
+
+  /** The payload of a ping that came while a pong was still waiting, or null. */
+  private byte[] unansweredPing;
+
   /** Something has been written to the pipeline since its last flush. */
   private boolean needsFlush;
 
@@ -172,8 +178,24 @@ public final class SocketWriter {
     writeAnySize(header(PING, 0, 0).flip());
   }
 
+  /**
+   * A client that does not read must not pile up pongs. So while one waits in a backlog, only the
+   * latest ping is kept, as RFC 6455 allows, and it is answered once that pong has gone.
+   */
   void pong(byte[] payload) {
+    if (sentBytes < lastPongEnd && !wire.channel().isWritable()) {
+      unansweredPing = payload;
+      return;
+    }
+    unansweredPing = null;
     writeAnySize(header(PONG, payload.length, payload.length).put(payload).flip());
+    lastPongEnd = sentBytes + backlogBytes;
+  }
+
+  private void answerKeptPing() {
+    if (unansweredPing != null) {
+      pong(unansweredPing);
+    }
   }
 
   /** Writes a frame with this value. Returns false, and writes nothing, if the edge has no room. */
@@ -334,6 +356,9 @@ public final class SocketWriter {
     sentBytes += bytes;
     if (!wasReady && isReady()) {
       wire.executor().execute(onDrained);
+    }
+    if (unansweredPing != null && sentBytes >= lastPongEnd) {
+      wire.executor().execute(this::answerKeptPing);
     }
   }
 

@@ -68,7 +68,7 @@ final class JsonSchemas {
   ObjectNode of(JavaType type) {
     ObjectNode schema = newSchema();
     Class<?> raw = type.getRawClass();
-    if (raw == void.class) {
+    if (raw == void.class || raw == Void.class) {
       schema.put("type", "null");
     } else if (raw == Optional.class) {
       return of(type.containedTypeOrUnknown(0));

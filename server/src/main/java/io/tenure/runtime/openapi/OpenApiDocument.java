@@ -94,14 +94,18 @@ public final class OpenApiDocument {
         typeName, method.getName(), isRead, bodyOf(signature), schemas.nullable(signature.result));
   }
 
-  /** A read-only method answers POST too, but is described once, as the cheaper GET. */
+  /**
+   * A read-only method is described once. That is as the cheaper GET if its arguments are plain,
+   * since generators write any other in a query in their own ways, and not as JSON.
+   */
   private void addMethod(
       String typeName, String method, boolean isRead, JsonNode arguments, JsonNode result) {
+    boolean isGet = isRead && fitsQuery(arguments);
     ObjectNode operation =
         document
             .withObjectProperty("paths")
             .putObject("/v1/objects/%s/{object}/%s".formatted(typeName, method))
-            .putObject(isRead ? "get" : "post")
+            .putObject(isGet ? "get" : "post")
             .put("operationId", typeName + "." + method)
             .put("summary", "Calls %s on one %s.".formatted(method, typeName));
     operation.putArray("tags").add(typeName);
@@ -109,7 +113,7 @@ public final class OpenApiDocument {
     for (String shared : isRead ? List.of("Object", "Read") : List.of("Object", "Key", "Home")) {
       parameters.addObject().put("$ref", "#/components/parameters/" + shared);
     }
-    if (isRead) {
+    if (isGet) {
       List<String> needed =
           arguments.path("required").valueStream().map(JsonNode::asString).toList();
       arguments
@@ -127,14 +131,19 @@ public final class OpenApiDocument {
     responses.putObject("5XX").put("$ref", "#/components/responses/Problem");
   }
 
-  private void addToQuery(ArrayNode parameters, String name, JsonNode schema, boolean isNeeded) {
-    ObjectNode parameter =
-        parameters.addObject().put("name", name).put("in", "query").put("required", isNeeded);
-    if (schema.path("type").asString("").matches("string|integer|number|boolean")) {
-      parameter.set("schema", schema);
-    } else {
-      setJsonContent(parameter, schema);
-    }
+  private static boolean fitsQuery(JsonNode arguments) {
+    return arguments.path("additionalProperties").isBoolean()
+        && arguments.path("properties").valueStream().allMatch(OpenApiDocument::isPlain);
+  }
+
+  private static boolean isPlain(JsonNode schema) {
+    return schema.path("type").asString("").matches("string|integer|number|boolean");
+  }
+
+  private static void addToQuery(
+      ArrayNode parameters, String name, JsonNode schema, boolean isNeeded) {
+    ObjectNode parameter = parameters.addObject().put("name", name).put("in", "query");
+    parameter.put("required", isNeeded).set("schema", schema);
   }
 
   private ObjectNode bodyOf(Signature signature) {

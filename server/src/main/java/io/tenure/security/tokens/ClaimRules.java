@@ -36,12 +36,12 @@ public record ClaimRules(
       List.of("permissions", "cognito:groups", "realm_access.roles");
 
   /** Keycloak puts this into every user's token, so it says nothing of whom the token is for. */
-  private static final List<String> KEYCLOAK_AUDIENCE = List.of("account");
+  private static final String KEYCLOAK_AUDIENCE = "account";
 
   /** A token with no audience of its own, as from Cognito or Clerk, is for its application. */
   void checkAudience(JWTClaimsSet claims) throws InvalidTokenException {
     List<String> named = claims.getAudience();
-    boolean namesNone = named.isEmpty() || named.equals(KEYCLOAK_AUDIENCE);
+    boolean namesNone = named.stream().allMatch(it -> isAddedByKeycloak(it, claims));
     if (audience == null) {
       if (areKeysShared && !named.isEmpty()) {
         throw new InvalidTokenException(
@@ -51,6 +51,12 @@ public record ClaimRules(
         && !(namesNone && audience.equals(applicationOf(claims)))) {
       throw new InvalidTokenException("the token is not accepted: it is for another audience");
     }
+  }
+
+  /** Keycloak names each client in which the user has a role, except the one that has asked. */
+  private static boolean isAddedByKeycloak(String audience, JWTClaimsSet claims) {
+    return KEYCLOAK_AUDIENCE.equals(audience)
+        || valueAt(claims, "resource_access", audience, "roles") != null;
   }
 
   /** Whether a token with these claims, whoever has signed it, presents itself as one of ours. */

@@ -59,6 +59,11 @@ final class RawClient {
     isReading = false;
   }
 
+  void resumeReading() {
+    isReading = true;
+    channel.flush();
+  }
+
   /** Gives the node one read, and runs none of its tasks. Returns the buffer of that read. */
   ByteBuf sendOnly(String bytes) {
     ByteBuf read = channel.alloc().buffer(bytes.length()).writeBytes(bytes.getBytes(ISO_8859_1));

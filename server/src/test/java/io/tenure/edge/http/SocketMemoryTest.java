@@ -55,6 +55,22 @@ class SocketMemoryTest {
   }
 
   @Test
+  void pingsComeDuringABacklog_theFirstAndTheLatestAreAnsweredOnceItIsRead() {
+    client.openSocket(COUNTER, "");
+    client.stopReading();
+    client.send(frame(TEXT, PING).repeat(5000));
+    assertThat(client.channel.isWritable()).isFalse();
+
+    client.send(frame(0x89, "first") + frame(0x89, "other").repeat(1000) + frame(0x89, "last"));
+    client.resumeReading();
+
+    assertThat(client.hear())
+        .contains("\u008a\5first")
+        .endsWith("\u008a\4last")
+        .doesNotContain("other");
+  }
+
+  @Test
   void aSocketHasALongUrl_itIsCountedUntilItIsAdmittedAndThenDropped() {
     String target = COUNTER + "?x=" + "%01".repeat(20_000);
     client.sendOnly("GET " + target + " HTTP/1.1\r\n" + RawClient.UPGRADE_HEADERS + "\r\n");

@@ -55,6 +55,9 @@ class ProvidersTest {
           Keycloak, realm   | granted | 'aud':'account','azp':'api','realm_access':{'roles':[ALL]}
           Keycloak, client  | granted | 'aud':'api','resource_access':{'api':{'roles':[ALL]}}
           Keycloak, other   | denied  | 'aud':'api','resource_access':{'other':{'roles':[ALL]}}
+          Keycloak, 2 roles | granted | 'aud':'b','azp':'api','resource_access':{'b':{'roles':[]},'api':{'roles':[ALL]}}
+          Keycloak, for b   | refused | 'aud':['account','b'],'azp':'api','realm_access':{'roles':[ALL]}
+          Keycloak, by b    | refused | 'aud':'c','azp':'b','resource_access':{'c':{'roles':[ALL]}}
           Okta, scope       | denied  | 'aud':'api','cid':'app','uid':'u','scp':[ALL]
           Okta, claim       | granted | 'aud':'api','cid':'app','uid':'u','roles':[ALL]
           another service   | refused | 'aud':'other','azp':'api','permissions':[ALL]
