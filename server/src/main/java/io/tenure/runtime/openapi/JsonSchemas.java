@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.JavaType;
@@ -69,7 +70,7 @@ final class JsonSchemas {
     ObjectNode schema = newSchema();
     Class<?> raw = type.getRawClass();
     if (raw == void.class || raw == Void.class) {
-      schema.put("type", "null");
+      return schema;
     } else if (raw == Optional.class) {
       return of(type.containedTypeOrUnknown(0));
     } else if (raw == byte[].class) {
@@ -78,11 +79,8 @@ final class JsonSchemas {
       refer(schema, type);
     } else if (raw.isAnnotationPresent(JsonTypeInfo.class)) {
       return schema;
-    } else if (raw.isSealed() && !raw.isEnum() && Modifier.isAbstract(raw.getModifiers())) {
-      ArrayNode variants = define(schema, type).putArray("anyOf");
-      for (Class<?> variant : raw.getPermittedSubclasses()) {
-        variants.add(of(JsonMapping.VALUES.constructType(variant)));
-      }
+    } else if (isUnion(raw)) {
+      addVariants(define(schema, type), raw);
     } else {
       try {
         JsonMapping.VALUES.acceptJsonFormatVisitor(type, new Visitor(schema, type));
@@ -95,6 +93,38 @@ final class JsonSchemas {
       }
     }
     return schema;
+  }
+
+  private static boolean isUnion(Class<?> type) {
+    return type.isSealed() && !type.isEnum() && Modifier.isAbstract(type.getModifiers());
+  }
+
+  private static Stream<Class<?>> variantsOf(Class<?> type) {
+    return isUnion(type)
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(JsonSchemas::variantsOf).distinct()
+        : Stream.of(type);
+  }
+
+  /**
+   * Some generators merge all variants into one class, unless they are told which member names
+   * them.
+   */
+  private void addVariants(ObjectNode union, Class<?> sealed) {
+    ArrayNode variants = union.arrayNode();
+    ObjectNode byName = newSchema();
+    for (Class<?> variant : variantsOf(sealed).toList()) {
+      ObjectNode schema = of(JsonMapping.VALUES.constructType(variant));
+      variants.add(schema);
+      if (schema.has("$ref")) {
+        byName.set(variant.getSimpleName(), schema.get("$ref"));
+      }
+    }
+    if (byName.size() < variants.size()) {
+      union.set("anyOf", variants);
+    } else {
+      union.set("oneOf", variants);
+      union.putObject("discriminator").put("propertyName", VARIANT_NAME).set("mapping", byName);
+    }
   }
 
   /** Returns the type's new, empty component, and makes the schema refer to it. */
@@ -111,6 +141,12 @@ final class JsonSchemas {
 
   private void refer(ObjectNode schema, JavaType type) {
     schema.put("$ref", "#/components/schemas/" + names.get(type));
+  }
+
+  private static ObjectNode onlyText(String text) {
+    ObjectNode schema = newSchema().put("type", "string");
+    schema.putArray("enum").add(text);
+    return schema;
   }
 
   private static ObjectNode newSchema() {
@@ -139,7 +175,7 @@ final class JsonSchemas {
               .set(
                   name,
                   name.equals(VARIANT_NAME)
-                      ? newSchema().put("const", written.getRawClass().getSimpleName())
+                      ? onlyText(written.getRawClass().getSimpleName())
                       : nullable(member.getType()));
           if (!member.getType().hasRawClass(Optional.class)) {
             object.withArrayProperty("required").add(name);

@@ -15,6 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
@@ -41,6 +44,11 @@ public final class OpenApiDocument {
     var builder = new OpenApiDocument();
     types.forEach(builder::addType);
     scripts.forEach(builder::addScript);
+    builder
+        .document
+        .at("/components/schemas")
+        .properties()
+        .forEach(it -> it.setValue(PortableSchemas.of(it.getValue())));
     return builder.document.toString();
   }
 
@@ -143,7 +151,7 @@ public final class OpenApiDocument {
   private static void addToQuery(
       ArrayNode parameters, String name, JsonNode schema, boolean isNeeded) {
     ObjectNode parameter = parameters.addObject().put("name", name).put("in", "query");
-    parameter.put("required", isNeeded).set("schema", schema);
+    parameter.put("required", isNeeded).set("schema", PortableSchemas.of(schema));
   }
 
   private ObjectNode bodyOf(Signature signature) {
@@ -160,11 +168,15 @@ public final class OpenApiDocument {
   }
 
   private static boolean isNeeded(JavaType parameter) {
-    return !parameter.hasRawClass(Optional.class);
+    return !List.of(Optional.class, OptionalInt.class, OptionalLong.class, OptionalDouble.class)
+        .contains(parameter.getRawClass());
   }
 
   private static void setJsonContent(ObjectNode holder, JsonNode schema) {
-    holder.putObject("content").putObject("application/json").set("schema", schema);
+    holder
+        .putObject("content")
+        .putObject("application/json")
+        .set("schema", PortableSchemas.of(schema));
   }
 
   /** The method may be inherited from a generic class, whose variables the type has bound. */

@@ -52,13 +52,20 @@ public final class WebPaths {
         .putObject("schema")
         .put("type", "string");
     if (!isRead && !method.equals("delete")) {
-      operation.putObject("requestBody").putObject("content").putObject("*/*");
+      holdAnyBytes(operation.putObject("requestBody"));
     }
-    operation
-        .putObject("responses")
-        .putObject("default")
-        .put("description", "The handler's response if Tenure-Handled is set, or else a problem.")
-        .putObject("content")
-        .putObject("*/*");
+    ObjectNode responses = operation.putObject("responses");
+    holdAnyBytes(responses.putObject("200").put("description", "The handler's response."));
+    holdAnyBytes(
+        responses
+            .putObject("default")
+            .put(
+                "description",
+                "The handler's response if Tenure-Handled is set, or else a problem."));
+  }
+
+  private static void holdAnyBytes(ObjectNode message) {
+    ObjectNode schema = message.putObject("content").putObject("*/*").putObject("schema");
+    schema.put("type", "string").put("format", "binary");
   }
 }

@@ -9,8 +9,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -38,8 +41,13 @@ class OpenApiDocumentTest {
     public void plant(Tree tree, Optional<Shape> shape, Json extra, byte[] photo) {}
 
     @ReadOnly
-    public Map<String, Boolean> find(String name, Optional<List<Integer>> ages) {
+    public Map<String, Boolean> find(String name, OptionalLong age) {
       return Map.of();
+    }
+
+    @ReadOnly
+    public Void findAll(List<String> names) {
+      return null;
     }
   }
 
@@ -73,8 +81,8 @@ class OpenApiDocumentTest {
     assertJson(
         find.at("/parameters/3"),
         """
-        {"name": "ages", "in": "query", "required": false, "content": {"application/json":
-          {"schema": {"type": "array", "items": {"type": "integer", "format": "int32"}}}}}
+        {"name": "age", "in": "query", "required": false,
+         "schema": {"type": "integer", "format": "int64"}}
         """);
     assertJson(
         find.at("/responses/200/content/application~1json/schema"),
@@ -84,20 +92,81 @@ class OpenApiDocumentTest {
   }
 
   @Test
+  void readOnlyMethodTakesAList_itIsAPost() {
+    assertJson(
+        operation("findAll", "post").at("/requestBody/content/application~1json/schema/properties"),
+        """
+        {"names": {"type": "array", "items": {"type": "string"}}}
+        """);
+  }
+
+  @Test
+  void methodReturnsNothing_itsResultIsAnyValue() {
+    for (String method : List.of("plant", "findAll")) {
+      assertJson(
+          operation(method, "post").at("/responses/200/content/application~1json/schema"), "{}");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'type':'null','format':'undefined'}            | {}
+          {'type':'array','items':{'anyOf':[]}}           | {'type':'array','items':{}}
+          {'properties':{'a':{'type':'null'}}}            | {'properties':{'a':{}}}
+          {'anyOf':[{'type':'null'},{'type':'string'}]}   | {'type':['string','null']}
+          {'anyOf':[{'type':'null'},{'$ref':'a'}]}        | {'anyOf':[{'$ref':'a'},{'type':'null'}]}
+          {'type':'boolean','enum':[true]}                | {'type':'boolean'}
+          {'type':'number'}                               | {'type':'number','format':'double'}
+          {'format':'byte'}                               | {'contentEncoding':'base64'}
+          {'prefixItems':[{'type':'null'}],'items':false} | {'items':{},'maxItems':1}
+          """)
+  void typeScriptHasATypeThatGeneratorsLack_aWiderOneIsDescribed(String built, String described) {
+    JsonNode schema = JsonMapper.shared().readTree(built.replace('\'', '"'));
+
+    assertJson(PortableSchemas.of(schema), described.replace('\'', '"'));
+  }
+
+  @Test
+  void aMemberNamesEachVariantOfAUnion_theyExcludeEachOther() {
+    String variant = "{\"properties\":{\"kind\":{\"enum\":[\"%s\"]}},\"required\":[\"kind\"]}";
+    String union = "{\"anyOf\":[" + variant + "," + variant + "]}";
+
+    assertThat(
+            PortableSchemas.of(JsonMapper.shared().readTree(union.formatted("a", "b")))
+                .propertyNames())
+        .containsExactly("oneOf");
+    assertThat(
+            PortableSchemas.of(JsonMapper.shared().readTree(union.formatted("a", "a")))
+                .propertyNames())
+        .containsExactly("anyOf");
+  }
+
+  @Test
   void valuesAreRecursiveOrSealed_eachClassIsOneComponent() {
     assertJson(
         document.at("/components/schemas/Tree"),
         """
         {"type": "object", "required": ["id", "children"], "properties": {
           "id": {"type": "integer", "format": "int64"},
-          "colour": {"anyOf": [{"type": "string", "enum": ["RED", "GREEN"]}, {"type": "null"}]},
+          "colour": {"type": ["string", "null"], "enum": ["RED", "GREEN", null]},
           "children": {"type": ["array", "null"], "items": {"$ref": "#/components/schemas/Tree"}}}}
+        """);
+    assertJson(
+        document.at("/components/schemas/Shape"),
+        """
+        {"oneOf": [{"$ref": "#/components/schemas/Dot"}], "discriminator":
+          {"propertyName": "@type", "mapping": {"Dot": "#/components/schemas/Dot"}}}
         """);
     assertJson(
         document.at("/components/schemas/Dot"),
         """
         {"type": "object", "required": ["@type", "drawn"], "properties": {
-          "@type": {"const": "Dot"}, "drawn": {"type": ["string", "null"], "format": "date-time"}}}
+          "@type": {"type": "string", "enum": ["Dot"]},
+          "drawn": {"type": ["string", "null"], "format": "date-time"}}}
         """);
   }
 
