@@ -15,6 +15,7 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.BatchResult.Verdict;
 import io.tenure.wire.ClaimResult;
+import io.tenure.wire.ClockWanted;
 import io.tenure.wire.Command;
 import io.tenure.wire.Contested;
 import io.tenure.wire.DeadLetterCount;
@@ -160,6 +161,7 @@ public final class Shard implements Machine {
       case Answer answer -> moves.peers.answered(from.node(), answer);
       case Question question -> consider(from, question);
       case WakeUpResult result when leadership.leads() -> alarms.answered(from.node(), result);
+      case ClockWanted question when leadership.leads() -> alarms.clock.asked(from, question);
       case WhoLeads question -> {
         if (from.equals(Address.host(from.node())) && !question.getIsDeaf()) {
           expiry.heardFrom(from.node(), ledger.tenancies.alive(), loop.nanoTime());
