@@ -12,6 +12,7 @@ import io.tenure.wire.OutboxItem;
 import io.tenure.wire.StateKeys;
 import io.tenure.yjs.Yjs;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class CheckValuesCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     try {
       checkBackup();
-    } catch (ApplicationException | CodeRefused | IOException e) {
+    } catch (ApplicationException | CodeRefused | IOException | UncheckedIOException e) {
       command.commandLine().getErr().println("tenure check-values: " + e.getMessage());
       return 1;
     }

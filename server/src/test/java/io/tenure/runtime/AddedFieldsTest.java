@@ -524,6 +524,30 @@ class AddedFieldsTest {
     assertThatThrownBy(() -> readAs(RenamedAndDeclared.class)).hasMessageContaining("renamed");
   }
 
+  static final class Sorting {
+    List<String> lines;
+    int size = 7;
+
+    Sorting() {}
+
+    Sorting(List<String> lines) {
+      Collections.sort(lines);
+      this.lines = lines;
+    }
+  }
+
+  @Test
+  void anotherConstructorChangesItsArgument_theStoredOrSentMemberStaysAsItIs() {
+    var listed = new Listed(List.of("b", "a"));
+
+    assertThat(
+            List.of(
+                codecOf(Sorting.class).decode(store(listed)),
+                SentValues.read(JsonEncoder.ARGUMENTS.encode(listed), Sorting.class)))
+        .extracting("lines")
+        .containsOnly(listed.lines());
+  }
+
   record Timed(String id, Instant width) {}
 
   record TimedAsANumber(String id, @JsonFormat(shape = JsonFormat.Shape.NUMBER) Instant width) {}

@@ -125,11 +125,13 @@ final class ConstructorDefaults implements Defaults.Implied {
     if (other.members().contains(-1)) {
       return null;
     }
-    Object[] arguments =
-        other.members().stream()
-            .map(i -> i == ORIGINAL ? struct.fill(Struct.construct(plain), values) : values[i])
-            .toArray();
     try {
+      // It gets copies, since it may sort or otherwise change what it is given.
+      Object[] arguments =
+          other.members().stream()
+              .map(i -> i == ORIGINAL ? struct.fill(Struct.construct(plain), values) : values[i])
+              .map(struct::copyOf)
+              .toArray();
       return Struct.construct(other.constructor(), arguments);
     } catch (UnfitValue _) {
       return null;

@@ -82,9 +82,7 @@ final class LazyProperty {
   /** The copy shares nothing with the owner, because the user's code may change it. */
   private boolean differsInACopyOf(Object owner) throws ReflectiveOperationException {
     try {
-      var bytes = new ByteSink(ValueCodec.MAX_CONTENTS_BYTES);
-      new ValueWriter(bytes).write(owner, anyType);
-      Object copy = new ValueReader(new ByteSource(bytes.toByteArray())).read(anyType);
+      Object copy = ValueReader.copyOf(owner, anyType);
       boolean hasValue = hasValueIn(owner);
       Object value = hasValue ? ask(owner, "getValue") : capturedIn(owner);
       Object again = hasValue ? ask(copy, "getValue") : capturedIn(copy);

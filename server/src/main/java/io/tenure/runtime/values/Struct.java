@@ -222,6 +222,11 @@ final class Struct implements ClassLayout {
     }
   }
 
+  /** A copy of an instance or a member, which shares nothing with it. */
+  Object copyOf(Object value) {
+    return ValueReader.copyOf(value, new DeclaredTypes(type.getClassLoader()).of(Object.class));
+  }
+
   /** Whether a change to one of the values might show in the other. */
   boolean share(Object one, Object other) {
     DeclaredType any = new DeclaredTypes(type.getClassLoader()).of(Object.class);

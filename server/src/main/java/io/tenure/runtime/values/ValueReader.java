@@ -74,6 +74,13 @@ final class ValueReader {
     this.start = in.position();
   }
 
+  /** Writes the value and reads it, without the checks and notes of a value that is stored. */
+  static Object copyOf(Object value, DeclaredType declared) {
+    var bytes = new ByteSink(ValueCodec.MAX_CONTENTS_BYTES);
+    new ValueWriter(bytes).write(value, declared);
+    return new ValueReader(new ByteSource(bytes.toByteArray())).read(declared);
+  }
+
   /** A member that was skipped, and would be lost if the value were written back. Else null. */
   String droppedMember() {
     return droppedMember;
