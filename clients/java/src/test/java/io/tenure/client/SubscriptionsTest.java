@@ -2,6 +2,7 @@ package io.tenure.client;
 
 import static io.tenure.client.ScriptedSockets.AWAIT_TEXT;
 import static io.tenure.client.ScriptedSockets.CLOSE;
+import static io.tenure.client.ScriptedSockets.NO_ROUTE;
 import static io.tenure.client.ScriptedSockets.REFUSE_TOKEN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
@@ -33,6 +34,28 @@ class SubscriptionsTest implements Subscriber<Json> {
 
   @AutoClose private ScriptedSockets edge;
   @AutoClose private TenureClient client;
+
+  @Test
+  void edgeSaysSoOrTheSocketIsReplaced_theSubscriberHearsOfMissedMessages() throws Exception {
+    play(List.of(List.of(HELLO, event(6), "{'t':'missed'}", event(7), CLOSE), List.of(HELLO)));
+    Subscriber<Json> subscriber =
+        new Subscriber<>() {
+          @Override
+          public void onEvent(Json data, long seq) {
+            heard.add("event " + seq);
+          }
+
+          @Override
+          public void onMissedMessages() {
+            heard.add("missed");
+          }
+        };
+
+    client.object("chat", "x").subscribeAfter(5, Json.class, subscriber);
+
+    assertThat(List.of(heard.take(), heard.take(), heard.take(), heard.take()))
+        .containsExactly("event 6", "missed", "event 7", "missed");
+  }
 
   @Test
   void roomIsQuiet_theSubscriptionStillNamesItsGenerationWhenItResumes() throws Exception {
@@ -163,6 +186,18 @@ class SubscriptionsTest implements Subscriber<Json> {
 
       assertThat(heard.take()).isEqualTo("event 6");
     }
+  }
+
+  @Test
+  void proxyHasNoRoute_onlyASubscriptionThatHasNeverConnectedEnds() throws Exception {
+    play(List.of(NO_ROUTE, List.of(HELLO, CLOSE), NO_ROUTE, NO_ROUTE, List.of(HELLO, event(6))));
+    try (Subscription subscription = client.object("chat", "x").subscribe(Json.class, this)) {
+      assertThatThrownBy(subscription.closed()::get).hasCauseInstanceOf(RefusedException.class);
+    }
+
+    subscribeAndAwait(5, "event 6");
+
+    assertThat(problems).extracting(Problem::status).containsExactly(404, 404);
   }
 
   @Test

@@ -7,6 +7,8 @@ import io.tenure.wire.Batch;
 import io.tenure.wire.BatchResult;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ClockReading;
+import io.tenure.wire.ClockWanted;
 import io.tenure.wire.CodeReply;
 import io.tenure.wire.CodeRequest;
 import io.tenure.wire.Contested;
@@ -104,6 +106,8 @@ public final class MessageRules {
     allow(Roster.class, REPLICA);
     allow(WakeUp.class, REPLICA);
     allow(WakeUpResult.class, HOST);
+    allow(ClockWanted.class, HOST);
+    allow(ClockReading.class, REPLICA);
 
     // Between edges and hosts.
     allowIf(Call.class, MessageRules::mayCall);
