@@ -530,6 +530,7 @@ class AddedFieldsTest {
 
     Sorting() {}
 
+    @JsonCreator(mode = JsonCreator.Mode.DISABLED)
     Sorting(List<String> lines) {
       Collections.sort(lines);
       this.lines = lines;
