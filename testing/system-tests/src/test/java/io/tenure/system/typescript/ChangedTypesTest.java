@@ -124,7 +124,8 @@ class ChangedTypesTest {
       export class Unused extends DurableObject {
         #value = this.cell<%3$s>("value");
       }
-      """.formatted(member, migration, unusedType));
+      """
+            .formatted(member, migration, unusedType));
     return Path.of(TypeScriptProjects.build(project.toString(), "changed-types-build"));
   }
 }
