@@ -1,22 +1,22 @@
 // Takes a cluster of an older build to this one, with data, idempotency keys, and waiting alarms, messages and effects. Nothing may be lost or applied twice.
 //
-//   node checks/upgrade.js OLD_TREE rolling    one node at a time, under light load
-//   node checks/upgrade.js OLD_TREE refill     the same, but each node comes back with an empty disk
 //   node checks/upgrade.js OLD_TREE stop       all are killed under load, and start on this build
+//   node checks/upgrade.js OLD_TREE habit      one is upgraded alone, is refused, and goes back. Then all stop
+//   node checks/upgrade.js OLD_TREE late       one is down before the stop, and comes back once the others serve, first on the old build
+//   node checks/upgrade.js OLD_TREE refill     all stop, and one comes back with an empty disk
+//   node checks/upgrade.js OLD_TREE crash      all stop, and each is killed again as soon as it has marked its folder
 //   node checks/upgrade.js OLD_TREE restore    this build restores a backup that the old one made
 //
-// Some turns have paid on the old build, and finish only while builds are mixed, after the format is raised, or in a cluster that this build has restored.
-// Beside nodes of 0af4bc01, a new host must give up every other turn at its first writing call.
+// Some turns have paid on the old build, and finish only after the upgrade, or in a cluster that this build has restored.
 // From 0.2.0 on, a call is saved only together with its turn, so those releases leave no such turns.
-// d105f5d5 takes only `stop` and `restore`, since this build refuses its nodes.
 // 0476bc1 has no alarms, messages, calls or backups, so it takes only `stop`, which checks its state, events and keys.
 // With --tls after these, the nodes have certificates. OLD_TREE is a built checkout. The exit status is that of the checks in defects/.
 const assert = require('assert'), fs = require('fs'), path = require('path'), { isDeepStrictEqual } = require('util');
 const { check, defect, tmp, say, sleep, until, together, Cluster, THREE_NODES, jar, write, read, must, newKey, show } = require('./defects/lib');
 const { restore, urlOf } = require('./defects/lib/backups');
 const { certificate } = require('./defects/lib/secured');
-const { Relays, WaitingTurns, HalfDoneTurns } = require('./upgrade/calls');
-const { tenure, requireStatusOfWaitingCalls, requireRaised, requireOldReleaseRefused } = require('./upgrade/format');
+const { Relays, HalfDoneTurns } = require('./upgrade/calls');
+const { tenure, isMarked, requireWayBack, requireOldNodeNamed, requireRaised, requireOldReleaseRefused } = require('./upgrade/format');
 const { store, requireOldEvents } = require('./upgrade/stored');
 
 const [oldTree, way] = process.argv.slice(2), SHOPS = 6, FLOOD = 100, label = { text: 'é😀', weight: 1.5, tags: [null, true] };
@@ -27,7 +27,7 @@ const flags = build => ['--partitions', '1', '--checkpoint-bytes', '8192', ...ha
 // Half-done turns keep it waiting for up to 100 s at each of three gates.
 const LIMIT_S = 600;
 const orders = [];
-let longestMs = 0, relays, halfDone, waiting;
+let longestMs = 0, relays, halfDone;
 
 const send = (node, { shop, id, waitsForUpgrade, key }, seconds) => write(node, `orders/shop${shop}/place`, { id, waitsForUpgrade, label }, { key, seconds });
 
@@ -58,30 +58,48 @@ async function underLoad(cluster, change) {
 
 function useThisBuild(cluster) { Object.assign(cluster, { tree: '.', flags: flags('new') }); }
 
-async function oneAtATime(cluster, whileDown) {
-  useThisBuild(cluster);
-  for (const node of cluster.nodes) {
-    await node.kill('SIGTERM');
-    whileDown(node);
-    if (!await node.start().settled()) defect(`${node.id} ended on this build: ${node.lastWords}`);
-    say(`${node.id} runs this build`);
-    await Promise.all([sleep(6000), node === cluster.a && halfDone.finish('mixed')]);
-    if (node === cluster.a && hasCallLogs) [waiting] = await Promise.all([WaitingTurns.create(cluster, 'mixed'), requireStatusOfWaitingCalls(cluster)]);
-  }
-}
-
-async function restartAll(cluster) {
+async function restartAll(cluster, whileDown = () => {}) {
   await Promise.all(cluster.nodes.map(node => node.kill()));
+  whileDown();
   useThisBuild(cluster);
   await Promise.all(cluster.nodes.map(node => node.start().ready()));
 }
 
+async function leaveOneBehind(cluster) {
+  const { a, b, c } = cluster;
+  await c.kill();
+  // After 45 s of silence, its groups go on with two voters.
+  await sleep(60_000);
+  await Promise.all([a.kill(), b.kill()]);
+  useThisBuild(cluster);
+  await Promise.all([a, b].map(node => node.start().ready()));
+  c.start({ tree: oldTree });
+  await requireOldNodeNamed(a, c);
+  await c.kill();
+  await c.start().ready();
+}
+
+async function crashAtTheCommitPoint(cluster) {
+  await Promise.all(cluster.nodes.map(node => node.kill()));
+  useThisBuild(cluster);
+  await Promise.all(cluster.nodes.map(async node => {
+    node.start();
+    while (!isMarked(node)) await sleep(1);
+    await node.kill();
+    await node.start().ready();
+  }));
+}
+
 const ways = {
-  rolling: cluster => underLoad(cluster, () => oneAtATime(cluster, () => {})),
-
-  refill: cluster => underLoad(cluster, () => oneAtATime(cluster, node => node.wipe())),
-
   stop: cluster => underLoad(cluster, () => restartAll(cluster)),
+
+  habit: cluster => underLoad(cluster, () => requireWayBack(cluster).then(() => restartAll(cluster))),
+
+  late: cluster => underLoad(cluster, () => leaveOneBehind(cluster)),
+
+  refill: cluster => underLoad(cluster, () => restartAll(cluster, () => cluster.b.wipe())),
+
+  crash: cluster => underLoad(cluster, () => crashAtTheCommitPoint(cluster)),
 
   async restore(cluster) {
     const place = path.join(tmp, 'backup');
@@ -119,9 +137,8 @@ async function judge(cluster) {
 }
 
 check(async () => {
-  assert(Object.hasOwn(ways, way), 'usage: node checks/upgrade.js OLD_TREE rolling|refill|stop|restore [--tls]');
+  assert(Object.hasOwn(ways, way), 'usage: node checks/upgrade.js OLD_TREE stop|habit|late|refill|crash|restore [--tls]');
   assert(hasSavedWork || way === 'stop', 'that release can be upgraded only by `stop`');
-  assert(hasCallLogs || hasAtomicCalls || way === 'stop' || way === 'restore', 'this build shares no cluster with a release before 0af4bc01');
   const apps = hasSavedWork ? [await jar('Orders.java', oldTree), await jar('Debtor.java', oldTree)] : [];
   const cluster = await Cluster.start({}, { tree: oldTree, flags: flags('old'), heap: '512m', apps });
   for (const [id, roles] of Object.entries(THREE_NODES)) {
@@ -137,17 +154,15 @@ check(async () => {
     return 'all state, events and keys are whole';
   }
   relays = await Relays.create(cluster);
-  const mixesBuilds = way === 'rolling' || way === 'refill';
-  const gates = hasAtomicCalls ? [] : [...mixesBuilds ? ['mixed'] : [], 'raised', 'restored'];
+  const gates = hasAtomicCalls ? [] : ['raised', 'restored'];
   halfDone = await HalfDoneTurns.create(cluster, gates, hasCallLogs);
   await together(2 * SHOPS, () => place(cluster, true));
   await must(write(cluster.a, 'orders/sender/flood', { messages: FLOOD }));
   say('the old build has work waiting');
   await ways[way](cluster);
-  if (hasCallLogs && relays.directions.has('new to old')) defect('a new host made a writing call at format 1');
-  if (mixesBuilds) assert(relays.directions.has('old to new') && (hasCallLogs || relays.directions.has('new to old')), 'old and new hosts did not call each other');
+  if (relays.directions.has('old to new') || relays.directions.has('new to old')) defect('old and new hosts called each other');
   await requireRaised(cluster);
-  await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('raised'), waiting?.finish(), way !== 'restore' && requireOldEvents(cluster)]);
+  await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('raised'), way !== 'restore' && requireOldEvents(cluster)]);
 
   const later = path.join(tmp, 'later-backup'), backup = await tenure('.', 'backup', later, '--url', urlOf(cluster.a));
   if (backup.hasFailed) defect(`a backup of the upgraded cluster failed: ${backup.output}`);

@@ -14,6 +14,14 @@ None of these was measured. Only shards that have taken part in a transfer make 
 
 A wrong verdict would take a sound object out of service. So a copy is set aside only if the directory has led to an object in another shard, while this one's lease and share stayed where they were. `audit.pml` shows that the count of moves has to be compared, since the object may leave and come back meanwhile. Every simulation without forgery fails if a shard sets anything aside.
 
+## Checking before the object runs
+
+Since the upgrade [stops the cluster](stopping-to-upgrade.md), a copy need not take any call. A pause for the whole pass would grow with the tables, so the first option is now combined with the third: until a pass has covered an object, its claim, look or move waits for a check of its own. The map's `upgraded_from` limits that to clusters which may have run 0.3.0, and a new cluster makes no pass at all.
+
+Every shard of such a cluster makes the pass, since a copy may have moved. Passes of format 4 do not count, because a copy could still move to a shard that had finished. A move that was committed before the stop would name the copy's new shard in the directory, and so turn it into the object. So the target answers that move's verdict only after its check.
+
+A mark in each lease would have spared later transfers their checks, but would have to be logged for every object.
+
 ## Keeping them
 
 Renaming the copy would have let the object move in beside it, but takes a log entry that rewrites any number of rows. Instead the lease becomes a forwarding record with a mark, and the rows stay. All that follows forwards then needs no change. The price is that moves and transfers which would bring the two together are refused until an operator discards one.

@@ -1,7 +1,5 @@
-// Calls between objects through an upgrade: those between old and new hosts, and turns that the old build has left half done.
-const { defect, say, sleep, until, request, write, read, must, newKey, show } = require('../defects/lib');
-
-const REFUSAL = "calls of other objects' writing methods wait until the cluster's upgrade from format 1 is finished. See ./tenure status";
+// Calls between objects through an upgrade: those that go on all the time, and turns that the old build has left half done.
+const { defect, say, sleep, until, write, read, must, newKey, show } = require('../defects/lib');
 
 const countOf = (node, name) => must(read(node, `debtor/${name}/count`));
 
@@ -11,19 +9,6 @@ const settleAt = (node, name) => write(node, `debtor/${name}/refuse`, { debt: { 
 const begin = ({ node, name, debt, key }, seconds) => write(node, `debtor/${name}/begin`, { debt }, { key, seconds });
 
 const paymentsOf = async ({ node, name }) => await countOf(node, `${name}-bank0`) + await countOf(node, `${name}-bank1`);
-
-/** A busy machine may give other retryable answers first. */
-async function requireRefusal({ node, name, debt, key }) {
-  const options = { body: JSON.stringify({ debt }), headers: { 'Content-Type': 'application/json', 'Idempotency-Key': key } };
-  let answer;
-  const isRefused = await until(20, async () => {
-    answer = await request(node, 'POST', `/v1/objects/debtor/${name}/begin`, options);
-    // Only a failover may come between, and that gives a retryable error or no answer.
-    if (answer.status && !answer.body?.retryable) defect(`at format 1, a calling turn got ${show(answer)} from ${node.id}`);
-    return answer.status === 429 && answer.body.detail === REFUSAL && answer.body.applied === 'no' && answer.body.retryable;
-  });
-  if (!isRefused) defect(`at format 1, a calling turn got ${answer.status} ${answer.text} from ${node.id}`);
-}
 
 async function requirePaidOnce(turn) {
   const answer = await begin(turn, 30);
@@ -68,29 +53,6 @@ class Relays {
   }
 }
 
-/** Turns of every kind that begin on a new host while the format is 1. They must wait, and then pay once. */
-class WaitingTurns {
-  /** Node a runs this build, and the others run 0af4bc01. The gate is open. */
-  static async create(cluster, gate) {
-    const turns = ['client', 'message', 'alarm', 'undelivered', 'effect']
-      .map(root => ({ debt: { root, gate, rejects: false, byClock: true }, name: `waiting-${root}`, key: newKey(), node: cluster.a }));
-    await Promise.all(turns.map(async turn => {
-      await settleAt(cluster.a, turn.name);
-      await until(10, async () => (await cluster.admin('GET', `objects/debtor/${turn.name}`)).body?.owner === 'a', `a to own ${turn.name}`);
-      if (turn.debt.root !== 'client') return must(begin(turn, 30));
-      for (const node of cluster.nodes) await requireRefusal({ ...turn, node });
-    }));
-    for (const turn of turns) if (await countOf(turn.node, turn.name) || await paymentsOf(turn)) defect(`${turn.name} did not wait for the upgrade`);
-    say('a client got the refusal from every edge, and an alarm, a message and two hooks wait');
-    return Object.assign(new WaitingTurns(), { turns });
-  }
-
-  async finish() {
-    await Promise.all(this.turns.map(requirePaidOnce));
-    say('the turns that waited have each paid once');
-  }
-}
-
 /** Turns of every kind that have paid on the old build, and cannot finish until their gate opens. */
 class HalfDoneTurns {
   /** `keepsClock` says that the old build saves a turn's readings of the clock, so that a turn may choose its callee by them. */
@@ -120,4 +82,4 @@ class HalfDoneTurns {
   }
 }
 
-module.exports = { Relays, WaitingTurns, HalfDoneTurns };
+module.exports = { Relays, HalfDoneTurns };

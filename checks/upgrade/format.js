@@ -1,6 +1,6 @@
-// What docs/upgrading.md promises of a cluster's format: it rises by itself, and the old release is refused from then on.
+// What docs/upgrading.md promises of a cluster's format: it rises by itself, a node can go back until then, and the old release is refused afterwards.
 const { execFile } = require('child_process'), fs = require('fs'), path = require('path');
-const { defect, tmp, children, say, until, request } = require('../defects/lib');
+const { defect, tmp, children, say, sleep, until, request } = require('../defects/lib');
 const { urlOf } = require('../defects/lib/backups');
 
 /** Runs a command of a checkout's ./tenure. */
@@ -16,11 +16,35 @@ async function requireRaised(cluster) {
   say('the format is raised');
 }
 
-/** Only node a runs this build. */
-async function requireStatusOfWaitingCalls(cluster) {
-  let last;
-  const isTold = await until(20, async () => (last = await status(cluster)).output.replace(/\s+/g, ' ').includes('writing methods wait until you have upgraded or removed b, c.'));
-  if (!isTold) defect(`calls wait for b and c, and status says: ${last.output}`);
+const isMarked = node => fs.readFileSync(`${node.data}/identity`, 'utf8').startsWith('format 8,');
+
+async function requireOldNodeNamed(node, old) {
+  let answer;
+  const namesIt = new RegExp(`an earlier release.* runs on \\[[^\\]]*\\b${old.id}\\b.*Do not run ./tenure vouch`);
+  if (!await until(30, async () => namesIt.test((answer = await request(node, 'GET', '/readyz')).text))) defect(`${old.id} is old, and ${node.id}'s /readyz says: ${answer.text}`);
+}
+
+/** The size and time of each file of each replica, except the map's. */
+function filesOf(node) {
+  const groups = `${node.data}/groups`, names = fs.readdirSync(groups, { recursive: true }).filter(name => /^[1-9]/.test(name));
+  return names.sort().map(name => ({ name, stat: fs.statSync(`${groups}/${name}`) })).map(({ name, stat }) => `${name} ${stat.size} ${stat.mtimeMs}`).join('\n');
+}
+
+/** Upgrades one node alone, and takes it back. */
+async function requireWayBack(cluster) {
+  const node = cluster.a;
+  await node.kill('SIGTERM');
+  const before = filesOf(node);
+  node.start({ tree: '.' });
+  await requireOldNodeNamed(node, cluster.b);
+  await sleep(5000);
+  const refusal = await tenure('.', 'vouch', '--node', urlOf(node), '--give-up', 'b,c');
+  if (!/an earlier release still runs/.test(refusal.output)) defect(`a vouch beside old nodes got: ${refusal.output}`);
+  if ((await request(node, 'GET', '/readyz')).status === 200) defect('a node that was upgraded alone says that it is ready');
+  await node.kill();
+  if (isMarked(node) || filesOf(node) !== before) defect('a node that was upgraded alone has changed its disk');
+  await node.start().ready();
+  say('a node that was upgraded alone has gone back');
 }
 
 async function requireRefusal(what, command, words) {
@@ -51,4 +75,4 @@ async function requireOldReleaseRefused(cluster, oldTree, backup) {
   say('the old release is refused on a raised folder, on an empty one, as backup and as restore');
 }
 
-module.exports = { tenure, requireStatusOfWaitingCalls, requireRaised, requireOldReleaseRefused };
+module.exports = { tenure, isMarked, requireWayBack, requireOldNodeNamed, requireRaised, requireOldReleaseRefused };

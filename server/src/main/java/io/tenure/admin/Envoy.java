@@ -7,7 +7,6 @@ import io.tenure.cluster.Layout;
 import io.tenure.telemetry.ObjectLog;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Leader;
 import io.tenure.wire.LogLines;
 import io.tenure.wire.LogPosition;
@@ -169,10 +168,6 @@ public final class Envoy implements ClusterControls, Receiver {
 
   @Override
   public CompletableFuture<Outcome> moveShares(int from, int to, BitSet shares) {
-    if (!context.layout().hasFormat(Formats.THIRD)) {
-      return CompletableFuture.completedFuture(
-          new Outcome.Refused("shares move only once every node has been upgraded to format 3"));
-    }
     TransferOrder.Builder transfer =
         TransferOrder.newBuilder().setToShard(to).setShares(ShareTables.bytes(shares));
     return wish(Wish.newBuilder().setFromShard(from).setTransfer(transfer));

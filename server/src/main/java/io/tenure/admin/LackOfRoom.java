@@ -2,7 +2,6 @@ package io.tenure.admin;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.CallRate;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -36,10 +35,6 @@ final class LackOfRoom {
   }
 
   List<String> warnings() {
-    if (!layout.hasFormat(Formats.THIRD)) {
-      // Older nodes do not report their room.
-      return List.of();
-    }
     Map<String, Set<String>> crewsByHost = new TreeMap<>();
     Map<String, Set<String>> crewsByHome = new TreeMap<>();
     for (Group shard : layout.groups(Group.Kind.SHARD)) {

@@ -2,7 +2,6 @@ package io.tenure.admin;
 
 import io.tenure.cluster.Context;
 import io.tenure.wire.Address;
-import io.tenure.wire.Formats;
 import io.tenure.wire.LogLines;
 import io.tenure.wire.LogPosition;
 import io.tenure.wire.LogWanted;
@@ -61,8 +60,8 @@ public final class LogReader {
     Set<String> hosts = hostsToAsk(shard, after);
     polls.put(id, new Poll(after, new TreeSet<>(hosts), new TreeMap<>(), done));
     LogWanted.Builder wanted = LogWanted.newBuilder().setId(id).setObject(object);
-    // An earlier release would close its link at a message that it does not know.
-    for (String host : context.layout().hasFormat(Formats.THIRD) ? hosts : Set.<String>of()) {
+
+    for (String host : hosts) {
       context
           .outbox()
           .send(Address.admin(host), wanted.setAfter(after.getHostsOrDefault(host, 0)).build());

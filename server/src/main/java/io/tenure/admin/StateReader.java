@@ -7,7 +7,6 @@ import io.tenure.cluster.Homes;
 import io.tenure.runtime.fields.StateEntry;
 import io.tenure.runtime.sql.SqlKeys;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.Page;
@@ -69,7 +68,7 @@ public final class StateReader {
       StateSelection wanted,
       int limit,
       CompletableFuture<StatePage> done) {
-    if (context.layout().hasFormat(Formats.FOURTH) && context.layout().isOrWasShard(shard)) {
+    if (context.layout().isOrWasShard(shard)) {
       new Reading(object, shard, /* isOfSecondCopy= */ true, limit, done).load(wanted);
     } else {
       done.complete(new StatePage(List.of(), null));

@@ -14,6 +14,20 @@ public final class VouchRefusal extends Exception {
     super(message);
   }
 
+  /** A node that runs an earlier release looks silent, but may have the only copy of a write. */
+  public static void ifAnyIsOnlyTooOld(Map<Integer, List<String>> atStake, List<String> older)
+      throws VouchRefusal {
+    List<String> alive =
+        older.stream()
+            .filter(id -> atStake.values().stream().anyMatch(it -> it.contains(id)))
+            .toList();
+    if (!alive.isEmpty()) {
+      throw new VouchRefusal(
+          "nothing was changed, because an earlier release still runs on %s. Start this release there instead"
+              .formatted(Words.some(alive)));
+    }
+  }
+
   /** Throws unless all the nodes that are at stake, by group, are among those given up. */
   public static void unlessAllAreNamed(Map<Integer, List<String>> atStake, Set<String> givenUp)
       throws VouchRefusal {

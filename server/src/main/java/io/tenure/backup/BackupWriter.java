@@ -125,7 +125,7 @@ final class BackupWriter {
       throws BackupException, IOException, InterruptedException {
     List<Manifest.Chunk> chunks = new ArrayList<>();
     long objects = 0;
-    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, downloads, layout);
+    try (var pages = new PageFetcher(snapshot, group.getId(), throttle, downloads);
         var files = new Pipeline<Manifest.Chunk>(FILES_AT_ONCE)) {
       Optional<ExportPage> page = pages.next();
       for (int number = 1; page.isPresent(); number++) {

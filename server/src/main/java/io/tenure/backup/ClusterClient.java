@@ -2,6 +2,8 @@ package io.tenure.backup;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Answer;
+import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.Question;
 import java.io.IOException;
@@ -85,7 +87,15 @@ final class ClusterClient {
       Thread.sleep(PAUSE);
       layout = layout();
     }
+    requireServedFormat(layout.map());
     return layout;
+  }
+
+  static void requireServedFormat(ClusterMap map) throws BackupException {
+    if (!Formats.isServed(map)) {
+      throw new BackupException(
+          "this command is newer than the cluster. Use its nodes' release, or finish their upgrade");
+    }
   }
 
   Answer askLeader(int group, Question.Builder question)

@@ -106,10 +106,10 @@ final class ClusterSnapshot implements AutoCloseable {
   }
 
   /** A page that says only where the pages after the one at this position begin. */
-  ExportPage findStarts(int group, ByteString from, int pages, boolean wantsPageBytes)
+  ExportPage findStarts(int group, ByteString from, int pages)
       throws BackupException, InterruptedException {
     Question.Builder question = readOf(group, from);
-    question.getReadSnapshotBuilder().setStartsWanted(pages).setWantsPageBytes(wantsPageBytes);
+    question.getReadSnapshotBuilder().setStartsWanted(pages).setWantsPageBytes(true);
     return ask(group, question);
   }
 

@@ -2,6 +2,7 @@ package io.tenure.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
@@ -73,8 +74,8 @@ public record Manifest(
   /**
    * A shard or a directory partition, as it was at one index of its log.
    *
-   * @param roundedTerm the group's in the map, which a {@code vouch} changes. 0 in a backup by
-   *     0.3.0
+   * @param roundedTerm the group's in the map, which a {@code vouch} changes. 0 if the backup does
+   *     not name it
    * @param objects how many objects a shard has, deleted ones included, or a partition names
    */
   public record Source(
@@ -125,7 +126,7 @@ public record Manifest(
 
   /** Whether its cluster had a secret behind {@code randomId()} that it has not saved. */
   boolean hasLostIdSecret() {
-    return idSecret.isEmpty() && format >= Formats.THIRD;
+    return idSecret.isEmpty() && EarlierFormats.hadIdSecret(format);
   }
 
   /** Whether a client's half-done call in it may have drawn ids that cannot be drawn again. */

@@ -33,10 +33,7 @@ record ObjectRestorer(
 
   void restore(boolean forgetsKeys) throws BackupException, IOException, InterruptedException {
     ClusterMap cluster = ClusterMap.parseFrom(awaitEndOfCopying().getHistory());
-    if (cluster.getCluster().isEmpty()) {
-      throw new BackupException(
-          "this command is newer than the object's host. Upgrade all nodes, or use their release");
-    }
+    ClusterClient.requireServedFormat(cluster);
     backup.manifest.requireFormatIn(cluster);
     if (!forgetsKeys && !backup.manifest.isInThePastOf(cluster)) {
       throw new BackupException(

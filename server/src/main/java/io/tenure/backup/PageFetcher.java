@@ -1,10 +1,8 @@
 package io.tenure.backup;
 
 import com.google.protobuf.ByteString;
-import io.tenure.cluster.Layout;
 import io.tenure.store.export.Exporter;
 import io.tenure.wire.ExportPage;
-import io.tenure.wire.Formats;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,27 +30,18 @@ final class PageFetcher implements AutoCloseable {
   private final int group;
   private final Throttle throttle;
   private final TransferRoom downloads;
-  private final boolean mayReadRanges;
-  private final boolean mayAskForSizes;
+
   private final Pipeline<List<Range>> plans = new Pipeline<>(1);
   private final Pipeline<List<ExportPage>> reads = new Pipeline<>(PAGES_AT_ONCE);
   private final Queue<Range> planned = new ArrayDeque<>();
   private final Queue<Range> started = new ArrayDeque<>();
   private final Queue<ExportPage> ready = new ArrayDeque<>();
 
-  /** Replicas know of ranges from {@link Formats#THIRD} on. Without, it reads one page ahead. */
-  PageFetcher(
-      ClusterSnapshot snapshot,
-      int group,
-      Throttle throttle,
-      TransferRoom downloads,
-      Layout layout) {
+  PageFetcher(ClusterSnapshot snapshot, int group, Throttle throttle, TransferRoom downloads) {
     this.snapshot = snapshot;
     this.group = group;
     this.throttle = throttle;
     this.downloads = downloads;
-    this.mayReadRanges = layout.hasFormat(Formats.THIRD);
-    this.mayAskForSizes = layout.hasFormat(Formats.FOURTH);
     goOnFrom(ByteString.EMPTY);
   }
 
@@ -71,11 +60,7 @@ final class PageFetcher implements AutoCloseable {
   }
 
   private void goOnFrom(ByteString from) {
-    if (mayReadRanges) {
-      plans.start(from, this::plan);
-    } else {
-      reads.start(from, start -> List.of(readPage(new Range(start, ByteString.EMPTY, 0))));
-    }
+    plans.start(from, this::plan);
   }
 
   private void startReads() throws BackupException, IOException, InterruptedException {
@@ -98,7 +83,7 @@ final class PageFetcher implements AutoCloseable {
   }
 
   private List<Range> plan(ByteString start) throws BackupException, InterruptedException {
-    ExportPage plan = snapshot.findStarts(group, start, PAGES_AT_ONCE, mayAskForSizes);
+    ExportPage plan = snapshot.findStarts(group, start, PAGES_AT_ONCE);
     List<Range> ranges = new ArrayList<>();
     ByteString from = start;
     for (ByteString to : plan.getStartsList()) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -44,10 +43,6 @@ record Restorer(BackupReader backup, ClusterClient cluster, Consumer<String> pro
     Layout layout = cluster.currentLayout();
     requireAwaitingCluster(layout.map());
     manifest.requireFormatIn(layout.map());
-    if (!layout.hasFormat(Formats.FOURTH)) {
-      throw new BackupException(
-          "this command is newer than the cluster. Upgrade all its nodes, or use their release");
-    }
     Restore begun = layout.map().getRestore();
     boolean hasBegun = !begun.getBackup().isEmpty();
     Restore wanted = hasBegun ? begun : RestorePlan.propose(manifest, awaitShards(), renaming);

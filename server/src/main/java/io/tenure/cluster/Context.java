@@ -31,6 +31,11 @@ public record Context(
     this(self, address, loop, outbox, random, layouts, meters, Tracing.OFF);
   }
 
+  /** The same context, with another source of the map. */
+  public Context seeing(Supplier<Layout> others) {
+    return new Context(self, address, loop, outbox, random, others, meters, tracing);
+  }
+
   public Layout layout() {
     return layouts.get();
   }

@@ -2,7 +2,6 @@ package io.tenure.cluster;
 
 import static java.util.Comparator.comparing;
 
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Hashes;
 import io.tenure.wire.Shares;
@@ -29,9 +28,6 @@ public final class Crew {
 
   private final String home;
 
-  /** Before {@link Formats#THIRD}, the hosts at home divide the names singly. */
-  private final boolean dividesHomeByShare;
-
   /**
    * By share, its owner's position in the first ring, from 1, or 0 until that has been drawn. A
    * draw takes time in step with the ring's size. Threads may race here, since all write the same
@@ -41,7 +37,7 @@ public final class Crew {
 
   Crew(Layout layout, Group shard) {
     home = shard.getHome();
-    dividesHomeByShare = layout.hasFormat(Formats.THIRD);
+
     List<Hand> hands = new ArrayList<>();
     for (int i = 0; i < shard.getHostsCount(); i++) {
       String host = shard.getHosts(i);
@@ -72,13 +68,7 @@ public final class Crew {
    * would lack the room for that, the map has weights by which they are spread instead.
    */
   public Optional<String> choose(String object, Predicate<String> isUsable) {
-    int share = Shares.of(object);
-    return choose(dividesHomeByShare ? hashOf(share) : Hashes.of(object), share, isUsable);
-  }
-
-  /** The same for all names in a share. It holds from {@link Formats#THIRD} on. */
-  public Optional<String> chooseForShare(int share, Predicate<String> isUsable) {
-    return choose(hashOf(share), share, isUsable);
+    return chooseForShare(Shares.of(object), isUsable);
   }
 
   /**
@@ -101,11 +91,12 @@ public final class Crew {
     return Hashes.mix(share + 1L);
   }
 
-  private Optional<String> choose(long homeHash, int share, Predicate<String> isUsable) {
+  /** The same for all names in a share. */
+  public Optional<String> chooseForShare(int share, Predicate<String> isUsable) {
     for (int place = 0; place < rings.size(); place++) {
       Hand chosen = place == 1 ? byRoom(standbys, hashOf(share), isUsable) : null;
       if (chosen == null) {
-        chosen = chooseIn(place, homeHash, share, isUsable);
+        chosen = chooseIn(place, share, isUsable);
       }
       if (chosen != null) {
         return Optional.of(chosen.host);
@@ -114,14 +105,10 @@ public final class Crew {
     return Optional.empty();
   }
 
-  private Hand chooseIn(int place, long homeHash, int share, Predicate<String> isUsable) {
+  private Hand chooseIn(int place, int share, Predicate<String> isUsable) {
     List<Hand> ring = rings.get(place);
     long shareHash = hashOf(share);
-    boolean isHome = ring.getFirst().region.equals(home);
-    Hand first =
-        place == 0 && dividesHomeByShare
-            ? ownerOfShare(share)
-            : draw(ring, isHome ? homeHash : shareHash, Hand::weight);
+    Hand first = place == 0 ? ownerOfShare(share) : draw(ring, shareHash, Hand::weight);
     if (first != null && isUsable.test(first.host)) {
       return first;
     }
@@ -150,9 +137,7 @@ public final class Crew {
   }
 
   public boolean choosesLike(Crew other) {
-    return rings.equals(other.rings)
-        && home.equals(other.home)
-        && dividesHomeByShare == other.dividesHomeByShare;
+    return rings.equals(other.rings) && home.equals(other.home);
   }
 
   private int ringOf(String host) {

@@ -1,7 +1,6 @@
 package io.tenure.cluster;
 
 import io.micrometer.core.instrument.Counter;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Question;
 import io.tenure.wire.TrialLease;
 import java.time.Duration;
@@ -72,9 +71,7 @@ public final class Homes {
     }
     share(
         new Lookup(object, true),
-        Question.newBuilder()
-            .setCreateHome(shard)
-            .setMayFollow(!wasAskedFor && context.layout().hasFormat(Formats.THIRD)),
+        Question.newBuilder().setCreateHome(shard).setMayFollow(!wasAskedFor),
         new Waiter(wanted, then));
   }
 

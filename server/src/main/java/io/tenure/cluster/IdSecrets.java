@@ -1,7 +1,6 @@
 package io.tenure.cluster;
 
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.MapWanted;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -22,12 +21,7 @@ final class IdSecrets {
     return MapWanted.newBuilder().setVersion(version).setNeedsIdSecret(isNeededBy(node)).build();
   }
 
-  /**
-   * Before the fourth format, a host of an earlier release does not say that it needs the secret.
-   */
   static ClusterMap hiddenIn(ClusterMap map) {
-    return map.getFormat() < Formats.FOURTH
-        ? map
-        : map.toBuilder().clearIdSecret().setHidesIdSecret(true).build();
+    return map.toBuilder().clearIdSecret().setHidesIdSecret(true).build();
   }
 }

@@ -251,8 +251,9 @@ public final class Layout {
 
   /** The same, for a client that has not chosen the region, so that the home may follow callers. */
   public String generateFollowingName(String region, RandomGenerator random) {
-    int mark = hasFormat(Formats.THIRD) ? GeneratedNames.MAY_FOLLOW : 0;
-    return generatedNames.generate(unique -> shardForNew(unique, region) | mark, random);
+
+    return generatedNames.generate(
+        unique -> shardForNew(unique, region) | GeneratedNames.MAY_FOLLOW, random);
   }
 
   public boolean generatedHomeMayFollow(String object) {

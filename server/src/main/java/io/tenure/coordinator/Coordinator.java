@@ -168,7 +168,7 @@ public final class Coordinator implements Machine {
         version() == 0
             ? firstMap.toBuilder().clearIdSecret().build()
             : planner.plan(operatorRequests.amend(layout, census), census);
-    if (next.getIdSecret().isEmpty() && next.getFormat() >= Formats.THIRD) {
+    if (next.getIdSecret().isEmpty() && Formats.isServed(next)) {
       next = next.toBuilder().setIdSecret(firstMap.getIdSecret()).build();
     }
     if (next.equals(layout.map())) {

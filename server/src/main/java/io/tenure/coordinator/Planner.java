@@ -48,7 +48,7 @@ public final class Planner {
   private final ShardTraffic traffic = new ShardTraffic();
   private final DisplacedCallers displacedCallers = new DisplacedCallers();
   private final StalledMoves stalls = new StalledMoves();
-  private final FormatUpgrade formatUpgrade = new FormatUpgrade();
+  private final FormatUpgrade formatUpgrade = new FormatUpgrade(Formats.NEWEST);
 
   Planner(Policy policy) {
     this.policy = policy;
@@ -77,9 +77,13 @@ public final class Planner {
   /** Returns the present map itself if it is still right. */
   ClusterMap plan(ClusterMap present, Census census) {
     ClusterMap.Builder map = present.toBuilder();
-    map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     noteNodes(map, census);
     formatUpgrade.advance(map, census);
+    if (!Formats.isServed(present)) {
+      // No other group runs yet, and the earlier release may still have to go on from this map.
+      return map.build();
+    }
+    map.setFailureTimeoutMillis((int) policy.failureTimeout().toMillis());
     map.getGroupsBuilderList().forEach(ReplicaNumbers::update);
     distances.note(map, census);
     stuck.note(census);

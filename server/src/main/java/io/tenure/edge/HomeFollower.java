@@ -6,7 +6,6 @@ import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Homes;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Following;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Invitation;
 import io.tenure.wire.Lengths;
 import io.tenure.wire.MoveRequest;
@@ -64,7 +63,6 @@ public final class HomeFollower {
   void consider(Invitation invitation) {
     Layout layout = context.layout();
     if (attempts < MOST_ATTEMPTS
-        && layout.hasFormat(Formats.THIRD)
         && !layout.map().getAreCallersDisplaced()
         && layout.hasOpenShardIn(context.self().getRegion())
         && layout.isShard(invitation.getShard())
@@ -78,9 +76,6 @@ public final class HomeFollower {
   void letFollow(String object, Consumer<Result> then) {
     if (!context.layout().canServe()) {
       then.accept(Result.refusal(Code.UNAVAILABLE, "the cluster has no shards or no hosts yet"));
-    } else if (!context.layout().hasFormat(Formats.THIRD)) {
-      then.accept(
-          Result.refusal(Code.REJECTED, "homes follow their callers only from format 3 on"));
     } else {
       var done = new CompletableFuture<Result>();
       done.thenAccept(then);

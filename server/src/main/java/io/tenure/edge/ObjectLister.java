@@ -8,7 +8,6 @@ import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClockRates;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
@@ -140,13 +139,7 @@ public final class ObjectLister {
   }
 
   private void start(String typePrefix, ListNames request, CompletableFuture<Page> done) {
-    if ((request.getHasDeadLetters() && !context.layout().hasFormat(Formats.SECOND))
-        || (request.getWakesSoon() && !context.layout().hasFormat(Formats.FOURTH))) {
-      // An older shard would list all of its objects.
-      done.complete(new Page(List.of(), null));
-    } else {
-      new Listing(typePrefix, request, done).proceed();
-    }
+    new Listing(typePrefix, request, done).proceed();
   }
 
   private void awaitMap(long version, CompletableFuture<Page> done, Runnable then) {

@@ -3,7 +3,6 @@ package io.tenure.group;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Message;
-import io.tenure.kv.Table;
 import io.tenure.wire.Address;
 import io.tenure.wire.Formats;
 import io.tenure.wire.ShardEntry;
@@ -22,7 +21,6 @@ public final class StampedMachine implements Machine {
   private static final int STAMP_TAG = ShardEntry.FORMAT_FIELD_NUMBER << 3;
 
   private final Machine machine;
-  private final Table table;
 
   /** The highest in any entry applied so far. A new leader's map may be behind its log. */
   private int loggedFormat = Formats.FIRST;
@@ -37,7 +35,7 @@ public final class StampedMachine implements Machine {
   }
 
   private StampedMachine(Parts parts, Factory machines, IntSupplier mappedFormat) {
-    this.table = parts.table();
+
     Log stamping =
         new Log() {
           @Override
@@ -88,7 +86,7 @@ public final class StampedMachine implements Machine {
       throw new IllegalStateException(Formats.tooNew("log entry " + index, format));
     }
     loggedFormat = Math.max(loggedFormat, format);
-    table.mayBeOpenedByAnEarlyRelease(loggedFormat < Formats.THIRD);
+
     machine.apply(index, entry);
   }
 

@@ -218,11 +218,6 @@ public final class RocksTable implements Table, AutoCloseable {
   }
 
   @Override
-  public void mayBeOpenedByAnEarlyRelease(boolean may) {
-    rows.avoidsRuns = may;
-  }
-
-  @Override
   public long appliedIndex() {
     return appliedIndex;
   }

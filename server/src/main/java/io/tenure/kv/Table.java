@@ -96,9 +96,4 @@ public interface Table {
 
   /** The index of the last commit, or 0. */
   long appliedIndex();
-
-  /**
-   * Says whether a release that cannot finish a {@link SortedRun} may yet open the table's files.
-   */
-  default void mayBeOpenedByAnEarlyRelease(boolean may) {}
 }

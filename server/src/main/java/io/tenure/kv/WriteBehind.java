@@ -39,7 +39,6 @@ final class WriteBehind {
   /** An empty buffer that has its memory already, or null. */
   private WriteBuffer spare;
 
-  volatile boolean avoidsRuns;
   private boolean hasHadMoreTime;
   private volatile long buffersWritten;
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
@@ -102,7 +101,7 @@ final class WriteBehind {
       await(written);
     }
     budget.bufferEnded(bytes);
-    boolean isForFiles = !avoidsRuns && budget.isWorthFiles(bytes, willFlush);
+    boolean isForFiles = budget.isWorthFiles(bytes, willFlush);
     hasHadMoreTime = false;
     synchronized (this) {
       written = written.thenRunAsync(() -> write(full, isForFiles), writers);

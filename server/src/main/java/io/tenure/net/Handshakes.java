@@ -17,6 +17,7 @@ import java.util.function.Supplier;
  */
 final class Handshakes {
   final RefusalLog refusals;
+  final OlderPeers olderPeers = new OlderPeers();
   private final Set<PeerAuthorizer> open = new HashSet<>();
   private final PendingHandshakes pending = new PendingHandshakes(PendingHandshakes.MOST);
   private final RequiredFormat requiredFormat;
@@ -41,8 +42,11 @@ final class Handshakes {
    * If this node dialled, the future is failed with the reason for a refusal. If not, it is null.
    */
   void install(Channel channel, CompletableFuture<?> dialling) {
+    Preface own = preface.requiring(requiredFormat.get());
     ChannelPipeline pipeline =
-        channel.pipeline().addLast(new PrefaceExchange(preface.requiring(requiredFormat.get())));
+        channel
+            .pipeline()
+            .addLast(new PrefaceExchange(own, dialling == null ? _ -> {} : olderPeers::refused));
     if (credentials == null) {
       pipeline.addLast(new FrameDecoder());
     } else {

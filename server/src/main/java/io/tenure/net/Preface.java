@@ -12,9 +12,10 @@ import java.util.regex.Pattern;
  * why, however much else differs between them. Its form must therefore never change.
  */
 record Preface(int oldestVersion, int newestVersion, boolean usesTls, String node) {
-  /** The version that goes with the first of the {@link Formats}. Each later one adds one. */
-  static final int OLDEST_VERSION = 3;
+  /** Each of the {@link Formats} has a version, whose number is higher by this. */
+  private static final int VERSION_LEAD = 2;
 
+  static final int OLDEST_VERSION = versionOf(Formats.OLDEST_SERVED);
   static final int NEWEST_VERSION = versionOf(Formats.NEWEST);
 
   private static final Pattern FORM =
@@ -25,11 +26,11 @@ record Preface(int oldestVersion, int newestVersion, boolean usesTls, String nod
   }
 
   private static int versionOf(int format) {
-    return OLDEST_VERSION + format - Formats.FIRST;
+    return Math.max(format, Formats.OLDEST_SERVED) + VERSION_LEAD;
   }
 
   int newestFormat() {
-    return Formats.FIRST + newestVersion - OLDEST_VERSION;
+    return newestVersion - VERSION_LEAD;
   }
 
   /** This preface for a node that no longer speaks the versions from before a format. */
@@ -52,13 +53,18 @@ record Preface(int oldestVersion, int newestVersion, boolean usesTls, String nod
     return "TENURE/%s%s %s".formatted(versions(), usesTls ? "+TLS" : "", node);
   }
 
+  boolean isTooOldFor(Preface other) {
+    return newestVersion < other.oldestVersion;
+  }
+
   /** Why this node cannot work with the other, in words for an operator. */
   Optional<String> objectionTo(Preface other) {
     if (Math.max(oldestVersion, other.oldestVersion)
         > Math.min(newestVersion, other.newestVersion)) {
       return Optional.of(
           "%s speaks protocol version %s and this build speaks %s, so they cannot share a cluster"
-              .formatted(other.node, other.versions(), versions()));
+                  .formatted(other.node, other.versions(), versions())
+              + (other.isTooOldFor(this) ? ". " + OlderPeers.ADVICE : ""));
     }
     if (usesTls != other.usesTls) {
       return Optional.of(

@@ -11,6 +11,7 @@ import io.netty.util.AttributeKey;
 import io.tenure.wire.Formats;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Sends this node's {@link Preface}, checks the peer's, and then leaves the pipeline. Neither end
@@ -26,9 +27,12 @@ final class PrefaceExchange extends ByteToMessageDecoder {
   private static final int MAX_LINE_BYTES = 256;
 
   private final Preface own;
+  private final Consumer<String> onOlderPeer;
 
-  PrefaceExchange(Preface own) {
+  /** The listener gets the id of a peer that is refused for being too old. */
+  PrefaceExchange(Preface own, Consumer<String> onOlderPeer) {
     this.own = own;
+    this.onOlderPeer = onOlderPeer;
   }
 
   static int newestFormatOfPeer(Channel channel) {
@@ -57,9 +61,10 @@ final class PrefaceExchange extends ByteToMessageDecoder {
       return;
     }
     String line = length < 0 ? "" : in.toString(in.readerIndex(), length, US_ASCII);
+    Optional<Preface> peer = Preface.parse(line);
+    peer.filter(it -> it.isTooOldFor(own)).map(Preface::node).ifPresent(onOlderPeer);
     String objection =
-        Preface.parse(line)
-            .map(peer -> own.objectionTo(peer).orElse(""))
+        peer.map(it -> own.objectionTo(it).orElse(""))
             .orElse("it does not speak Tenure's protocol");
     if (!objection.isEmpty()) {
       in.skipBytes(in.readableBytes());

@@ -2,7 +2,6 @@ package io.tenure.net;
 
 import com.google.protobuf.Message;
 import io.tenure.security.certificates.NodeIdentity;
-import io.tenure.wire.NodeInfo;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.time.Duration;
@@ -32,13 +31,6 @@ final class RefusalLog {
     tally.refusedConnections.incrementAndGet();
     Object host = peer instanceof InetSocketAddress inet ? inet.getHostString() : peer;
     warn("Refusing a link with %s: %s".formatted(host, reason));
-  }
-
-  void releaseRefused(NodeInfo peer) {
-    tally.refusedConnections.incrementAndGet();
-    warn(
-        "Refusing a link with %s: it runs a release before 0af4bc01.".formatted(peer.getId())
-            + " Stop all nodes and start them on this release, or upgrade to 0af4bc01 first");
   }
 
   void messageRefused(NodeIdentity sender, Message message) {

@@ -12,7 +12,7 @@ import javax.net.ssl.SSLException;
  */
 final class RefusalReporter extends ChannelInboundHandlerAdapter {
   private static final String NO_PREFACE =
-      "it sent no greeting, so it is frozen, going down, or runs a release before 0af4bc01";
+      "it sent no greeting, so it is frozen, going down, or runs a release that is too old to send one";
 
   private final RefusalLog refusals;
   private final CompletableFuture<?> dialling;

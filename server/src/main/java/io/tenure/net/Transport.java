@@ -120,6 +120,10 @@ public final class Transport {
     this.lossyRoutes = new LossyRoutes(this, loop);
   }
 
+  public OlderPeers olderPeers() {
+    return handshakes.olderPeers;
+  }
+
   /** This node then neither takes a detour nor relays one for others. */
   public void forbidDetours() {
     detours.forbid();
@@ -353,11 +357,6 @@ public final class Transport {
       }
       return false;
     }
-    if (hello.getStartedMillis() == 0) {
-      // Release d105f5d5 has the same preface as 0af4bc01, and only this field tells them apart.
-      handshakes.refusals.releaseRefused(peer);
-      return false;
-    }
     return !peer.getId().equals(self.getId());
   }
 
@@ -379,6 +378,7 @@ public final class Transport {
   /** Returns the link that a new connection belongs to. */
   Link admit(Hello hello, TrafficClass trafficClass) {
     locate(hello.getNode());
+    handshakes.olderPeers.admitted(hello.getNode().getId());
     return linkTo(hello.getNode().getId(), trafficClass);
   }
 

@@ -36,6 +36,7 @@ final class DataFolder {
   private final String owner;
   private final int formatAtStart;
   private final ClusterMark mark;
+  private int markedFormat;
 
   @SuppressWarnings("FieldCanBeLocal") // The lock would go when its channel was collected.
   private final FileChannel lock;
@@ -54,6 +55,7 @@ final class DataFolder {
         writeIdentity(Formats.FIRST);
       }
       formatAtStart = checkIdentity();
+      markedFormat = formatAtStart;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use the data folder " + path + ": " + e, e);
     }
@@ -96,14 +98,19 @@ final class DataFolder {
     return formatAtStart;
   }
 
-  /**
-   * Keeps builds without this format from opening the folder. A full disk does not stop the node,
-   * which tries again at its next start. Its peers refuse an older build in any case.
-   */
+  /** Keeps builds without this format from opening the folder. Any thread may call this. */
+  synchronized void markFormat(int format) throws IOException {
+    if (format > markedFormat) {
+      writeIdentity(format);
+      markedFormat = format;
+      log.info("This cluster requires format {}, and refuses builds that lack it", format);
+    }
+  }
+
+  /** A full disk does not stop the node, since each replica tries again before it opens. */
   void requireFormat(int format) {
     try {
-      writeIdentity(format);
-      log.info("This cluster requires format {}, and refuses builds that lack it", format);
+      markFormat(format);
     } catch (IOException e) {
       log.warn("Cannot mark the data folder with format {}: {}", format, e.toString());
     }

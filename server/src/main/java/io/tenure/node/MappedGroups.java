@@ -1,6 +1,7 @@
 package io.tenure.node;
 
 import io.tenure.cluster.Layout;
+import io.tenure.legacy.OldDamage;
 import io.tenure.store.shard.GroupLocator;
 import io.tenure.wire.Group;
 import io.tenure.wire.TransferOrder;
@@ -53,8 +54,8 @@ public record MappedGroups(Supplier<Layout> layout) implements GroupLocator {
   }
 
   @Override
-  public boolean hasFormat(int format) {
-    return layout.get().hasFormat(format);
+  public OldDamage oldDamage() {
+    return OldDamage.in(layout.get().map());
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.tenure.admin.BackupRelay;
 import io.tenure.admin.ClusterControls;
 import io.tenure.admin.Envoy;
 import io.tenure.admin.FoundingControls;
+import io.tenure.admin.UnfinishedUpgrade;
 import io.tenure.cluster.Layout;
 import io.tenure.cluster.Member;
 import io.tenure.code.DeployRelay;
@@ -86,7 +87,7 @@ final class Membership implements Member.Owner {
     replicas = ownReplicas;
     use(savedMap);
     member =
-        wiring.start(
+        wiring.startWithAnyMap(
             Address.member(wiring.self.getId()), loop, context -> new Member(context, this));
     seeds.start(wiring.self);
     return refusal;
@@ -120,7 +121,7 @@ final class Membership implements Member.Owner {
   }
 
   ClusterControls startEnvoy() {
-    return wiring.start(
+    return wiring.startWithAnyMap(
         Address.admin(wiring.self.getId()), loop, context -> new Envoy(context, this::lackOfMap));
   }
 
@@ -132,7 +133,7 @@ final class Membership implements Member.Owner {
   }
 
   BackupRelay startBackupRelay() {
-    return wiring.start(Address.backupRelay(wiring.self.getId()), loop, BackupRelay::new);
+    return wiring.startWithAnyMap(Address.backupRelay(wiring.self.getId()), loop, BackupRelay::new);
   }
 
   Optional<String> obstacle() {
@@ -287,8 +288,15 @@ final class Membership implements Member.Owner {
   }
 
   private void use(ClusterMap map) {
-    replicas.ifPresent(own -> own.follow(map));
-    wiring.publish(new Layout(map));
+    ClusterMap before = wiring.layout().map();
+    if (before.getVersion() == 0 && map.getVersion() > 0 && !Formats.isServed(map)) {
+      UnfinishedUpgrade.in(map).ifPresent(log::warn);
+    } else if (before.getVersion() > 0 && before.getFormat() < map.getFormat()) {
+      log.info("The cluster now has format {}", map.getFormat());
+    }
+    var layout = new Layout(map);
+    replicas.ifPresent(own -> own.follow(layout));
+    wiring.publish(layout);
   }
 
   @Override

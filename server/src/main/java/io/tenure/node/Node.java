@@ -159,7 +159,7 @@ final class Node implements NodeControls {
         code.map(it -> new HostRole(options, wiring, it, trust, heap, gate, catchUp::isCatchingUp));
     code.ifPresent(it -> reloader.watch(it::reload));
     if (options.has(Role.STORE) || options.has(Role.COORDINATOR)) {
-      replicas = Optional.of(new ReplicaRoles(options, wiring, folder.groups()));
+      replicas = Optional.of(new ReplicaRoles(options, wiring, folder));
     }
     CompletableFuture<String> refusal =
         membership.join(replicas, host, options.coordinator.awaitsRestore);
@@ -215,7 +215,13 @@ final class Node implements NodeControls {
   public List<String> warnings() {
     Reachability reach = reachability();
     List<String> outages = reach.servesMost() ? reach.outages() : List.of();
-    return Stream.concat(outages.stream(), impairment().stream()).toList();
+    return Stream.of(olderPeers().stream(), outages.stream(), impairment().stream())
+        .flatMap(it -> it)
+        .toList();
+  }
+
+  private Optional<String> olderPeers() {
+    return Readiness.olderPeers(wiring.transport.olderPeers().ids());
   }
 
   private Optional<String> impairment() {

@@ -1,6 +1,9 @@
 package io.tenure.node;
 
+import io.tenure.admin.UnfinishedUpgrade;
 import io.tenure.cluster.Layout;
+import io.tenure.net.OlderPeers;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
@@ -28,7 +31,17 @@ final class Readiness {
                 .formatted(seats));
   }
 
+  static Optional<String> olderPeers(List<String> ids) {
+    return Optional.of(
+            "an earlier release, with another protocol version, runs on %s. %s"
+                .formatted(ids, OlderPeers.ADVICE))
+        .filter(_ -> !ids.isEmpty());
+  }
+
   static Optional<String> obstacle(Layout layout, NodeInfo self) {
+    if (!Formats.isServed(layout.map())) {
+      return UnfinishedUpgrade.in(layout.map());
+    }
     if (layout.node(self.getId()).isEmpty()) {
       return Optional.of("the coordinator has not taken this node in yet");
     }

@@ -21,6 +21,7 @@ import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DeadLetterCount;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
@@ -32,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** The store and coordinator roles: this node's replicas, kept in step with the cluster map. */
@@ -42,19 +42,24 @@ final class ReplicaRoles {
 
   private final NodeOptions options;
   private final Transport transport;
-  private final Supplier<Layout> layout;
+
   private final Replicas replicas;
   private final ReplicaHealth health;
   private final DeadLetterMeter deadLetters;
   final ShareReporters shares = new ShareReporters();
+
+  /** It is set before a replica starts, so that no machine sees an older map than its own. */
+  private volatile Layout layout = Layout.NONE;
+
   private volatile long leaseBytesPerShard;
   private volatile CopyLimits copyLimits;
 
-  ReplicaRoles(NodeOptions options, Wiring wiring, Path folder) {
+  ReplicaRoles(NodeOptions options, Wiring wiring, DataFolder data) {
+    Path folder = data.groups();
     this.options = options;
     this.health = new ReplicaHealth(options.httpUrl());
     this.transport = wiring.transport;
-    this.layout = wiring::layout;
+
     var settings =
         new Replicas.Settings(
             folder,
@@ -62,11 +67,12 @@ final class ReplicaRoles {
             options.store.cacheBytes,
             options.store.shrinkAfter);
     MapConfirmationClient confirmations =
-        wiring.start(
+        wiring.startWithAnyMap(
             Address.mapConfirmation(options.id),
             new ThreadLoop("map-confirmation"),
             MapConfirmationClient::new);
-    this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations);
+    var migration = new FileMigration(data, transport.requiredFormat);
+    this.replicas = new Replicas(options.id, settings, transport::outbox, confirmations, migration);
     transport.register(Address.raft(options.id), replicas);
     wiring.memory.count(replicas::bufferedBytes);
     this.deadLetters = new DeadLetterMeter(options.id, replicas::status, wiring.meters);
@@ -89,17 +95,23 @@ final class ReplicaRoles {
   }
 
   void found(ClusterMap firstMap) {
-    follow(firstMap.toBuilder().setGeneration(options.coordinator.generation()).build());
+    place(firstMap.toBuilder().setGeneration(options.coordinator.generation()).build());
   }
 
   /**
    * Starts the replica of the map from an outline, which names no cluster and is never proposed.
    */
   void reopen(List<NodeInfo> founders) {
-    follow(Planner.firstMap("", founders));
+    place(Planner.firstMap("", founders));
   }
 
-  void follow(ClusterMap map) {
+  /** Until the cluster has a format that this build serves, only the map's own group is touched. */
+  void follow(Layout latest) {
+    layout = latest;
+    place(Formats.isServed(latest.map()) ? latest.map() : withOnlyItsOwnGroup(latest));
+  }
+
+  private void place(ClusterMap map) {
     long shards =
         map.getGroupsList().stream()
             .filter(group -> group.getKind() == Group.Kind.SHARD && holds(group))
@@ -133,10 +145,15 @@ final class ReplicaRoles {
         Machine.Factory machines =
             StampedMachine.around(
                 shares.watching(deadLetters.watching(machinesFor(group, map))),
-                () -> layout.get().map().getFormat());
+                () -> layout.map().getFormat());
         transport.register(Address.replica(options.id, id), replicas.ensure(placement, machines));
       }
     }
+  }
+
+  private static ClusterMap withOnlyItsOwnGroup(Layout whole) {
+    List<Group> own = whole.groups(Group.Kind.MAP);
+    return whole.map().toBuilder().clearRetiredShards().clearGroups().addAllGroups(own).build();
   }
 
   private boolean holds(Group group) {
@@ -150,16 +167,15 @@ final class ReplicaRoles {
         ClusterMap first = known.toBuilder().setIdSecret(RandomIds.newSecret()).build();
         yield parts -> new Coordinator(parts, options.coordinator.policy(), first);
       }
-      case PARTITION -> parts -> new Partition(parts, id -> layout.get().isOrWasShard(id));
+      case PARTITION -> parts -> new Partition(parts, id -> layout.isOrWasShard(id));
       case SHARD ->
           parts ->
               new Shard(
                       parts,
                       options.store.keyWindow,
                       () -> leaseBytesPerShard,
-                      (object, isUsable) ->
-                          layout.get().crew(parts.group()).choose(object, isUsable),
-                      new MappedGroups(layout))
+                      (object, isUsable) -> layout.crew(parts.group()).choose(object, isUsable),
+                      new MappedGroups(() -> layout))
                   .limitingCopies(() -> copyLimits);
       case UNRECOGNIZED -> throw new IllegalStateException("a group of a later version");
     };
@@ -196,7 +212,7 @@ final class ReplicaRoles {
   }
 
   void describeTo(CatchUpWatch watch) {
-    if (layout.get().node(options.id).isPresent()) {
+    if (layout.node(options.id).isPresent()) {
       watch.observe(replicas.status(), System.nanoTime());
     }
   }
@@ -235,7 +251,9 @@ final class ReplicaRoles {
   }
 
   List<Integer> vouch(Set<String> givenUp) throws VouchRefusal {
-    VouchRefusal.unlessAllAreNamed(replicas.nodesAtStake(), givenUp);
+    Map<Integer, List<String>> atStake = replicas.nodesAtStake();
+    VouchRefusal.ifAnyIsOnlyTooOld(atStake, transport.olderPeers().ids());
+    VouchRefusal.unlessAllAreNamed(atStake, givenUp);
     return replicas.vouch(givenUp);
   }
 

@@ -12,6 +12,7 @@ import io.tenure.net.Transport;
 import io.tenure.stalls.StallRecorder;
 import io.tenure.telemetry.Tracing;
 import io.tenure.wire.Address;
+import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Outbox;
 import io.tenure.wire.Receiver;
@@ -32,6 +33,7 @@ final class Wiring {
 
   private final ByteBudget mailboxes = Mailbox.newBudget();
   private volatile Layout layout = Layout.NONE;
+  private volatile Layout servedLayout = Layout.NONE;
 
   Wiring(
       NodeInfo self,
@@ -54,6 +56,7 @@ final class Wiring {
 
   void publish(Layout newest) {
     layout = newest;
+    servedLayout = Formats.isServed(newest.map()) ? newest : Layout.NONE;
   }
 
   /** Only the links' thread may call this. */
@@ -65,11 +68,19 @@ final class Wiring {
     return new Mailbox(loop, receiver, mailboxes);
   }
 
-  /** Builds logic on its loop, and has it receive all that is sent to the address. */
+  /**
+   * Builds logic on its loop, and has it receive all that is sent to the address. It sees no map
+   * until the cluster has a format that this build serves, and so routes and runs nothing.
+   */
   <R extends Receiver> R start(Address address, Loop loop, Function<Context, R> logic) {
     R receiver = build(address, loop, meters, logic);
     transport.register(address, newMailbox(loop, receiver));
     return receiver;
+  }
+
+  /** The same, for logic that brings the upgrade about or tells of it, and so sees every map. */
+  <R extends Receiver> R startWithAnyMap(Address address, Loop loop, Function<Context, R> logic) {
+    return start(address, loop, context -> logic.apply(context.seeing(this::layout)));
   }
 
   /** Builds logic on its loop, the only thread that may touch it. It can send, but not receive. */
@@ -87,7 +98,7 @@ final class Wiring {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     Outbox outbox = wrapper.apply(transport.outboxOfLoop(address, loop));
     var context =
-        new Context(self, address, loop, outbox, random, this::layout, ownMeters, tracing);
+        new Context(self, address, loop, outbox, random, () -> servedLayout, ownMeters, tracing);
     return CompletableFuture.supplyAsync(() -> logic.apply(context), loop).join();
   }
 }

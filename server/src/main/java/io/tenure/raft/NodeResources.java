@@ -26,6 +26,7 @@ public record NodeResources(
     ExecutorService background,
     CheckpointSender checkpointSender,
     MapConfirmer mapConfirmer,
+    Migration migration,
     ByteBudget inboxBudget,
     LogMemory memory,
     WriteCheck writeCheck,

@@ -158,6 +158,7 @@ final class Replica {
     FailureLatch latch = new FailureLatch(cause -> loop.execute(() -> recover(cause)));
     startedNanos = loop.nanoTime();
     try {
+      context.shared().migration().run(context.folder());
       Divergence.throwIfRecordedIn(context.folder());
       engine =
           new Engine(context, latch, placement.get().timeouts().electionNanos(), nonces.nextLong());

@@ -68,7 +68,8 @@ public final class Replicas implements Receiver, AutoCloseable {
       String node,
       Settings settings,
       Function<Address, Outbox> outboxes,
-      MapConfirmer mapConfirmer) {
+      MapConfirmer mapConfirmer,
+      Migration migration) {
     shared =
         new NodeResources(
             node,
@@ -80,6 +81,7 @@ public final class Replicas implements Receiver, AutoCloseable {
                 Thread.ofPlatform().name(node + "-disk-", 0).daemon().factory()),
             new CheckpointSender(node),
             mapConfirmer,
+            migration,
             Inbox.newBudget(Runtime.getRuntime().maxMemory()),
             LogMemory.of(Runtime.getRuntime().maxMemory()),
             new WriteCheck(settings.folder()),

@@ -15,21 +15,9 @@ import java.util.List;
  * change only where the map, or the log entry that is being applied, has reached that constant.
  * Keep the code that reads what earlier formats have stored.
  *
- * <p>Nodes of the releases before 0af4bc01 are refused, but their data counts as {@link #FIRST} and
- * must still open. These are the places that read it:
- *
- * <ul>
- *   <li>{@code StoredJson}: values that 0476bc1 stored as JSON;
- *   <li>{@code TypeFingerprint}: maps whose fingerprint d105f5d5 recorded;
- *   <li>{@code UnnamedSubclasses} and {@code WholeReading}: effects and JSON without the names of
- *       their subclasses;
- *   <li>{@code CallerKeys}, {@code Fingerprints}, {@code KeptAnswers} and {@code KeyClockLag}: key
- *       records without a marker, an unordered fingerprint or a lasting copy;
- *   <li>{@code Layout}, {@code OperatorRequests} and {@code Membership}: cluster maps with an
- *       unfounded partition, an unlisted removal or a malformed address;
- *   <li>{@code RaftLog}: log files without a note of the term before them;
- *   <li>{@code Yjs}: documents without a recorded life.
- * </ul>
+ * <p>This build shares no cluster with one that lacks {@link #OLDEST_SERVED}, and serves nothing
+ * until its cluster has that format. So no code asks for a format up to that one. What reads the
+ * data of earlier formats is in the packages named {@code legacy}.
  */
 public final class Formats {
   /** The format of a map, a log entry or a backup that names none. */
@@ -44,14 +32,22 @@ public final class Formats {
   /** Adds what docs/upgrading.md lists for format 4. */
   public static final int FOURTH = 4;
 
+  /** A cluster reaches it only by stopping all its nodes. See docs/upgrading.md. */
+  public static final int OLDEST_SERVED = 5;
+
   /** The highest that this build supports. It is computed, so that no class inlines it. */
-  public static final int NEWEST = List.of(FIRST, SECOND, THIRD, FOURTH).getLast();
+  public static final int NEWEST = List.of(OLDEST_SERVED).getLast();
 
   private Formats() {}
 
   /** The format that a protobuf field names. The field is 0 if it was left out. */
   public static int of(int field) {
     return Math.max(FIRST, field);
+  }
+
+  /** Whether the map's cluster has a format in which this build runs shards and objects. */
+  public static boolean isServed(ClusterMapOrBuilder map) {
+    return map.getFormat() >= OLDEST_SERVED;
   }
 
   /** Tells an operator that something, such as "the backup", needs a later release. */

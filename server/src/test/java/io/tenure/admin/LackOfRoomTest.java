@@ -2,7 +2,6 @@ package io.tenure.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Overview;
 import io.tenure.wire.Role;
@@ -15,13 +14,7 @@ class LackOfRoomTest {
 
   private final Overview.Builder overview = Overview.newBuilder();
   private final Group.Builder shard =
-      overview
-          .getMapBuilder()
-          .setFormat(Formats.THIRD)
-          .addGroupsBuilder()
-          .setId(1)
-          .setKind(Group.Kind.SHARD)
-          .setHome("a");
+      overview.getMapBuilder().addGroupsBuilder().setId(1).setKind(Group.Kind.SHARD).setHome("a");
 
   @Test
   void survivorsHaveRoomOnlyTogether_nothingIsSaid() {

@@ -1,5 +1,6 @@
 package io.tenure.admin;
 
+import io.tenure.wire.Formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.ClusterMap;

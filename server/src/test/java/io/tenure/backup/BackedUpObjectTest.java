@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tenure.admin.AdminCredentials;
 import io.tenure.admin.RestoreClient;
 import io.tenure.backup.storage.FolderStorage;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
@@ -106,7 +107,8 @@ class BackedUpObjectTest {
 
   @Test
   void theClusterHasAnEarlierFormat_itIsOnlyAskedForItsHistory() throws Exception {
-    var history = ClusterMap.newBuilder().setCluster("live").setFormat(Formats.THIRD).build();
+    var history =
+        ClusterMap.newBuilder().setCluster("live").setFormat(EarlierFormats.THIRD).build();
     var head = RestoreHead.newBuilder().setHistory(history.toByteString()).build();
     var requests = new AtomicInteger();
     var edge = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);

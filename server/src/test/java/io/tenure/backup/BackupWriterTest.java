@@ -11,6 +11,7 @@ import io.tenure.backup.storage.FolderStorage;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ExportPage;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.Leader;
 import io.tenure.wire.MapOffered;
@@ -47,6 +48,7 @@ class BackupWriterTest {
   private static final int DECLINES_BEFORE_A_HEARS = 2;
   private static final ClusterMap MAP =
       ClusterMap.newBuilder()
+          .setFormat(Formats.NEWEST)
           .setVersion(1)
           .setIdSecret(ByteString.fromHex("c0ffee"))
           .setRestore(Restore.newBuilder().setIsComplete(true).setHasLostIdSecret(true))

@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tenure.backup.storage.FolderStorage;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.ExportPage;
@@ -107,7 +108,7 @@ class HeldRestoreTest {
     storage.write(
         Manifest.FILE,
         new Manifest(
-                Formats.THIRD,
+                EarlierFormats.THIRD,
                 "id",
                 time,
                 "",

@@ -1,6 +1,5 @@
 package io.tenure.backup;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -26,7 +25,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -41,8 +39,6 @@ class LargePagesTest {
   private final AtomicInteger pagesRead = new AtomicInteger();
   private final AtomicInteger reading = new AtomicInteger();
   private final AtomicInteger mostAtOnce = new AtomicInteger();
-  private int format = Formats.FOURTH;
-  private CountDownLatch firstReads = new CountDownLatch(1);
 
   @Test
   void twoPagesWouldFillASmallNodesBudget_itIsAskedForOneAtATime(@TempDir Path folder)
@@ -50,18 +46,6 @@ class LargePagesTest {
     backUp(folder);
 
     assertThat(mostAtOnce).hasValue(1);
-  }
-
-  /** The first page is held back until a second is asked for, which should never happen. */
-  @Test
-  void beforeTheFourthFormat_itIsAskedForOneAtATime_expectedToFail(@TempDir Path folder)
-      throws Exception {
-    format = Formats.THIRD;
-    firstReads = new CountDownLatch(2);
-
-    backUp(folder);
-
-    assertThat(mostAtOnce).hasValueGreaterThan(1);
   }
 
   private void backUp(Path folder) throws Exception {
@@ -97,25 +81,13 @@ class LargePagesTest {
     ClusterMap.Builder map =
         ClusterMap.newBuilder()
             .setVersion(1)
-            .setFormat(format)
+            .setFormat(Formats.NEWEST)
             .setIdSecret(ByteString.fromHex("c0ffee"))
             .addGroups(Group.newBuilder().addMembers("a"));
     for (int id = 1; id <= GROUPS; id++) {
       map.addGroupsBuilder().setId(id).setKind(Group.Kind.PARTITION).addMembers("a");
     }
     return MapOffered.newBuilder().setMap(map).build();
-  }
-
-  private void awaitFirstReads() throws IOException {
-    firstReads.countDown();
-    try {
-      if (!firstReads.await(1, MINUTES)) {
-        throw new IOException("no further page was asked for");
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException(e);
-    }
   }
 
   private Answer answer(RelayRequest request) throws IOException {
@@ -134,7 +106,7 @@ class LargePagesTest {
       }
     } else if (!read.getTo().isEmpty()) {
       mostAtOnce.accumulateAndGet(reading.incrementAndGet(), Math::max);
-      awaitFirstReads();
+
       LockSupport.parkNanos(Duration.ofMillis(30).toNanos());
       reading.decrementAndGet();
       pagesRead.incrementAndGet();

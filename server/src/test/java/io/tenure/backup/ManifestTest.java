@@ -3,6 +3,7 @@ package io.tenure.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.Restore;
@@ -17,7 +18,7 @@ class ManifestTest {
   void itWasWrittenWithoutASecretForIds_itOpens() throws BackupException {
     String json =
         "{'id':'a','takenAt':'2026-01-01T00:00:00Z','cluster':'old','generation':0,'sources':[]}";
-    byte[] file = Manifest.seal(Formats.THIRD, json.replace('\'', '"').getBytes(UTF_8));
+    byte[] file = Manifest.seal(EarlierFormats.THIRD, json.replace('\'', '"').getBytes(UTF_8));
 
     assertThat(Manifest.decode(file).idSecret()).isEmpty();
   }
@@ -52,7 +53,7 @@ class ManifestTest {
     String json =
         "{'id':'a','takenAt':'2026-01-01T00:00:00Z','cluster':'old','generation':0,'sources':"
             + "[{'group':2,'isShard':true,'region':'a','logIndex':9,'objects':0,'chunks':[]}]}";
-    byte[] file = Manifest.seal(Formats.THIRD, json.replace('\'', '"').getBytes(UTF_8));
+    byte[] file = Manifest.seal(EarlierFormats.THIRD, json.replace('\'', '"').getBytes(UTF_8));
 
     assertThat(Manifest.decode(file).sources()).isEqualTo(backup("a", "old", 9).sources());
   }

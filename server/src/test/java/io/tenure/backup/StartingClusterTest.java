@@ -50,7 +50,10 @@ class StartingClusterTest {
         "/",
         exchange -> {
           boolean isQuestion = exchange.getRequestBody().readAllBytes().length > 0;
-          var map = ClusterMap.newBuilder().addGroups(Group.newBuilder().addMembers("a"));
+          var map =
+              ClusterMap.newBuilder()
+                  .setFormat(Formats.NEWEST)
+                  .addGroups(Group.newBuilder().addMembers("a"));
           map.addGroups(Group.newBuilder().setId(1).addMembers("a").addMembers("b"));
           map.setVersion(asked.incrementAndGet() < 3 ? 0 : 1);
           Message answer =

@@ -7,7 +7,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.MapOffered;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -19,7 +18,7 @@ class MapCopyTest {
   private static final ByteString SECRET = ByteString.copyFromUtf8("what no edge is to know");
   private static final ClusterMap NONE = ClusterMap.getDefaultInstance();
   private static final ClusterMap FIRST =
-      ClusterMap.newBuilder().setVersion(1).setFormat(Formats.FOURTH).setIdSecret(SECRET).build();
+      ClusterMap.newBuilder().setVersion(1).setIdSecret(SECRET).build();
 
   @Test
   void aRestoreChangesTheSecret_aHostFollowsAndAnEdgeGetsOnlyTheOtherChanges() {
@@ -42,11 +41,9 @@ class MapCopyTest {
   }
 
   @Test
-  void theFormatRises_aNodeThatDoesNotAskForTheSecretLosesItOnlyThen() {
-    var store = new Node(Role.STORE, FIRST.toBuilder().setFormat(Formats.THIRD).build());
-    var edge = new Node(Role.EDGE, NONE);
-    edge.ask(store);
-    assertThat(edge.map).isEqualTo(store.map);
+  void anEdgeHasSavedTheSecretBeforeTheUpgrade_itLosesItWithTheNextMap() {
+    var store = new Node(Role.STORE, FIRST);
+    var edge = new Node(Role.EDGE, FIRST);
 
     store.change(FIRST.toBuilder().setVersion(2).build());
     edge.ask(store);

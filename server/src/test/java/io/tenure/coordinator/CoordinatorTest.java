@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import io.tenure.cluster.Layout;
 import io.tenure.group.Machine;
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
@@ -158,17 +159,16 @@ class CoordinatorTest {
   void formatRisesToTheOneThatHidesTheSecretOfIds_theSecretChanges_expectedToFail() {
     ByteString known = ByteString.fromHex("c0ffee");
     ClusterMap.Builder old = FIRST.toBuilder().setIdSecret(known);
-    lead(old.setFormat(Formats.THIRD).setRequiredFormat(Formats.THIRD).build());
-    run(1);
-    assertThat(published.getLast().getFormat()).isEqualTo(Formats.THIRD);
-    coordinator.leaderChanged("", 2);
+    old.setVersion(1).setFormat(EarlierFormats.THIRD).setRequiredFormat(EarlierFormats.THIRD);
+    table.put(Coordinator.mapRow(), old.build().toByteArray());
+    table.commit(1);
     lead(FIRST.toBuilder().setIdSecret(ByteString.fromHex("decade")).build());
 
     for (int second = 0; second < 10; second++) {
       for (NodeInfo node : FIRST.getNodesList()) {
         Report.Builder report =
             Report.newBuilder()
-                .setNode(node.toBuilder().setNewestFormat(Formats.FOURTH))
+                .setNode(node.toBuilder().setNewestFormat(Formats.NEWEST))
                 .setMapVersion(published.getLast().getVersion());
         coordinator.receive(
             Address.member(node.getId()), Reports.newBuilder().addReports(report).build());
@@ -176,8 +176,17 @@ class CoordinatorTest {
       run(1);
     }
 
-    assertThat(published.getLast().getFormat()).isEqualTo(Formats.FOURTH);
+    assertThat(published.getLast().getFormat()).isEqualTo(Formats.NEWEST);
     assertThat(published.getLast().getIdSecret()).isEqualTo(known);
+  }
+
+  @Test
+  void clusterHasAnEarlierFormat_nothingIsPlannedUntilItHasRisen() {
+    lead(FIRST.toBuilder().clearFormat().clearRequiredFormat().build());
+
+    run(5);
+
+    assertThat(published).singleElement().matches(it -> it.getIdSecret().isEmpty());
   }
 
   private void wish(NodeInfo.State state) {

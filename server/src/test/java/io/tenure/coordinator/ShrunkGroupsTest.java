@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.ReplicaTrouble;
@@ -24,6 +25,8 @@ class ShrunkGroupsTest {
   private Optional<ReplicaTrouble> troubleOfTheThird = Optional.empty();
   private ClusterMap map =
       ClusterMap.newBuilder()
+          .setFormat(Formats.NEWEST)
+          .setRequiredFormat(Formats.NEWEST)
           .addAllNodes(
               Stream.of("a1", "b1", "b2", "c1", "d1").map(ShrunkGroupsTest::store).toList())
           .addGroups(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.cluster.ReplicaNumbers;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
@@ -25,6 +26,8 @@ class StuckStoreTest {
   private boolean isLed = true;
   private ClusterMap map =
       ClusterMap.newBuilder()
+          .setFormat(Formats.NEWEST)
+          .setRequiredFormat(Formats.NEWEST)
           .addAllNodes(running.stream().map(StuckStoreTest::store).toList())
           .addGroups(
               Group.newBuilder()

@@ -50,20 +50,6 @@ class SortedRunTest {
   }
 
   @Test
-  void anEarlyReleaseMayYetOpenTheTable_noRunIsBegun() throws IOException {
-    try (RocksTable opened = RocksTable.open(rocks, table)) {
-      // A run would fail at this.
-      Files.createDirectory(table.resolve("run-unfinished"));
-      opened.mayBeOpenedByAnEarlyRelease(true);
-      opened.put(STATE, new byte[1 << 20]);
-      opened.commit(2);
-      opened.flushWithBuffers();
-    }
-
-    assertThat(RocksTable.verify(rocks, table)).isEqualTo(2);
-  }
-
-  @Test
   void aCrashComesJustAfterARunIsCommitted_allOfItIsTakenIn() throws IOException {
     leaveTheSecondCommitIn("run-after-1");
 

@@ -196,14 +196,6 @@ class IncarnationGuardTest {
     assertThat(isDismissed(FIRST)).isTrue();
   }
 
-  /** Such a release does not say when it started. */
-  @Test
-  void peerRunsAReleaseBefore0af4bc01_itIsNotHeardUntilItIsUpgraded() {
-    assertThat(new Peer().say(hello(FIRST).clearStartedMillis().build()).isHeard()).isFalse();
-
-    assertThat(new Peer().greet(SECOND).isHeard()).isTrue();
-  }
-
   @ParameterizedTest
   @CsvSource({"5, 4", "5, 5"})
   void rivalIsNotKnownToHaveStartedLater_itDoesNotDisplaceAProcessThatAnswers(

@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import io.netty.channel.EventLoopGroup;
 import io.tenure.wire.Address;
 import io.tenure.wire.Echo;
+import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.net.ServerSocket;
@@ -16,6 +17,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Builds of other versions, played by hand over real sockets. */
 @Timeout(60)
@@ -40,7 +43,18 @@ class PrefaceTest {
   void theRangesDoNotOverlap_theObjectionNamesBoth() {
     assertThat(new Preface(2, 3, false, "self").objectionTo(Preface.parse("TENURE/1 a-1").get()))
         .hasValue(
-            "a-1 speaks protocol version 1 and this build speaks 2-3, so they cannot share a cluster");
+            "a-1 speaks protocol version 1 and this build speaks 2-3, so they cannot share a cluster. "
+                + OlderPeers.ADVICE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2", "3", "3-4", "3-5", "3-6", "6"})
+  void peerRunsAnEarlierRelease_bothEndsRefuse_whateverFormatTheFolderHas(String versions) {
+    Preface own = Preface.ofThisBuild("self", false).requiring(Formats.FIRST);
+    Preface older = Preface.parse("TENURE/%s old".formatted(versions)).orElseThrow();
+
+    assertThat(own.objectionTo(older).orElseThrow()).contains("Do not run ./tenure vouch");
+    assertThat(older.objectionTo(own)).isPresent();
   }
 
   @Test
@@ -73,7 +87,7 @@ class PrefaceTest {
       var met = transport.meet("127.0.0.1:" + old.getLocalPort());
       old.accept().close();
 
-      assertThatThrownBy(met::get).hasMessageContaining("a release before 0af4bc01");
+      assertThatThrownBy(met::get).hasMessageContaining("a release that is too old");
     }
   }
 }

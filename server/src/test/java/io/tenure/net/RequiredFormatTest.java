@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A node has a link with a build of the first format when its cluster requires a later one. */
+/** A node has a link with a build of one format when its cluster requires the next. */
 class RequiredFormatTest {
   private static final Address HOST = Address.host("self");
 
@@ -33,7 +33,7 @@ class RequiredFormatTest {
     transport.belongTo("ours");
     transport.register(HOST, inbox);
     transport.requiredFormat.resume(FIRST, saved::add);
-    old = connect(Preface.OLDEST_VERSION, hello("old", Role.STORE));
+    old = connect(Preface.NEWEST_VERSION - 1, hello("old", Role.STORE));
   }
 
   @Test
@@ -82,16 +82,6 @@ class RequiredFormatTest {
 
     assertThat(saved).isEmpty();
     assertThat(transport.requiredFormat.get()).isEqualTo(FIRST);
-  }
-
-  @Test
-  void prefaceRequiresTheFormat_bothEndsOfALinkWithAnOldBuildSayWhy() {
-    Preface own = Preface.ofThisBuild("self", false);
-    Preface older = Preface.parse("TENURE/3 old").orElseThrow();
-
-    assertThat(own.objectionTo(older)).isEmpty();
-    assertThat(own.requiring(NEWEST).objectionTo(older)).isPresent();
-    assertThat(older.objectionTo(own.requiring(NEWEST))).isPresent();
   }
 
   private EmbeddedChannel connect(int newestVersion, Hello.Builder hello) {

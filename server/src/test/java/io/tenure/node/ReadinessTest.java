@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
@@ -25,7 +26,7 @@ class ReadinessTest {
 
   @Test
   void nodeRunsNoReplicas_itWaitsOnlyIfAGroupStillNamesIt() {
-    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1);
+    ClusterMap.Builder map = ClusterMap.newBuilder().setFormat(Formats.NEWEST).setVersion(1);
     map.addGroupsBuilder().setKind(Group.Kind.SHARD).addAllMembers(List.of("a", "b", "c"));
     var layout = new Layout(map.build());
 
@@ -36,7 +37,8 @@ class ReadinessTest {
   private static Optional<String> obstacleIn(String region, List<String> open, String unfounded) {
     NodeInfo edge =
         NodeInfo.newBuilder().setId("edge").setRegion(region).addRoles(Role.EDGE).build();
-    ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1).addNodes(edge);
+    ClusterMap.Builder map =
+        ClusterMap.newBuilder().setFormat(Formats.NEWEST).setVersion(1).addNodes(edge);
     for (String home : open) {
       map.addGroupsBuilder().setKind(Group.Kind.SHARD).setHome(home).setFounded(true).addHosts("h");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.channel.DefaultEventLoop;
 import io.tenure.net.Transport;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +19,7 @@ class WrongRegionTest {
       NodeInfo.newBuilder().setId("c-1").setRegion("a").setAddress("a:1").build();
   private static final ClusterMap MAP =
       ClusterMap.newBuilder()
+          .setFormat(Formats.NEWEST)
           .setCluster("test")
           .setVersion(1)
           .addNodes(SELF.toBuilder().setRegion("c"))

@@ -118,7 +118,7 @@ final class Group implements AutoCloseable {
                 network.outbox(from).send(to, message);
               }
             };
-    nodes.put(node, new Replicas(node, settings, outboxes, _ -> coordinators));
+    nodes.put(node, new Replicas(node, settings, outboxes, _ -> coordinators, _ -> {}));
     network.listen(Address.raft(node), nodes.get(node));
     place(node, placement);
   }

@@ -2,21 +2,27 @@ package io.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.api.spi.JsonMapping;
-import io.tenure.cluster.Layout;
 import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Result;
 import io.tenure.group.Records;
+import io.tenure.host.turn.OutboxRows;
+import io.tenure.legacy.EarlierFormats;
+import io.tenure.legacy.ParkedLetters;
+import io.tenure.runtime.TurnState;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterPage;
 import io.tenure.wire.DeadLetterRequest;
 import io.tenure.wire.DeadLetterRequest.Action;
 import io.tenure.wire.Methods;
+import io.tenure.wire.OutboxItem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
@@ -24,13 +30,31 @@ import tools.jackson.databind.JsonNode;
 record DeadLetterOperator(Workbench bench) {
   static final long ALL = Long.MAX_VALUE - 1;
 
-  void setFormat(int format) {
-    bench.cluster.network.nodes.values().forEach(node -> setFormatAt(node, format));
+  /** Leaves failed messages in the outbox, as hosts did at the first format, and then upgrades. */
+  void parkAndUpgrade(Map<String, List<String>> tokensBySender, String receiver) {
+    tokensBySender.forEach(
+        (sender, tokens) -> {
+          Consumer<TurnState> parking =
+              state ->
+                  tokens.forEach(it -> new OutboxRows(state).append(parked(it, receiver), 1, 1));
+          bench.cluster.otherTypes = _ -> Optional.of(new RowWriter(parking));
+          bench.call("mailer/" + sender, "store", Map.of());
+        });
+    bench.cluster.otherTypes = bench.types::type;
+    bench.upgradeFrom(EarlierFormats.FIRST);
   }
 
-  void setFormatAt(SimNode node, int format) {
-    var layout = new Layout(bench.cluster.layout.map().toBuilder().setFormat(format).build());
-    bench.cluster.laterLayouts.put(node.id(), layout);
+  private static OutboxItem.Builder parked(String token, String receiver) {
+    DeadLetter.Builder letter = DeadLetter.newBuilder();
+    letter.getFailureBuilder().getFailureBuilder().setDetail("a bug");
+    letter
+        .getItemBuilder()
+        .setReceiver("mailer/" + receiver)
+        .setMethod("take")
+        .setJson(ByteString.copyFromUtf8("{\"token\":\"%s\"}".formatted(token)));
+    return OutboxItem.newBuilder()
+        .setEffectClass(ParkedLetters.EFFECT_CLASS)
+        .setJson(letter.build().toByteString());
   }
 
   /** The request is for the letters in (after, through]. With no edge, there is never a result. */

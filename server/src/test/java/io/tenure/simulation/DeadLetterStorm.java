@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.edge.Code;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterRequest.Action;
-import io.tenure.wire.Formats;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +38,17 @@ final class DeadLetterStorm {
     bench = new Workbench(seed, Mailer.class);
     world = bench.world;
     operator = new DeadLetterOperator(bench);
-    operator.setFormat(seed % 2 == 0 ? Formats.FIRST : Formats.SECOND);
+    if (seed % 2 == 0) {
+      beginWithParkedLetters();
+    }
+  }
+
+  private void beginWithParkedLetters() {
+    Map<String, List<String>> parked = new TreeMap<>();
+    SENDERS.forEach(
+        it -> parked.put(it, Stream.generate(() -> "bad" + tokens++).limit(10).toList()));
+    parked.values().forEach(accepted::addAll);
+    operator.parkAndUpgrade(parked, RECEIVERS.getFirst());
   }
 
   void run() {
@@ -47,11 +57,6 @@ final class DeadLetterStorm {
     nemesis.strikeEvery(world.pick(List.of(1000, 3000)));
     var mover = new Mover(world, bench.cluster, () -> objects(SENDERS));
     mover.start();
-    // The nodes hear of the new format at different times.
-    for (SimNode node : bench.cluster.network.nodes.values()) {
-      world.after(
-          world.nanosBetween(10_000, 15_000), () -> operator.setFormatAt(node, Formats.SECOND));
-    }
     for (int i = 0; i < 150; i++) {
       bench.home = world.pick(List.of("a", "c"));
       act(world.pick(SENDERS));

@@ -4,28 +4,24 @@ import static io.tenure.simulation.TradingStorm.numbered;
 import static io.tenure.wire.DeadLetterRequest.Action.DISCARD;
 import static io.tenure.wire.DeadLetterRequest.Action.LIST;
 import static io.tenure.wire.DeadLetterRequest.Action.RESEND;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.google.protobuf.ByteString;
 import io.tenure.cluster.Layout;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.host.outbox.DeadLetterRows;
-import io.tenure.runtime.Arguments;
-import io.tenure.runtime.ObjectType;
-import io.tenure.runtime.Outcome;
 import io.tenure.wire.Call;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DeadLetter;
 import io.tenure.wire.DeadLetterHead;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.StateKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +38,6 @@ class DeadLettersTest {
   DeadLettersTest() {
     Mailer.HAS_BUG.set(true);
     Mailer.EFFECT_KEYS.remove();
-    operator.setFormat(Formats.SECOND);
   }
 
   @Test
@@ -205,19 +200,28 @@ class DeadLettersTest {
   }
 
   @Test
-  void messageFailsDuringAnUpgrade_itHoldsNothingUp_andIsADeadLetterAfterwards() {
-    operator.setFormat(Formats.FIRST);
-    post("bad1", "ok2");
-    assertThat(operator.receivedBy("to")).containsExactly("ok2");
-    Result listing = operator.await("from", LIST, 0, 1);
-    assertThat(DeadLetterOperator.pageIn(listing).getHead().getLastNumber()).isZero();
-
-    bench.cluster.network.nodes.get(listing.owner()).kill();
-    world.runFor(600_000);
-    operator.setFormat(Formats.SECOND);
+  void letterWasParkedBeforeTheUpgrade_itsDormantSenderIsListed_andItHoldsNothingUp() {
+    operator.parkAndUpgrade(Map.of("from", List.of("bad1")), "to");
     world.runFor(60_000);
+
     assertThat(operator.senders()).containsExactly("mailer/from");
     assertThat(operator.tokensOf("from")).containsExactly("bad1");
+    post("ok2");
+    assertThat(operator.receivedBy("to")).containsExactly("ok2");
+  }
+
+  @Test
+  void parkedLettersAreAskedForAtOnce_noAnswerLeavesAnyOut() {
+    List<String> tokens = IntStream.range(0, 200).mapToObj(i -> "bad" + i).toList();
+    operator.parkAndUpgrade(Map.of("from", tokens), "to");
+
+    Result listing;
+    do {
+      listing = operator.await("from", LIST, 0, 1);
+      world.runFor(10);
+    } while (listing.code() != Code.OK && world.nowNanos() < MINUTES.toNanos(2));
+
+    assertThat(DeadLetterOperator.pageIn(listing).getHead().getLastNumber()).isEqualTo(200);
   }
 
   private void post(String... tokens) {
@@ -232,36 +236,13 @@ class DeadLettersTest {
 
   /** Stands in for the million letters that a test has no time to make. */
   private void storeHead(DeadLetterHead.Builder head) {
-    bench.cluster.otherTypes = _ -> Optional.of(new HeadWriter(head.build()));
+    var writer =
+        new RowWriter(it -> it.put(StateKeys.DEAD_LETTER_HEAD, head.build().toByteString()));
+    bench.cluster.otherTypes = _ -> Optional.of(writer);
     Result stored = bench.await("mailer/from", "store", Map.of(), "");
     assertThat(stored.code()).isEqualTo(Code.OK);
     bench.cluster.network.nodes.get(stored.owner()).kill();
     bench.cluster.otherTypes = bench.types::type;
     world.runFor(10_000);
-  }
-
-  private record HeadWriter(DeadLetterHead head) implements ObjectType {
-    @Override
-    public Set<String> methods() {
-      return Set.of("store");
-    }
-
-    @Override
-    public Set<String> readOnlyMethods() {
-      return Set.of();
-    }
-
-    @Override
-    public Optional<Outcome.BadArguments> check(String method, Arguments arguments) {
-      return Optional.empty();
-    }
-
-    @Override
-    public Instance newInstance(String object) {
-      return (_, _, state) -> {
-        state.put(StateKeys.DEAD_LETTER_HEAD, head.toByteString());
-        return new Outcome.Returned(ByteString.copyFromUtf8("null"));
-      };
-    }
   }
 }

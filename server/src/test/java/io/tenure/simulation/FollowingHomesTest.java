@@ -9,7 +9,7 @@ import io.tenure.edge.Client;
 import io.tenure.edge.Code;
 import io.tenure.edge.Invocation;
 import io.tenure.edge.Lane;
-import io.tenure.wire.Formats;
+import io.tenure.wire.Question;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,9 +62,11 @@ class FollowingHomesTest {
 
   @Test
   void createdAtAnEarlierFormat_itStaysUntilAnOperatorLetsItGo() {
-    cluster.setFormat(Formats.SECOND, cluster.network.nodes.values());
+    cluster.network.forger =
+        (_, _, it) ->
+            it instanceof Question asked ? asked.toBuilder().clearMayFollow().build() : it;
     create("");
-    cluster.setFormat(Formats.THIRD, cluster.network.nodes.values());
+    cluster.network.forger = (_, _, it) -> it;
     callFor(40, inC);
     assertThat(moves).isZero();
 

@@ -21,7 +21,6 @@ import io.tenure.store.directory.Partition;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Receiver;
@@ -122,10 +121,7 @@ final class ScaleProcess implements Member.Owner {
   @Override
   public void adopt(ClusterMap map) {
     boolean isOnlyEdge = !has(Role.HOST) && !has(Role.STORE) && !has(Role.COORDINATOR);
-    layout =
-        isOnlyEdge && map.getFormat() >= Formats.FOURTH
-            ? cluster.edgesLayoutOf(map)
-            : cluster.layoutOf(map);
+    layout = isOnlyEdge ? cluster.edgesLayoutOf(map) : cluster.layoutOf(map);
     follow(layout.map());
   }
 

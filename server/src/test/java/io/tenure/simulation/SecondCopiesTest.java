@@ -12,12 +12,12 @@ import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.store.shard.Shard;
 import io.tenure.wire.Address;
 import io.tenure.wire.Answer;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.MoveVerdict;
 import io.tenure.wire.Question;
@@ -77,8 +77,9 @@ class SecondCopiesTest {
     cluster = bench.cluster;
     cluster.checksLeases = false;
     cluster.groups.forEach(group -> group.dropsWork = false);
-    cluster.setFormat(Formats.SECOND, cluster.network.nodes.values());
-    cluster.edges.getFirst().mailboxes.put(PROBE.mailbox(), (_, it) -> heard.add(it));
+    cluster.setUpgradedFrom(0);
+    cluster.setFormat(EarlierFormats.SECOND, cluster.network.nodes.values());
+    listen();
     bench.world.runFor(5000);
     ask(DIRECTORY, Question.newBuilder().setCreateHome(HOME));
     bench.call(OBJECT, "write", Map.of("note", "first"));
@@ -98,26 +99,74 @@ class SecondCopiesTest {
     assertOriginalServes();
   }
 
-  /** The wanted outcome is a forward to the home. Instead the copy confirms a write. */
   @Test
-  void beforeTheUpgradeEnds_theCopyTakesNoCall_expectedToFail() {
+  void theDirectoryDoesNotAnswerAfterTheUpgrade_theCopyTakesNoCall_ringsNoAlarm_andDoesNotMove() {
     fork();
+    cluster.network.loses = it -> it instanceof Question question && question.hasConfirmMap();
+    long commits = commitsOfTheCopy();
+    restartOnThisRelease();
+    bench.world.runFor(120_000);
+
+    sendWrite(STRAY);
+    Question.Builder move = Question.newBuilder();
+    move.getMoveBuilder().setToShard(FAR).setMoves(0);
+    ask(STRAY, move);
+    bench.world.runFor(10_000);
+    cluster.network.loses = _ -> false;
     bench.world.runFor(10_000);
 
-    assertThat(writeAt(STRAY).getStatus()).isEqualTo(Status.OK);
-    assertThat(secondCopies()).isEmpty();
+    assertThat(secondCopies()).containsExactly(OBJECT);
+    assertThat(commitsOfTheCopy()).isEqualTo(commits);
+    assertOriginalServes();
   }
 
   @Test
-  void theCopyIsCalledWithoutPause_itIsSetAsideAllTheSame() {
+  void theCopyHasMovedToAShardThatWasInNoTransfer_itIsSetAsideThere() {
     fork();
-    cluster.setFormat(Formats.FOURTH, cluster.network.nodes.values());
+    cluster.network.loses = it -> it instanceof Question question && question.hasNewHome();
+    moveDirectly(STRAY, FAR);
+
+    restartOnThisRelease();
+    cluster.network.loses = _ -> false;
+    bench.world.runFor(20_000);
+
+    assertThat(copyIn(FAR)).contains("second");
+    assertThat(writeAt(FAR).getMovedTo()).isEqualTo(HOME);
+    assertOriginalServes();
+  }
+
+  @Test
+  void theSearchDoesNotGetOn_aSoundObjectServesAllTheSame() {
+    bench.home = "a";
+    for (int i = 0; i < 20; i++) {
+      bench.call("notes/other-" + i, "write", Map.of("note", "any"));
+    }
+    cluster.network.loses =
+        it ->
+            it instanceof Question question
+                && question.hasConfirmMap()
+                && !question.getObject().equals(OBJECT);
+
+    upgrade();
+
+    assertOriginalServes();
+    assertThat(bench.await("notes/other-0", "all", Map.of(), "").code()).isNotEqualTo(Code.OK);
+  }
+
+  @Test
+  void theCopyIsCalledWithoutPauseFromTheStart_noCallIsApplied() {
+    fork();
+    restartOnThisRelease();
+    heard.clear();
 
     for (int i = 0; i < 500; i++) {
       sendWrite(STRAY);
-      bench.world.runFor(10);
+      bench.world.runFor(20);
     }
 
+    assertThat(heard)
+        .isNotEmpty()
+        .noneMatch(it -> it instanceof Reply reply && reply.getStatus() == Status.OK);
     assertThat(secondCopies()).containsExactly(OBJECT);
   }
 
@@ -206,7 +255,7 @@ class SecondCopiesTest {
     moveDirectly(FAR, STRAY);
     moveDirectly(STRAY, SPARE);
     ask(HOME, Question.newBuilder().setMoveVerdict(MoveVerdict.newBuilder().setMove(4)));
-    cluster.setFormat(Formats.THIRD, cluster.network.nodes.values());
+    cluster.setFormat(EarlierFormats.THIRD, cluster.network.nodes.values());
     transfer(1, STRAY, HOME);
     assertThat(writeAt(HOME).getMovedTo()).isEqualTo(FAR);
     assertThat(writeAt(FAR).getMovedTo()).isEqualTo(STRAY);
@@ -220,7 +269,7 @@ class SecondCopiesTest {
 
   /** A transfer is aborted, and its target then grants the name as if it had not asked about it. */
   private void fork() {
-    cluster.setFormat(Formats.THIRD, cluster.network.nodes.values());
+    cluster.setFormat(EarlierFormats.THIRD, cluster.network.nodes.values());
     ask(
         STRAY,
         Question.newBuilder().setTransferVerdict(TransferVerdict.newBuilder().setTransfer(1)));
@@ -233,13 +282,27 @@ class SecondCopiesTest {
     cluster.network.forger = (_, _, message) -> message;
   }
 
+  private void restartOnThisRelease() {
+    bench.upgradeFrom(EarlierFormats.THIRD);
+    listen();
+  }
+
+  private void listen() {
+    cluster.edges.getFirst().mailboxes.put(PROBE.mailbox(), (_, it) -> heard.add(it));
+  }
+
   private void upgrade() {
-    cluster.setFormat(Formats.FOURTH, cluster.network.nodes.values());
+    restartOnThisRelease();
     bench.world.runFor(10_000);
   }
 
   private void assertOriginalServes() {
     assertThat(bench.call(OBJECT, "all", Map.of())).hasToString("[\"first\"]");
+  }
+
+  private long commitsOfTheCopy() {
+    Question.Builder look = Question.newBuilder().setDescribe(Question.Plain.getDefaultInstance());
+    return ask(STRAY, look).getDescription().getLease().getSequence();
   }
 
   private List<String> secondCopies() {

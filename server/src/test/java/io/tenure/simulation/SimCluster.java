@@ -19,6 +19,7 @@ import io.tenure.host.code.CodeSource;
 import io.tenure.host.lease.IdleRelease;
 import io.tenure.host.state.HostBudgets;
 import io.tenure.host.state.MemoryBudget;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.node.MappedGroups;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.ObjectType;
@@ -131,6 +132,8 @@ final class SimCluster {
     hosts = nodes(this::bootHost, "a-host-1", "a-host-2", "b-host", "c-host");
     edges = nodes(this::bootEdge, "a-edge", "c-edge");
     ClusterMap.Builder map = ClusterMap.newBuilder().setVersion(1).setFormat(Formats.NEWEST);
+    // So the shards audit their objects after each transfer, which must never harm a sound one.
+    map.setUpgradedFrom(EarlierFormats.SECOND);
     network.nodes.values().forEach(node -> map.addNodes(node.info));
     for (String pair : List.of("ab", "ac", "bc")) {
       String from = pair.substring(0, 1);
@@ -157,6 +160,15 @@ final class SimCluster {
         node ->
             laterLayouts.put(
                 node.id(), new Layout(layoutAt(node).map().toBuilder().setFormat(format).build())));
+  }
+
+  /** Every node's map says from now on that the cluster had this format before its upgrade. */
+  void setUpgradedFrom(int format) {
+    for (SimNode node : network.nodes.values()) {
+      ClusterMap.Builder map = laterLayouts.getOrDefault(node.id(), layout).map().toBuilder();
+      laterLayouts.put(
+          node.id(), new Layout(map.setFormat(Formats.NEWEST).setUpgradedFrom(format).build()));
+    }
   }
 
   /** Changes every host's jar, as a reload does. */

@@ -5,6 +5,7 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.group.Records;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Lease;
@@ -54,7 +55,17 @@ public final class TransferStorm {
 
   /** Returns how often the rare paths ran. A failure's message starts with the broken rule. */
   public static Map<String, Double> run(long seed) {
+    return run(new TransferStorm(seed), seed);
+  }
+
+  /** The same, where every object that arrives has to be checked before it runs. */
+  static void runAfterAnUpgrade(long seed) {
     var storm = new TransferStorm(seed);
+    storm.cluster.setUpgradedFrom(EarlierFormats.THIRD);
+    var _ = run(storm, seed);
+  }
+
+  private static Map<String, Double> run(TransferStorm storm, long seed) {
     try {
       storm.play(/* hasMoves= */ seed % 2 == 0);
     } catch (AssertionError | RuntimeException failure) {

@@ -38,6 +38,12 @@ class TransferStormTest {
   }
 
   @Test
+  void inAClusterThatMayHaveSecondCopies_noSoundObjectIsHarmedOrLeftWaiting() {
+    assertThatCode(() -> seeds(1, 20).forEach(TransferStorm::runAfterAnUpgrade))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void whileSharesMove_bankTransfersAreAtomic() {
     assertPasses(BankStorm::run);
   }

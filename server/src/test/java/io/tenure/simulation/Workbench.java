@@ -59,6 +59,13 @@ final class Workbench {
     world.runFor(3000);
   }
 
+  /** Stops all nodes, and starts them as a cluster that has just left this format. */
+  void upgradeFrom(int format) {
+    cluster.network.nodes.values().forEach(SimNode::kill);
+    cluster.setUpgradedFrom(format);
+    cluster.network.nodes.values().forEach(this::restart);
+  }
+
   void restart(SimNode node) {
     node.kill();
     cluster.network.nodes.values().forEach(peer -> cluster.network.reset(node, peer));

@@ -2,7 +2,6 @@ package io.tenure.coordinator.membership;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Role;
 import java.time.Duration;
@@ -28,9 +27,7 @@ public final class DisplacedCallers {
 
   public void note(ClusterMap.Builder map, Layout layout, Census census) {
     long nowNanos = census.nowNanos();
-    boolean isOutage =
-        layout.hasFormat(Formats.THIRD)
-            && layout.regions().stream().anyMatch(it -> areEdgesSilent(it, layout, census));
+    boolean isOutage = layout.regions().stream().anyMatch(it -> areEdgesSilent(it, layout, census));
     if (isOutage || lastLookNanos.isEmpty() || nowNanos - lastLookNanos.getAsLong() > GAP_NANOS) {
       calmSinceNanos = nowNanos;
     }

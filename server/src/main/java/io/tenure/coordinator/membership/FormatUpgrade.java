@@ -1,27 +1,35 @@
 package io.tenure.coordinator.membership;
 
+import io.tenure.cluster.Absentees;
+import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
- * Raises the cluster's format once every node supports a higher one. See {@link Formats}.
+ * Raises the cluster's format once its nodes support a higher one. See {@link Formats}, and {@link
+ * Absentees} for the nodes that must.
  *
  * <p>It takes two steps, because a map does not reach all nodes at once. First the map
  * <em>requires</em> the format, which makes each node mark its data folder and cut off older
- * builds. Once every node has reported that map, the next one lets them <em>use</em> the format. So
- * no node that gets data in the new format still has a link to a build that would misread it, even
- * if such a build was started at the worst moment.
+ * builds. That is the upgrade's commit point. Once the nodes have reported that map, the next one
+ * lets them <em>use</em> the format. So no build that would misread data in the new format gets
+ * any, or runs a group beside it, even if that build was started at the worst moment. The models
+ * are formats.pml and upgrade.pml in testing/models.
  */
 public final class FormatUpgrade {
+  private final int newestFormat;
   private int requiredFormat;
 
   /** The first version of the map in which this coordinator saw that requirement. */
   private long requiredSinceVersion;
+
+  /** It goes no further than the format that this coordinator's own build supports. */
+  public FormatUpgrade(int newestFormat) {
+    this.newestFormat = newestFormat;
+  }
 
   /** Takes the next step, if it is due. The map still has the version from which it was planned. */
   public void advance(ClusterMap.Builder map, Census census) {
@@ -30,26 +38,31 @@ public final class FormatUpgrade {
       requiredFormat = required;
       requiredSinceVersion = map.getVersion();
     }
-    List<Report> reports = new ArrayList<>();
-    for (NodeInfo node : map.getNodesList()) {
-      if (node.getState() != NodeInfo.State.REMOVED) {
-        Optional<Report> report = census.freshReportOf(node.getId());
-        if (report.isEmpty()) {
-          return;
-        }
-        reports.add(report.get());
+    if (required > Formats.of(map.getFormat()) && required >= Formats.OLDEST_SERVED) {
+      if (haveReported(map, census, required, requiredSinceVersion)) {
+        use(required, map);
       }
+      return;
     }
-    int supported =
-        reports.stream()
-            .mapToInt(report -> Formats.of(report.getNode().getNewestFormat()))
-            .reduce(Formats.NEWEST, Math::min);
-    if (supported > required) {
-      map.setRequiredFormat(supported);
-    } else if (supported == required
-        && required > Formats.of(map.getFormat())
-        && reports.stream().allMatch(report -> report.getMapVersion() >= requiredSinceVersion)) {
-      map.setFormat(required);
+    int next = Math.max(required + 1, Formats.OLDEST_SERVED);
+    if (next <= newestFormat && haveReported(map, census, next, 0)) {
+      map.setRequiredFormat(next);
     }
+  }
+
+  private static boolean haveReported(
+      ClusterMap.Builder map, Census census, int format, long version) {
+    Predicate<Report> suffices =
+        it -> it.getNode().getNewestFormat() >= format && it.getMapVersion() >= version;
+    Predicate<NodeInfo> isReady =
+        node -> census.freshReportOf(node.getId()).filter(suffices).isPresent();
+    return Absentees.in(new Layout(map.build()), isReady).isEmpty();
+  }
+
+  private static void use(int format, ClusterMap.Builder map) {
+    if (!Formats.isServed(map)) {
+      map.setUpgradedFrom(Formats.of(map.getFormat()));
+    }
+    map.setFormat(format);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,7 +43,7 @@ public final class HeirWeights {
                     || !shard.getHostsList().equals(layout.group(shard.getId()).getHostsList()))
         .forEach(Group.Builder::clearHeirWeights);
     boolean isDue = samplesOfChange.isEmpty() || census.nowNanos() - sampledNanos >= SAMPLE_NANOS;
-    if (isDue && layout.hasFormat(Formats.THIRD)) {
+    if (isDue) {
       sampledNanos = census.nowNanos();
       shards.stream()
           .collect(groupingBy(Group.Builder::getHome))

@@ -8,7 +8,6 @@ import static java.util.stream.Collectors.toSet;
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Report;
@@ -78,7 +77,7 @@ public final class SharePlanner {
    */
   public void plan(
       ClusterMap.Builder map, Layout present, Census census, Set<Integer> sound, boolean mayLevel) {
-    if (present.hasFormat(Formats.THIRD) && !Generations.awaitsRestore(present.map())) {
+    if (!Generations.awaitsRestore(present.map())) {
       new Round(map, present, census).plan(sound, mayLevel);
     }
   }

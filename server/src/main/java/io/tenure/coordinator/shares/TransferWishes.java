@@ -1,7 +1,6 @@
 package io.tenure.coordinator.shares;
 
 import io.tenure.cluster.Layout;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.Wish;
@@ -62,9 +61,7 @@ public final class TransferWishes {
   private static Optional<String> objectionTo(Wish wish, Layout layout) {
     int from = wish.getFromShard();
     int to = wish.getTransfer().getToShard();
-    if (!layout.hasFormat(Formats.THIRD)) {
-      return Optional.of("shares move only once every node has been upgraded to format 3");
-    } else if (Generations.awaitsRestore(layout.map())) {
+    if (Generations.awaitsRestore(layout.map())) {
       return Optional.of(Generations.AWAITS_RESTORE);
     } else if (!layout.isShard(from) || !layout.isShard(to)) {
       return Optional.of("there is no shard " + (layout.isShard(from) ? to : from));

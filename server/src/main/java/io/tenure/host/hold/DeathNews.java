@@ -8,7 +8,6 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
 import io.tenure.wire.Deaths;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Receiver;
@@ -55,10 +54,9 @@ public final class DeathNews implements Receiver {
         .toList();
   }
 
-  /** A host of an earlier format would close the link on which such a message came. */
   private static Stream<Address> hostsBeside(Layout layout, String self) {
     return layout.map().getNodesList().stream()
-        .filter(node -> layout.hasFormat(Formats.FOURTH) && node.getRolesList().contains(Role.HOST))
+        .filter(node -> node.getRolesList().contains(Role.HOST))
         .map(NodeInfo::getId)
         .filter(id -> !id.equals(self))
         .map(Address::deathNews);

@@ -3,10 +3,8 @@ package io.tenure.host.lease;
 import com.google.protobuf.ByteString;
 import io.tenure.cluster.Context;
 import io.tenure.cluster.Crew;
-import io.tenure.cluster.Layout;
 import io.tenure.host.commit.CommitStream;
 import io.tenure.wire.BatchResult;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Operation;
 import io.tenure.wire.Shares;
 import java.time.Duration;
@@ -147,14 +145,10 @@ public final class HeldShares {
    *     others should go elsewhere
    */
   public void adjust(int willingShares) {
-    Layout layout = context.layout();
-    if (isInUse() || layout.hasFormat(Formats.THIRD)) {
-      follow(layout.crew(shard));
-      forgetOldPeriod();
-      int end = layout.hasFormat(Formats.THIRD) ? willingShares : 0;
-      aimFor(wanted().get(0, end));
-      listAsNext(nextInLine.get(0, end));
-    }
+    follow(context.layout().crew(shard));
+    forgetOldPeriod();
+    aimFor(wanted().get(0, willingShares));
+    listAsNext(nextInLine.get(0, willingShares));
   }
 
   private void follow(Crew latest) {

@@ -126,9 +126,7 @@ final class Channel {
 
   /** Whether it does if it fails. No code need then run before the next message is applied. */
   private boolean becomesDeadLetter(OutboxItem message) {
-    return !message.getExpectsHook()
-        && !outbox.type().hasHook(ObjectType.UNDELIVERED_HOOK)
-        && outbox.deadLetters.mayWriteLetters();
+    return !message.getExpectsHook() && !outbox.type().hasHook(ObjectType.UNDELIVERED_HOOK);
   }
 
   private Call callFor(

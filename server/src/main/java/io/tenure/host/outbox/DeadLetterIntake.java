@@ -4,9 +4,9 @@ import io.tenure.host.calls.StoredAnswers;
 import io.tenure.host.turn.OutboxRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
+import io.tenure.legacy.ParkedLetters;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.wire.DeadLetter;
-import io.tenure.wire.Formats;
 import io.tenure.wire.OutboxItem;
 import io.tenure.wire.Reply;
 import io.tenure.wire.Status;
@@ -19,12 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Turns the failed items of one outbox into {@linkplain DeadLetterRows dead letters}.
  *
- * <p>No letter may be written before {@link Formats#SECOND}, because an older replica would not
- * count it. To wait for that format would hold up the later messages to the same receiver for the
- * whole of a rolling upgrade. So until then a letter is <em>parked</em>: it goes back into the
- * outbox, in the form of an effect whose class no jar has. An older host keeps such an effect
- * waiting, and the shard keeps waking its object. Once the format is raised, the owner moves it to
- * the dead letters.
+ * <p>It also moves {@link ParkedLetters} there, as the outbox comes upon them.
  */
 final class DeadLetterIntake {
   private static final Logger log = LoggerFactory.getLogger(DeadLetterIntake.class);
@@ -46,13 +41,7 @@ final class DeadLetterIntake {
    */
   boolean keep(Turn turn, OutboxItem item, CallAnswer failure) {
     DeadLetter letter = letterOf(item, failure);
-    if (!mayWriteLetters()) {
-      outbox.append(
-          turn,
-          OutboxItem.newBuilder()
-              .setEffectClass(OutboxRows.PARKED_CLASS)
-              .setJson(letter.toByteString()));
-    } else if (!new DeadLetterRows(turn).add(letter, outbox.context.layout())) {
+    if (!new DeadLetterRows(turn).add(letter, outbox.context.layout())) {
       logFailure(
           letter, "It waits until some of the object's dead letters are resent or discarded");
       return false;
@@ -82,17 +71,13 @@ final class DeadLetterIntake {
     parked.add(item);
   }
 
-  /** Starts to move the parked letters, if their time has come. */
+  /** Starts to move the parked letters. */
   void tick() {
-    if (!isUnparking && !parked.isEmpty() && mayWriteLetters()) {
+    if (!isUnparking && !parked.isEmpty()) {
       isUnparking = true;
       var plan = new Unparking();
       outbox.enqueue("outbox()", plan, _ -> plan.ended());
     }
-  }
-
-  boolean mayWriteLetters() {
-    return outbox.context.layout().hasFormat(Formats.SECOND);
   }
 
   private void logFailure(DeadLetter letter, String outcome) {

@@ -47,6 +47,9 @@ public record DeadLetterWork(OutboxOwner activation, Call call) implements TurnP
 
   private Reply.Builder serve(DeadLetterRequest request, Turn turn) {
     var rows = new DeadLetterRows(turn);
+    if (!rows.head().getIsFull() && activation.outbox().hasLettersToMove(turn)) {
+      return Replies.error(Status.OVERLOADED, "the object's dead letters are still being upgraded");
+    }
     long lastNumber = rows.head().getLastNumber();
     if (request.getAction() != Action.LIST && request.getThroughNumber() > lastNumber) {
       // A repeat of such a request would take letters that nobody has seen.

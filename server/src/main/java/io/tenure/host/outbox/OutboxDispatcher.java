@@ -10,6 +10,7 @@ import io.tenure.host.turn.OutboxAllowance;
 import io.tenure.host.turn.OutboxRows;
 import io.tenure.host.turn.Turn;
 import io.tenure.host.turn.TurnPlan;
+import io.tenure.legacy.ParkedLetters;
 import io.tenure.loop.BackgroundWindow;
 import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.outgoing.Outgoing;
@@ -125,6 +126,16 @@ public final class OutboxDispatcher {
    */
   void appendAgain(Turn turn, OutboxItem failed) {
     append(turn, failed.toBuilder().clearStage().clearWaitsForJarUntilMillis());
+  }
+
+  boolean hasLettersToMove(Turn turn) {
+    if (!ParkedLetters.mayAwaitMoving(context.layout().map())) {
+      return false;
+    }
+    var rows = new OutboxRows(turn);
+    OutboxHead head = rows.head();
+    return rows.items(head.getEmptyAtNumber(), head.getLastNumber(), head.getItems()).stream()
+        .anyMatch(ParkedLetters::includes);
   }
 
   void append(Turn turn, OutboxItem.Builder row) {
@@ -245,7 +256,7 @@ public final class OutboxDispatcher {
 
   private void count(OutboxItem item, int change) {
     heldItems += change;
-    heldEffects += item.getReceiver().isEmpty() && !OutboxRows.isParked(item) ? change : 0;
+    heldEffects += item.getReceiver().isEmpty() && !ParkedLetters.includes(item) ? change : 0;
     int changeBytes = change * (item.getSerializedSize() + ITEM_OVERHEAD_BYTES);
     heldBytes += changeBytes;
     messaging.pendingItems += change;
@@ -479,7 +490,7 @@ public final class OutboxDispatcher {
         durableThrough = Math.max(durableThrough, read.getLast().getId().getNumber());
       }
       for (OutboxItem item : read) {
-        if (OutboxRows.isParked(item)) {
+        if (ParkedLetters.includes(item)) {
           deadLetters.addParked(item);
         } else if (item.getReceiver().isEmpty()) {
           effects.add(item);

@@ -1,6 +1,7 @@
 package io.tenure.host.turn;
 
 import com.google.protobuf.ByteString;
+import io.tenure.legacy.ParkedLetters;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.outgoing.Outgoing;
@@ -35,7 +36,7 @@ public final class Cancellations {
     OutboxHead head = rows.head();
     for (OutboxItem item :
         rows.items(head.getEmptyAtNumber(), head.getLastNumber(), head.getItems())) {
-      if (item.getReceiver().isEmpty() && !item.getIsCancelled() && !OutboxRows.isParked(item)) {
+      if (item.getReceiver().isEmpty() && !item.getIsCancelled() && !ParkedLetters.includes(item)) {
         stored.put(item.getEffectKey(), item);
       }
     }

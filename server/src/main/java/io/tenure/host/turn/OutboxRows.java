@@ -32,8 +32,6 @@ import java.util.List;
  * <p>All of them outlive the object's deletion. Any read may throw {@link TurnState.NotLoaded}.
  */
 public record OutboxRows(TurnState state) {
-  /** This is stored. No class can have this name. */
-  public static final String PARKED_CLASS = "(a dead letter that waits for the upgrade to end)";
 
   private static final byte ITEM = StateKeys.OUTBOX_ITEM;
   private static final byte SENT = StateKeys.LAST_SENT;
@@ -165,10 +163,5 @@ public record OutboxRows(TurnState state) {
   /** The size of an item's payload, whether that is in the item or held apart. */
   public static int bytesOf(OutboxItem item) {
     return item.getJson().size() + item.getPayloadBytes();
-  }
-
-  /** Whether the item is a dead letter that waits in the outbox for an upgrade to end. */
-  public static boolean isParked(OutboxItem item) {
-    return item.getEffectClass().equals(PARKED_CLASS);
   }
 }

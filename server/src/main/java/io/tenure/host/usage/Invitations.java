@@ -4,7 +4,6 @@ import io.tenure.cluster.Context;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Address;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Invitation;
 import java.time.Duration;
 
@@ -47,7 +46,7 @@ public final class Invitations {
     if (context.nanoTime() - windowStartNanos >= WINDOW_NANOS) {
       windowStartNanos = context.nanoTime();
       Layout layout = context.layout();
-      if (layout.hasFormat(Formats.THIRD) && !layout.map().getAreCallersDisplaced()) {
+      if (!layout.map().getAreCallersDisplaced()) {
         callers.endWindow();
       } else {
         callers.clear();

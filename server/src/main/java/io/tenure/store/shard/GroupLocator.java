@@ -1,5 +1,6 @@
 package io.tenure.store.shard;
 
+import io.tenure.legacy.OldDamage;
 import io.tenure.wire.TransferOrder;
 import java.util.List;
 import java.util.Optional;
@@ -43,8 +44,8 @@ public interface GroupLocator {
     return false;
   }
 
-  default boolean hasFormat(int format) {
-    return false;
+  default OldDamage oldDamage() {
+    return OldDamage.NONE;
   }
 
   /** The transfer that the coordinator wants this shard to make, if there is one. */

@@ -25,7 +25,7 @@ import java.util.TreeMap;
  * it may run the object before its claim is logged. A share never covers a lease that a living
  * tenancy holds. {@code testing/models/standing.pml} checks these rules.
  *
- * <p>Hosts before 0.3.0 ask for a weaker kind of share, which covers only <em>orphans</em>: leases
+ * <p>Old log entries may grant a weaker kind of share, which covers only <em>orphans</em>: leases
  * whose tenancy ended without releasing them. Those shares are kept in the tenancy's own record. A
  * share has an heir of one kind or the other, and never both.
  */
@@ -115,7 +115,7 @@ final class Heirs {
     isChanged = true;
   }
 
-  /** For a host before 0.3.0, which has won an orphan in a share that has no heir. */
+  /** Only for an old log entry, in which a host has won an orphan in a share that has no heir. */
   void takeOrphans(long tenancy, String object) {
     if (vacant.get(Shares.of(object))) {
       BitSet shares = Shares.decode(tenancies.find(tenancy).getShares());

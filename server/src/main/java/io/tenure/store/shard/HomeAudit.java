@@ -2,8 +2,8 @@ package io.tenure.store.shard;
 
 import io.tenure.group.Machine;
 import io.tenure.group.Records;
+import io.tenure.legacy.OldDamage;
 import io.tenure.wire.Command;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ShareTables;
 import io.tenure.wire.TransferCommand;
@@ -12,21 +12,31 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 
 /**
- * A leader's search for the damage that transfers could do before format 4: second copies of
- * objects, and forwarding records that lead in a circle. Each suspect gets a {@link HomeCheck}.
+ * A leader's search for {@link OldDamage}: second copies of objects, and forwarding records that
+ * lead in a circle. Each suspect gets a {@link HomeCheck}.
  *
- * <p>A shard that has taken part in a transfer goes through all its leases once. Damage travels
- * with its share, so after each later arrival it checks what that has brought. The log records only
- * the end of a pass, and a new leader begins an unfinished one again.
+ * <p>A shard goes through all its leases once, in the background. Damage travels with its share, so
+ * after each later arrival it checks what that has brought. The log records only the end of a pass,
+ * and a new leader begins an unfinished one again.
+ *
+ * <p>Where there may be second copies, an object that no pass has covered neither runs nor moves
+ * until it has been checked. Whoever asks for it starts that check at once.
  */
 final class HomeAudit {
   /** This keeps a shard to about 1,300 questions a second. */
   private static final int CHECKS_PER_TICK = 128;
 
   private static final int MOST_CHECKS = 512;
+
+  /** Further objects wait without a question, and their hosts ask again. */
+  private static final int MOST_AWAITED_CHECKS = 4096;
+
+  /** A name is kept until its host claims it again. One that is dropped is checked afresh. */
+  private static final int MOST_CLEARED = 4 * MOST_AWAITED_CHECKS;
 
   /** A circle takes two departures and an aborted return. */
   private static final int LEAST_MOVES_FOR_A_CIRCLE = 3;
@@ -36,6 +46,12 @@ final class HomeAudit {
   private final ProposalBatcher batcher;
   private final SequencedSet<String> suspects = new LinkedHashSet<>();
   private final Map<String, HomeCheck> checks = new LinkedHashMap<>();
+
+  /** These are apart from the others, or a busy shard's pass would never end. */
+  private final Map<String, HomeCheck> awaitedChecks = new LinkedHashMap<>();
+
+  /** The revision of the shard's shares at which each name was found sound. The oldest is first. */
+  private final SequencedMap<String, Long> cleared = new LinkedHashMap<>();
 
   /** Null between passes. */
   private ShareScan scan;
@@ -53,16 +69,59 @@ final class HomeAudit {
     suspects.add(object);
   }
 
-  /** Whether this is a second copy that the log has yet to set aside. No host may start it. */
-  boolean hasCondemned(String object) {
-    HomeCheck check = checks.get(object);
-    return check != null && check.hasFoundItElsewhere();
+  /** Whether the object is or may be a second copy. If it may be, this sets about finding out. */
+  boolean holdsBack(String object) {
+    HomeCheck found = checks.get(object);
+    if (found != null && found.hasFoundItElsewhere()) {
+      return true;
+    }
+    if (moves.groups.oldDamage() != OldDamage.SECOND_COPIES || !isUnchecked(object)) {
+      return false;
+    }
+    HomeCheck awaited = awaitedChecks.get(object);
+    if (awaited != null && !awaited.hasEnded()) {
+      return true;
+    } else if (awaited != null) {
+      noteEnd(object, awaitedChecks.remove(object));
+    }
+    if (isCleared(object)) {
+      return false;
+    } else if (awaitedChecks.size() < MOST_AWAITED_CHECKS) {
+      awaitedChecks.computeIfAbsent(object, _ -> new HomeCheck(moves, object)).advance();
+    }
+    return true;
+  }
+
+  private boolean isUnchecked(String object) {
+    Lease lease = moves.ledger.lease(object);
+    return lease.getMovedTo() == 0
+        && MoveRules.hasOwnCommits(lease)
+        && isNewSince(moves.ledger.transfers.state(), lease)
+        && !moves.ledger.shares.isGone(object);
+  }
+
+  private static boolean isNewSince(TransferState state, Lease lease) {
+    return !state.hasAuditedArrival() || lease.getArrival() > state.getAuditedArrival();
+  }
+
+  private boolean isCleared(String object) {
+    Long revision = cleared.get(object);
+    return revision != null && revision == moves.ledger.shares.table().getRevision();
+  }
+
+  private void noteEnd(String object, HomeCheck ended) {
+    ended.revisionIfSound().ifPresent(revision -> cleared.putLast(object, revision));
+    if (cleared.size() > MOST_CLEARED) {
+      cleared.pollFirstEntry();
+    }
   }
 
   /** The questions were cancelled with the term. */
   void leaderChanged() {
     suspects.clear();
     checks.clear();
+    awaitedChecks.clear();
+    cleared.clear();
     if (scan != null) {
       scan.close();
       scan = null;
@@ -71,9 +130,12 @@ final class HomeAudit {
 
   /** Only the leader calls this. */
   void tick() {
-    if (!moves.groups.hasFormat(Formats.FOURTH)) {
-      return;
+    for (String object : List.copyOf(awaitedChecks.keySet())) {
+      if (awaitedChecks.get(object).hasEnded()) {
+        noteEnd(object, awaitedChecks.remove(object));
+      }
     }
+    awaitedChecks.values().forEach(HomeCheck::advance);
     for (int room = Math.min(CHECKS_PER_TICK, MOST_CHECKS - checks.size());
         room > 0 && !suspects.isEmpty();
         room--) {
@@ -103,19 +165,23 @@ final class HomeAudit {
     }
   }
 
-  private static boolean isDue(TransferState state) {
-    boolean isFirstDue = !state.hasAuditedArrival() && state.getLastBegun() > 0;
-    return !state.hasArrival()
+  private boolean isDue(TransferState state) {
+    OldDamage damage = moves.groups.oldDamage();
+    boolean isFirstDue =
+        !state.hasAuditedArrival()
+            && (damage == OldDamage.SECOND_COPIES || state.getLastBegun() > 0);
+    return damage != OldDamage.NONE
+        && !state.hasArrival()
         && (isFirstDue || state.getLastArrival() > state.getAuditedArrival());
   }
 
   private void consider(ShareScan.Row row) {
     Lease lease = Records.parse(Lease.parser(), row.contents().getValue());
-    boolean isNew =
-        !atStart.hasAuditedArrival() || lease.getArrival() > atStart.getAuditedArrival();
-    if (lease.getMovedTo() == 0
-        ? lease.getSequence() > 0 && isNew
-        : lease.getMoves() >= LEAST_MOVES_FOR_A_CIRCLE) {
+    boolean isSuspect =
+        lease.getMovedTo() == 0
+            ? lease.getSequence() > 0 && isNewSince(atStart, lease)
+            : lease.getMoves() >= LEAST_MOVES_FOR_A_CIRCLE;
+    if (isSuspect || lease.getIncomingPieces() > 0) {
       suspect(row.key().object());
     }
   }

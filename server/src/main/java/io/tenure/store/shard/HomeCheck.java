@@ -6,6 +6,7 @@ import io.tenure.wire.MoveCommand;
 import io.tenure.wire.Question;
 import io.tenure.wire.Redirect;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -43,6 +44,12 @@ final class HomeCheck {
     return hasEnded;
   }
 
+  /** For a check that has ended: the revision of the shares at which the object was found sound. */
+  OptionalLong revisionIfSound() {
+    boolean isSound = hasAskedDirectory && redirect.getMovedTo() == 0 && redirect.getToShard() == 0;
+    return isSound ? OptionalLong.of(redirect.getShareRevision()) : OptionalLong.empty();
+  }
+
   boolean hasFoundItElsewhere() {
     return redirect.getToShard() != 0 && isCurrent();
   }
@@ -70,8 +77,11 @@ final class HomeCheck {
         .setMovedTo(lease.getMovedTo())
         .setShareRevision(moves.ledger.shares.table().getRevision());
     hasAskedDirectory = false;
-    if (moves.ledger.shares.isGone(object) || lease.getIncomingPieces() > 0) {
+    if (moves.ledger.shares.isGone(object)) {
       hasEnded = true;
+    } else if (lease.getIncomingPieces() > 0) {
+      // Its move may be from before the upgrade, so it is checked once it has arrived.
+      restartNanos = moves.nanoTime();
     } else if (lease.getMovedTo() != 0) {
       follow(lease.getMovedTo(), 0);
     } else if (lease.getSequence() > 0) {

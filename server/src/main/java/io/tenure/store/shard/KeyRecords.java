@@ -3,8 +3,8 @@ package io.tenure.store.shard;
 import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.CallerKeys;
-import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
@@ -23,8 +23,8 @@ import java.util.function.Function;
  *
  * <ul>
  *   <li>A UUIDv7 is filed under the time that it carries, and is later refused by that time alone.
- *   <li>An opaque key is filed under the key clock's time, and leaves a mark for good. From {@link
- *       Formats#SECOND} on, those with a final outcome are kept by {@link HashedKeys}.
+ *   <li>An opaque key is filed under the key clock's time, and leaves a mark for good. Those with a
+ *       final outcome are kept by {@link HashedKeys}.
  *   <li>A UUIDv7 that is more than a window ahead of the key clock is filed like an opaque key, or
  *       its sender could have the result kept for ever. Its mark lies where the result would have
  *       been, and so goes when the key's own time is enough to refuse it.
@@ -68,8 +68,8 @@ final class KeyRecords {
 
   /** To be called before each entry is applied, with its format. */
   void useFormat(int format) {
-    mayHash = format >= Formats.SECOND;
-    tracksDroppedKeys = format >= Formats.FOURTH;
+    mayHash = EarlierFormats.hashesKeys(format);
+    tracksDroppedKeys = EarlierFormats.tracksDroppedKeys(format);
   }
 
   /** Whether the clock may go back although it has dropped results. */
@@ -313,8 +313,9 @@ final class KeyRecords {
    * does not.
    *
    * <p>Until then both may go back. That undoes the harm of a first leader whose wall clock was far
-   * ahead, which would otherwise refuse every key until that time. From {@link Formats#FOURTH} on,
-   * a long step back is taken in any case, and what was forgotten stays refused.
+   * ahead, which would otherwise refuse every key until that time. If it {@link
+   * #tracksDroppedKeys}, a long step back is taken in any case, and what was forgotten stays
+   * refused.
    */
   void move(KeyClock step) {
     KeyClock.Builder next =

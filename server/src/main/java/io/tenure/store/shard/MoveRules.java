@@ -3,8 +3,8 @@ package io.tenure.store.shard;
 import com.google.protobuf.ByteString;
 import io.tenure.group.Records;
 import io.tenure.kv.Table;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.Commit;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Lease;
 import io.tenure.wire.LeaseOrBuilder;
 import io.tenure.wire.MoveCommand;
@@ -62,8 +62,9 @@ final class MoveRules {
   private final Set<String> incoming = new HashSet<>();
 
   private List<News> news = new ArrayList<>(0);
-  private boolean numbersForwards;
-  private boolean hasFourthFormat;
+
+  /** That of the entry which is being applied. */
+  private int format;
 
   MoveRules(Table table, Ledger ledger, Leases leases, Heirs heirs) {
     this.table = table;
@@ -129,14 +130,13 @@ final class MoveRules {
   }
 
   /** To be called before each entry is applied, with its format. */
-  void useFormat(int format) {
-    numbersForwards = format >= Formats.THIRD;
-    hasFourthFormat = format >= Formats.FOURTH;
+  void useFormat(int ofEntry) {
+    format = ofEntry;
   }
 
   /** An arriving lease with its strikes dated by this shard's key clock. */
   Lease redated(Lease theirs, KeyClockLag lag) {
-    return hasFourthFormat ? lag.removeFrom(theirs) : theirs;
+    return EarlierFormats.redatesStrikes(format) ? lag.removeFrom(theirs) : theirs;
   }
 
   void apply(MoveCommand command) {
@@ -152,7 +152,9 @@ final class MoveRules {
         || (wouldBegin && ledger.transfers.isLeaving(object))) {
       return;
     }
-    if (numbersForwards && lease.getMovedTo() != 0 && lease.getLeftByMove() == 0) {
+    if (EarlierFormats.numbersForwards(format)
+        && lease.getMovedTo() != 0
+        && lease.getLeftByMove() == 0) {
       // A forward of an earlier format is ranked by its count of moves, which this may raise.
       lease = lease.toBuilder().setLeftByMove(lease.getMoves()).build();
     }
@@ -253,7 +255,8 @@ final class MoveRules {
       case MOVED -> {
         removeFromIndexes(object, lease);
         Lease.Builder forward = erased(object, lease).setMovedTo(record.getToShard());
-        leases.put(object, forward.setLeftByMove(numbersForwards ? record.getMove() : 0).build());
+        long move = EarlierFormats.numbersForwards(format) ? record.getMove() : 0;
+        leases.put(object, forward.setLeftByMove(move).build());
       }
       case ABORTED ->
           leases.put(object, lease.toBuilder().clearIsFrozen().clearLeavingTo().build());
@@ -292,7 +295,9 @@ final class MoveRules {
     Lease.Builder next;
     if (piece.getNumber() == 1 && piece.getMove() > lease.getMoves()) {
       // A host that has claimed the name ahead would go on serving the empty state that it got.
-      boolean isTaken = isTaken(object, lease) || (hasFourthFormat && hasOwnCommits(lease));
+      boolean isTaken =
+          isTaken(object, lease)
+              || (EarlierFormats.guardsOwnCommits(format) && hasOwnCommits(lease));
       // A new shard cannot file the object's keys until its first leader has set its clock.
       if (isTaken || ledger.keys.clock().getNowMillis() == 0) {
         return;

@@ -128,6 +128,9 @@ final class Moves {
       if (ledger.lease(question.getObject()).getIsSecondCopy()) {
         propose(command.setDiscardSecondCopy(true));
       }
+    } else if (question.getMove().hasMoves() && audit.holdsBack(question.getObject())) {
+      leadership.decline(asker, question);
+      return;
     } else if (question.getMove().hasMoves() && mayBegin(question.getMove())) {
       proposeIfAtHome(command.setRequest(question.getMove()));
     }
@@ -191,8 +194,11 @@ final class Moves {
   }
 
   private void answer(Address asker, Question question) {
+    // The source names this shard in the directory once it has the answer to its verdict. That
+    // would make a second copy pass for the object.
     if (ledger.shares.forwards(question)
-        || (!question.hasMove() && isHeldForBackup.getAsBoolean())) {
+        || (!question.hasMove()
+            && (isHeldForBackup.getAsBoolean() || audit.holdsBack(question.getObject())))) {
       leadership.decline(asker, question);
       return;
     }

@@ -1,6 +1,5 @@
 package io.tenure.store.shard;
 
-import io.tenure.wire.Shares;
 import io.tenure.wire.TenancyRecord;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -45,9 +44,6 @@ final class Reservations {
     Reservation reservation = byObject.get(object);
     return reservation != null
         && claimant != null
-        && !reservation.host().equals(claimant.getHost())
-
-        // A leader before 0.3.0 may have told this claimant that it will win.
-        && !Shares.decode(claimant.getShares()).get(Shares.of(object));
+        && !reservation.host().equals(claimant.getHost());
   }
 }

@@ -391,10 +391,8 @@ public final class Shard implements Machine {
    * too. A host does not release or claim an object until it has that answer.
    */
   private void report(String host, Batch batch, Verdict verdict) {
-    TenancyRecord tenancy = ledger.tenancies.find(batch.getTenancy());
     BatchResult.Builder result =
         resultOf(batch, verdict)
-            .setHoldsShares(tenancy != null && !tenancy.getShares().isEmpty())
             .setHoldsMessages(backups.holdsMessages())
             .setIndex(parts.table().appliedIndex())
             .setKeyClock(ledger.keys.clock())

@@ -180,6 +180,8 @@ final class TransferRules {
       case PIECE -> add(shard, command.getPiece());
       case VERDICT -> settle(shard, command.getVerdict());
       case SWEPT -> sweep(command.getSwept());
+      case EARLIER_AUDITED_ARRIVAL ->
+          save(state().toBuilder().setEarlierAuditedArrival(command.getEarlierAuditedArrival()));
       case AUDITED_ARRIVAL ->
           save(state().toBuilder().setAuditedArrival(command.getAuditedArrival()));
       case KIND_NOT_SET -> throw new IllegalStateException("a transfer of a later version");

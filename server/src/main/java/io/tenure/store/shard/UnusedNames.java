@@ -84,7 +84,7 @@ final class UnusedNames {
   /** Whether a claim of this name would be logged at once, so that its heir may count on it. */
   boolean admitsLook(String object, Lease lease) {
     return lease.getSequence() > 0
-        ? !audit.hasCondemned(object)
+        ? !audit.holdsBack(object)
         : !mustWait(object) && homes.needsNoProof(object);
   }
 
@@ -120,7 +120,7 @@ final class UnusedNames {
               : operation.hasClaim()
                   && (reservations.holdsBack(object, ledger.tenancies.find(batch.getTenancy()))
                       || mustWait(object)
-                      || audit.hasCondemned(object)
+                      || audit.holdsBack(object)
                       || !homes.admitsClaim(object));
       if (isPutOff) {
         command.addDeferredClaims(object);

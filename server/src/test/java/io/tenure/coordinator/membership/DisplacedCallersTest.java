@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.cluster.Layout;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
 import io.tenure.wire.Role;
@@ -13,8 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class DisplacedCallersTest {
   private final List<NodeInfo> edges = List.of(edge("a1"), edge("b1"), edge("b2"));
-  private final ClusterMap.Builder map =
-      ClusterMap.newBuilder().setFormat(Formats.THIRD).addAllNodes(edges);
+  private final ClusterMap.Builder map = ClusterMap.newBuilder().addAllNodes(edges);
   private final Census census = new Census(0);
   private DisplacedCallers watch = new DisplacedCallers();
 

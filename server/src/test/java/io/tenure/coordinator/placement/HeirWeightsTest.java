@@ -6,7 +6,6 @@ import io.tenure.cluster.Crew;
 import io.tenure.cluster.Layout;
 import io.tenure.coordinator.membership.Census;
 import io.tenure.wire.ClusterMap;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Report;
@@ -28,7 +27,7 @@ class HeirWeightsTest {
   private static final Predicate<String> REGION_LOST = Set.of("b1", "c1")::contains;
   private static final Predicate<String> HOST_LOST = Predicate.not("a1"::equals);
 
-  private final ClusterMap.Builder map = ClusterMap.newBuilder().setFormat(Formats.THIRD);
+  private final ClusterMap.Builder map = ClusterMap.newBuilder();
   private final Map<String, Report.Builder> reports = new HashMap<>();
   private final Census census = new Census(0);
   private final HeirWeights weights = new HeirWeights();
@@ -138,16 +137,6 @@ class HeirWeightsTest {
     pass(3);
     setRoom("b1", 700);
     pass(3);
-
-    assertThat(map.getGroups(0).getHeirWeightsList()).isEmpty();
-  }
-
-  @Test
-  void someNodesAreOlder_theyAreGivenNoWeightsThatTheyWouldIgnore() {
-    map.setFormat(Formats.THIRD - 1);
-    setRoom("b1", 0);
-
-    pass(10);
 
     assertThat(map.getGroups(0).getHeirWeightsList()).isEmpty();
   }

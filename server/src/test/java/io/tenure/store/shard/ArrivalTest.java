@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.ExportPage;
-import io.tenure.wire.Formats;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Lease;
@@ -32,7 +32,7 @@ class ArrivalTest {
   private final Ledger ledger = new Ledger(table, Contents.EVENTS_KEPT, () -> 1 << 20);
 
   ArrivalTest() {
-    ledger.keys.useFormat(Formats.THIRD);
+    ledger.keys.useFormat(EarlierFormats.THIRD);
     ledger.keys.move(clockAt(OWN_MILLIS).build());
   }
 
@@ -93,7 +93,7 @@ class ArrivalTest {
   @Test
   void moveBackOverAnOldForwardIsAborted_aLaterForwardStillOutranksThat() {
     ledger.leases.put(OBJECT, Lease.newBuilder().setMovedTo(7).setMoves(1).build());
-    ledger.moves.useFormat(Formats.THIRD);
+    ledger.moves.useFormat(EarlierFormats.THIRD);
     var aborted = MoveVerdict.newBuilder().setMove(4);
     ledger.moves.apply(MoveCommand.newBuilder().setObject(OBJECT).setVerdict(aborted).build());
     beginArrival();
@@ -105,7 +105,7 @@ class ArrivalTest {
 
   @Test
   void anObjectWithStrikesComesInATransfer_theyKeepTheirAge() {
-    ledger.moves.useFormat(Formats.FOURTH);
+    ledger.moves.useFormat(EarlierFormats.FOURTH);
     beginArrival();
     TransferPiece.Builder piece = TransferPiece.newBuilder().setTransfer(1).setNumber(2);
     piece
@@ -120,7 +120,7 @@ class ArrivalTest {
 
   @Test
   void anObjectWithStrikesComesInAMove_theyKeepTheirAge() {
-    ledger.moves.useFormat(Formats.FOURTH);
+    ledger.moves.useFormat(EarlierFormats.FOURTH);
     MovePiece.Builder piece = MovePiece.newBuilder().setMove(1).setNumber(1);
     piece.setLease(struckAnHourAgo()).setKeyClockMillis(SOURCE_MILLIS);
 

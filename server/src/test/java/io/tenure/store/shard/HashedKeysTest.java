@@ -9,6 +9,7 @@ import io.tenure.kv.Rocks;
 import io.tenure.kv.RocksTable;
 import io.tenure.kv.Snapshot;
 import io.tenure.kv.Table;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
@@ -44,7 +45,7 @@ class HashedKeysTest {
   @Test
   void keysOfBothFormats_expireInTheSameMillisecond_andAreNeverNewAgain() {
     home.record(Formats.FIRST, "old", Status.OK);
-    home.record(Formats.SECOND, "new", Status.OK);
+    home.record(EarlierFormats.SECOND, "new", Status.OK);
 
     home.pass(WINDOW_MILLIS + SLACK_MILLIS);
     home.assertAnswers(List.of("old", "new"));
@@ -70,14 +71,14 @@ class HashedKeysTest {
   @Test
   void aRecordThatMayBeReplacedOutlivesItsReplacement_theKeyIsNotFreeAgain() {
     String ofAnObject = "0123456789abcdef".repeat(2);
-    home.record(Formats.SECOND, "key", Status.OVERLOADED);
-    home.record(Formats.SECOND, ofAnObject, Status.REJECTED);
+    home.record(EarlierFormats.SECOND, "key", Status.OVERLOADED);
+    home.record(EarlierFormats.SECOND, ofAnObject, Status.REJECTED);
     assertThat(home.find("key").getRecord().getStatus()).isEqualTo(Status.OVERLOADED);
     home.windowMillis = 5000;
     home.pass(1);
 
-    home.record(Formats.SECOND, "key", Status.OK);
-    home.record(Formats.SECOND, ofAnObject, Status.OK);
+    home.record(EarlierFormats.SECOND, "key", Status.OK);
+    home.record(EarlierFormats.SECOND, ofAnObject, Status.OK);
 
     home.assertAnswers(List.of("key", ofAnObject));
     home.pass(10_000);
@@ -90,7 +91,7 @@ class HashedKeysTest {
     for (int minute = 0; minute < 200; minute++) {
       home.windowMillis = minute < 170 ? WINDOW_MILLIS : 5 * WINDOW_MILLIS;
       home.pass(60_000);
-      keys.add(home.record(Formats.SECOND, "key-" + minute, Status.OK));
+      keys.add(home.record(EarlierFormats.SECOND, "key-" + minute, Status.OK));
       home.ledger = new Ledger(home.table, Contents.EVENTS_KEPT, () -> 1 << 20);
       assertThat(HashedKeys.periodsIn(home.table)).hasSizeLessThan(24);
     }
@@ -136,7 +137,7 @@ class HashedKeysTest {
         var table = RocksTable.open(rocks, folder.resolve("table"))) {
       var real = new Home(table, START_MILLIS);
       for (int i = 1; i <= count; i++) {
-        real.record(Formats.SECOND, UUID.randomUUID().toString(), Status.OK);
+        real.record(EarlierFormats.SECOND, UUID.randomUUID().toString(), Status.OK);
         if (i % 1000 == 0) {
           real.pass(30_001);
         }
@@ -189,7 +190,7 @@ class HashedKeysTest {
       List<String> keys = new ArrayList<>();
       for (int i = 0; i < each; i++) {
         keys.add(record(Formats.FIRST, UUID.randomUUID().toString(), Status.OK));
-        keys.add(record(Formats.SECOND, UUID.randomUUID().toString(), Status.OK));
+        keys.add(record(EarlierFormats.SECOND, UUID.randomUUID().toString(), Status.OK));
       }
       return keys;
     }

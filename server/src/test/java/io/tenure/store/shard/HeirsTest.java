@@ -122,19 +122,15 @@ class HeirsTest {
   }
 
   @Test
-  void hostOfAnEarlierReleaseWinsAnOrphan_itsShareCoversOnlyOrphans_andNobodyCanTakeIt() {
+  void inAnOldEntryAHostWinsAnOrphan_itsShareCoversOnlyOrphans_andNobodyCanTakeIt() {
     apply(heir, giveUp());
     Claim.Builder claim = Claim.newBuilder().setWantsShare(true);
     apply(rival, Operation.newBuilder().setObject(NAMES.getFirst()).setClaim(claim).build());
-    var reservations = new Reservations();
-    reservations.reserve(ORPHAN, "third", 0);
 
     apply(heir, take(), claim(ORPHAN), claim(RELEASED));
 
     assertThat(ledger.describe(ORPHAN).getHeir()).isEqualTo("rival");
     assertThat(ledger.describe(RELEASED).getHolder()).isEqualTo("heir");
-    assertThat(reservations.holdsBack(ORPHAN, ledger.tenancies.find(heir))).isTrue();
-    assertThat(reservations.holdsBack(ORPHAN, ledger.tenancies.find(rival))).isFalse();
   }
 
   private long open(String host) {

@@ -3,6 +3,7 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.loop.ManualLoop;
 import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
@@ -26,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long results are kept, as leaders with different key windows and wall clocks take turns. */
 @ParameterizedClass
-@ValueSource(ints = {Formats.FIRST, Formats.THIRD, Formats.FOURTH})
+@ValueSource(
+    ints = {Formats.FIRST, EarlierFormats.THIRD, EarlierFormats.FOURTH, Formats.OLDEST_SERVED})
 class KeyExpiryTest {
   private static final String OBJECT = "counter/x";
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();

@@ -3,8 +3,8 @@ package io.tenure.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.kv.MemoryTable;
+import io.tenure.legacy.EarlierFormats;
 import io.tenure.loop.ManualLoop;
-import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyClock;
 import io.tenure.wire.KeyRecord;
@@ -30,7 +30,7 @@ class WrongClockTest {
   private final long now = loop.wallMillis();
 
   WrongClockTest() {
-    keys.useFormat(Formats.FOURTH);
+    keys.useFormat(EarlierFormats.FOURTH);
   }
 
   @Test
