@@ -40,6 +40,7 @@ import io.tenure.wire.Call;
 import io.tenure.wire.CallRate;
 import io.tenure.wire.CallRouter;
 import io.tenure.wire.ClaimAhead;
+import io.tenure.wire.ClockReading;
 import io.tenure.wire.Contested;
 import io.tenure.wire.Echo;
 import io.tenure.wire.Group;
@@ -329,6 +330,7 @@ public final class Host implements Receiver {
       case PresenceReport report -> shared.subscriptions().reported(from, report);
       case Contested contested -> residenceOf(contested.getShard()).contested(contested);
       case WakeUp wakeUp -> wakeUps.receive(from, wakeUp);
+      case ClockReading reading -> shared.alarmTimers().heard(from, reading);
       case Answer answer -> {
         if (answer.hasLook()) {
           shared.fence().heard(answer.getLook());
