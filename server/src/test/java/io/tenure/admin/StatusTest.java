@@ -1,10 +1,10 @@
 package io.tenure.admin;
 
-import io.tenure.wire.Formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.wire.ClusterMap;
 import io.tenure.wire.DeadLetterCount;
+import io.tenure.wire.Formats;
 import io.tenure.wire.Group;
 import io.tenure.wire.NodeInfo;
 import io.tenure.wire.Overview;
@@ -262,7 +262,7 @@ class StatusTest {
 
   private static Overview.Builder allAlive() {
     Overview.Builder overview = Overview.newBuilder();
-    ClusterMap.Builder map = overview.getMapBuilder();
+    ClusterMap.Builder map = overview.getMapBuilder().setFormat(Formats.NEWEST);
     for (int i = 0; i < PER_REGION; i++) {
       for (String region : List.of("a", "b", "c", "d", "e")) {
         Role role = region.equals("e") ? Role.EDGE : region.equals("d") ? Role.HOST : Role.STORE;

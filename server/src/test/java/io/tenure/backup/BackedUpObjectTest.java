@@ -128,7 +128,7 @@ class BackedUpObjectTest {
 
     try {
       assertThatThrownBy(() -> restorer.restore(/* forgetsKeys= */ true))
-          .hasMessageContaining("which this cluster has not reached");
+          .hasMessageContaining("this command is newer than the cluster");
       assertThat(requests).hasValue(1);
     } finally {
       edge.stop(0);

@@ -181,7 +181,8 @@ class BackupWriterTest {
       declines += lost.contains("b") ? 0 : 1;
       return answer.setDeclined(Leader.newBuilder().setGroup(PARTITION));
     }
+    var read = Question.parseFrom(request.getPart()).getReadSnapshot();
     return answer.setExported(
-        pageAt(Question.parseFrom(request.getPart()).getReadSnapshot().getFrom()));
+        read.getStartsWanted() > 0 ? ExportPage.getDefaultInstance() : pageAt(read.getFrom()));
   }
 }
