@@ -120,6 +120,17 @@ public final class KotlinValueClass {
             .orElse("");
   }
 
+  /** The value class that the field holds without a box. */
+  static Optional<KotlinValueClass> unboxedIn(Field field) {
+    return unboxedIn(field.getDeclaringClass(), field.getName(), field.getType())
+        .map(it -> new KotlinValueClass(it, /* isBoxed= */ true, /* isPrivateProperty= */ false));
+  }
+
+  /** The value inside the instance that has this JSON. */
+  Object readInside(String json) {
+    return call(unbox, WholeReading.read(json, type, /* mayRoundFractions= */ true));
+  }
+
   /** The name of a class that this method takes or returns as bits which mean something else. */
   public static Optional<String> passedAsBitsBy(Method method) {
     return KotlinClasses.classesInSignatureOf(method)
@@ -212,8 +223,13 @@ public final class KotlinValueClass {
   /** JSON that version 0af4bc01 saved has the raw bits of a private property. */
   private Object innerOfBitsOrMeaning(
       Json shown, JavaType meaning, DeserializationContext context) {
+    if (isDuration() && GetterMarks.areCompleteIn(context) && !shown.toString().startsWith("\"")) {
+      throw new Misfit();
+    }
     Optional<Object> bits =
-        SavedJson.isReadBy(context) ? read(shown, unbox.getReturnType()) : Optional.empty();
+        SavedJson.isReadBy(context) && !GetterMarks.areCompleteIn(context)
+            ? read(shown, unbox.getReturnType())
+            : Optional.empty();
     return bits.or(() -> read(shown, meaning.getRawClass()).map(this::innerOf))
         .orElseThrow(Misfit::new);
   }
