@@ -227,6 +227,41 @@ describe("yjs", { concurrency: true }, () => {
       assert.equal(witness.doc.getMap("map").size, 0);
     });
 
+    test("an editor that undoes a value that was too large saves the rest", async (t) => {
+      const enter = newRoom(t);
+      const [editor, witness] = [enter(), enter()];
+      await synced(editor, witness);
+      const [text, list] = [editor.doc.getText("text"), editor.doc.getArray("list")];
+      const history = new Y.UndoManager([text, list]);
+      const image = "A".repeat(1_000_000);
+      editor.doc.transact(() => {
+        text.insertEmbed(0, { image });
+        list.push([image, new Y.Map([["image", image]])]);
+      });
+      await until("the refusal", () => editor.seen.closeCodes[0] === 4413);
+      editor.provider.disconnect();
+
+      history.undo();
+      text.insert(0, "after");
+      list.push([1]);
+      editor.provider.connect();
+
+      await until("the later edits", () => textOf(witness) === "after");
+      assert.deepEqual(witness.doc.getArray("list").toJSON(), [1]);
+      assert.deepEqual(witness.doc.getText("text").toDelta(), [{ insert: "after" }]);
+    });
+
+    test("clients whose ids have 53 bits, as in Yjs 14, see each other", async (t) => {
+      const enter = newRoom(t);
+      const ids = [Number.MAX_SAFE_INTEGER, 10 ** 15];
+      const clients = ids.map((clientID) => enter(Object.assign(new Y.Doc(), { clientID })));
+
+      clients.forEach((client) => client.awareness.setLocalState({ x: 0 }));
+
+      const seesAll = ({ awareness }) => ids.every((id) => awareness.getStates().has(id));
+      await until("everybody", () => clients.every(seesAll));
+    });
+
     test("one change of awareness costs each client one message, and leavers go", async (t) => {
       const enter = newRoom(t);
       const clients = Array.from({ length: 12 }, () => enter());

@@ -40,7 +40,7 @@ public final class Awareness {
 
   private static final String GONE = "null";
   private static final ByteString GONE_BYTES = ByteString.copyFromUtf8(GONE);
-  private static final Pattern PRESENCE = Pattern.compile("(?s)\\[(\\d{1,15}),(\\d{1,15}),(.*)]");
+  private static final Pattern PRESENCE = Pattern.compile("(?s)\\[(\\d{1,16}),(\\d{1,16}),(.*)]");
 
   /** What this client has been told, by socket id. */
   private final Map<String, Peer> shown = new HashMap<>();
@@ -163,6 +163,7 @@ public final class Awareness {
       String state = Decoder.requireJson(parts.group(3));
       return Optional.of(
               new Entry(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), state))
+          .filter(entry -> Math.max(entry.client, entry.clock) <= Decoder.MAX_NUMBER)
           .filter(entry -> ownClient == null || ownClient != entry.client);
     } catch (MalformedException _) {
       return Optional.empty();

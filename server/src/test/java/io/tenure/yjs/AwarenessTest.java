@@ -9,6 +9,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AwarenessTest {
   @ParameterizedTest
+  @CsvSource({"9007199254740991, true", "1000000000000000, true", "9007199254740992, false"})
+  void aClientsIdHasUpTo53Bits_itIsShown(long client, boolean isShown) {
+    var presence = copyFromUtf8("[" + client + ",5,{}]");
+
+    assertThat(new Awareness().show(Map.of("a", presence)).stream())
+        .hasSize(isShown ? 1 : 0)
+        .allMatch(new Encoder().number(1).number(client).number(5).string("{}").finish()::equals);
+  }
+
+  @ParameterizedTest
   @CsvSource({"a, b", "b, a"})
   void clientLeavesTwoSocketsInQuickSuccession_itsDepartureHasItsLatestClock(
       String earlier, String later) {

@@ -51,6 +51,8 @@ final class YjsUpload {
     }
   }
 
+  private static final Result TOO_LARGE =
+      Result.refusal(Code.TOO_LARGE, "one value is at most 750 KiB");
   private static final int OVERHEAD_BYTES = 128;
   private static final int MOST_BYTES_PER_CALL = 64 << 10;
   private static final int MOST_UPDATES_PER_CALL = 500;
@@ -211,7 +213,10 @@ final class YjsUpload {
     if (hasFailed) {
       return;
     }
-    if (!parts.hasNext()) {
+    if (parts.lacksAValue()) {
+      fail(TOO_LARGE);
+      return;
+    } else if (!parts.hasNext()) {
       parts = null;
       callInLife("commit", withKind(Map.of("id", id, "parts", index)), () -> saved(1));
       return;
@@ -224,7 +229,7 @@ final class YjsUpload {
       return;
     }
     if (part.size() > Yjs.MAX_PART_BYTES) {
-      fail(Result.refusal(Code.TOO_LARGE, "one value is at most 750 KiB"));
+      fail(TOO_LARGE);
     } else {
       var arguments = Map.of("id", id, "index", index, "part", part.toByteArray());
       if (areTogether) {
