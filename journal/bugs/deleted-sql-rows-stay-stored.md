@@ -16,10 +16,11 @@ A freed page that becomes the last overflow page of a new row keeps its old byte
 - `UnusedBytes` finds the parts of each written page that the file format gives no meaning, and they are stored as zeros.
 - A change that overwrites four bytes of data or more folds its page's chain.
 - The rows of every page that a turn frees are deleted.
+- An R*Tree's node is a blob that keeps old entries behind its last one. `RtreeNodes` overwrites those before the commit.
 
 `PRAGMA secure_delete` was not used. With `ON`, each freed page is written, so a large deletion would exceed a turn's limits. `FAST` leaves freed pages alone. Neither reaches the chain.
 
-Erasing uses only the room that the turn's own writes leave. The stored format is the same.
+Erasing uses only the room that the turn's own writes leave. The rest is left to [the sweep](../sweeping-sql-pages.md).
 
 The tester of this fix showed two ways in which it still failed turns. A callee's erasing used up the room of its whole transaction (`erasing-fails-a-turn-that-calls`), so a callee now spends at most 64 KiB on it, [beyond its limits](erasing-adds-up-over-a-turns-calls.md). And each freed page was fetched from a distant store by itself (`erasing-fetches-each-freed-page`), so that now stops after a second.
 
@@ -27,18 +28,23 @@ The tester of this fix showed two ways in which it still failed turns. A callee'
 
 Speed. An `UPDATE` or `DELETE` now writes each changed page whole, which is up to 4 KiB where it was tens of bytes. A counter that changes in up to three bytes is spared.
 An insert that moves an index's cells between pages folds those too. By `SqlCosts`, an indexed insert commits 437 bytes instead of 436 in a table of 60 rows, and 1,467 instead of 986 in one of 200,000.
-So the bound in `SqlApiTest.anIndexedInsert_writesFewBytes` rose from 700 to 1,100 bytes, where it measures 993.
+So the bound in `SqlApiTest.anIndexedInsert_writesFewBytes` rose from 700 to 1,100 bytes, where it measures 994. We took the parts out one at a time to see what the 340 bytes buy:
 
-## What is open
+| That test's insert, with | Bytes |
+|---|---|
+| no erasing | 654 |
+| unused bytes stored as zeros | 637 |
+| that, and a fold whenever a change removes data | 994 |
 
-- A turn erases the 256 longest runs of the pages that it frees, and 8,192 further pages. The rest keep their data until they are used again. Going on in later turns would need a stored cursor.
-- A turn that has no room left within its 16 MiB leaves data in the pages that it has changed or freed, until those are next written. So does a migration that rewrites 2 MiB or more.
-- So does a callee that changes more than about 16 pages, and a turn that cannot read its freed pages in a second.
-- A large migration, even a failed one, leaves copies of live rows that a later deletion does not reach. An R*Tree keeps deleted coordinates in its nodes. `deleted-rows-stay-in-a-later-backup` shows both.
-- What an earlier release deleted stays until its page is next written.
+So the folds cost all of it. When an insert splits or balances pages, their chains keep copies of the cells that have moved away. A later `DELETE` writes only the page where the cell is by then, so without the fold a copy of a deleted row would stay for good.
+Leaving those folds to the sweep would write the same bytes later, and an alarm besides. The bound therefore stays at 1,100.
+
+## What is left
+
 - FTS5 keeps the words of deleted rows in its index until it merges that. They are live data to SQLite.
 - Up to three adjacent bytes can stay between two cells, or in a chain.
+- A database of an earlier release is swept only once it is written, and its R*Trees' nodes only as they change.
 
 ## Tests
 
-`SqlErasureTest`. Its random case checks after each turn that exactly the remaining rows' texts are stored, and that a copy of the stored rows is sound and whole. One case is expected to fail, and shows the first open point.
+`SqlErasureTest`. Its random cases check that exactly the remaining rows' texts are stored, and that a copy of the stored rows is sound and whole. `SqlMigrationTest` has the sweep's alarm on simulated hosts, through a restart.

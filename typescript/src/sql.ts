@@ -30,6 +30,11 @@ export interface Sql {
   migrate(version: number, script: string): Sql;
   /** The same, but code that lacks this migration fails instead of using the changed database. */
   migrateBreaking(version: number, script: string): Sql;
+  /**
+   * Takes the place of a migration that was wrong, and may have run in some databases. Those stay in
+   * use as they are. The others get the replacement, or skip this version if there is none.
+   */
+  withdrawMigration(version: number, replacement?: string): Sql;
 }
 
 export class ObjectSql implements Sql {
@@ -58,6 +63,11 @@ export class ObjectSql implements Sql {
 
   migrateBreaking(version: number, script: string): Sql {
     turnOf(this.#owner).tell("migrate", true, version, script);
+    return this;
+  }
+
+  withdrawMigration(version: number, replacement = ""): Sql {
+    turnOf(this.#owner).tell("withdrawMigration", version, replacement);
     return this;
   }
 

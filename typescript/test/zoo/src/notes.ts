@@ -5,6 +5,7 @@ export class Notes extends DurableObject {
   constructor() {
     super();
     this.sql.migrate(1, "CREATE TABLE notes (id INTEGER PRIMARY KEY, text TEXT NOT NULL UNIQUE)");
+    this.sql.withdrawMigration(2).withdrawMigration(3, "CREATE TABLE replaced (id)");
   }
 
   add({ text, regrets }: { text: string; regrets?: boolean }) {

@@ -50,7 +50,7 @@ public interface Sql {
   /**
    * Declares a script that each object's database gets once, before its next use. Call this while
    * the object is constructed, with versions that count up from 1, and never change a script that
-   * has run.
+   * has run: {@linkplain #withdrawMigration(int) withdraw} it.
    *
    * <p>The pending scripts are one transaction, which may exceed a turn's limits. If it fails, the
    * database stays as it was. After a rollback of the code, the older code works on the database as
@@ -63,4 +63,17 @@ public interface Sql {
    * lacks this migration fails, instead of using a database that has had it.
    */
   Sql migrateBreaking(int version, String script);
+
+  /**
+   * Takes the place of a migration that was wrong, and may have run in some databases. Those stay
+   * in use, whichever script they have had under this version. The others skip it.
+   *
+   * <p>It undoes nothing, so later migrations and statements must fit both kinds of database.
+   */
+  default Sql withdrawMigration(int version) {
+    return withdrawMigration(version, "");
+  }
+
+  /** The same, but the databases that have not had this version get the replacement. */
+  Sql withdrawMigration(int version, String replacement);
 }

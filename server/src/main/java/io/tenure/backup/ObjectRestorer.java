@@ -52,7 +52,7 @@ record ObjectRestorer(
           files.scratch(),
           row -> {
             if (row.getKey().equals(AlarmTable.KEY)) {
-              provideFor(AlarmTable.decode(row.getValue()), request);
+              provideFor(AlarmTable.decode(row.getValue()).without(AlarmTable.SWEEP), request);
             }
             files.add(row);
           });

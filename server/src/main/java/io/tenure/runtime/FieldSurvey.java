@@ -108,11 +108,6 @@ final class FieldSurvey extends UserObject {
     }
 
     @Override
-    public boolean hasFourthSqlFormat() {
-      return true;
-    }
-
-    @Override
     public void put(ByteString key, ByteString value) {
       throw cannotWrite();
     }

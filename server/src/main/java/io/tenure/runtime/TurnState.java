@@ -66,12 +66,6 @@ public interface TurnState {
     return Long.MAX_VALUE;
   }
 
-  /**
-   * Whether every node knows what format 4 adds to a database, such as a change that follows a
-   * staged page.
-   */
-  boolean hasFourthSqlFormat();
-
   /** Deletes every key, and the events of earlier turns. Event numbers go on. */
   void deleteObject();
 

@@ -110,9 +110,4 @@ public class MemoryState implements TurnState {
     beforeGroupRead.run();
     return TurnState.super.group(from, to, vicinity);
   }
-
-  @Override
-  public boolean hasFourthSqlFormat() {
-    return true;
-  }
 }

@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.tenure.api.Sql;
 import io.tenure.api.SqlException;
+import io.tenure.runtime.alarms.AlarmTable;
+import io.tenure.runtime.sql.SqlKeys;
+import io.tenure.runtime.sql.Sweep;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -113,6 +117,9 @@ class SqlErasureTest {
 
     assertThat(outcome).isInstanceOf(Outcome.Returned.class);
     assertThat(reads.get()).as("reads for 500 freed pages and the changed ones").isBetween(1, 400);
+    desk.object.state.beforeGroupRead = () -> {};
+    sweep();
+    assertThat(desk.storedBytes()).isLessThan(500 * 4400);
   }
 
   @Test
@@ -169,7 +176,7 @@ class SqlErasureTest {
   }
 
   @Test
-  void aDeletionHasNoRoomToEraseItsRows_itSucceeds_andThePagesNextChangesEraseThem() {
+  void aDeletionHasNoRoomToEraseItsRows_itSucceeds_andTheSweepErasesThem() {
     desk.execute("CREATE TABLE t (id INTEGER PRIMARY KEY, n, a TEXT)");
     String insert = COUNT_TO + "INSERT INTO t (n, a) SELECT 2, iif(i % 2, ?, ?) FROM n";
     for (int i = 0; i < 4; i++) {
@@ -178,15 +185,13 @@ class SqlErasureTest {
 
     assertThat(desk.execute("DELETE FROM t WHERE id % 2 = 0")).isEqualTo(8000);
 
-    desk.execute("UPDATE t SET n = 3 WHERE id < 8000");
-    desk.execute("UPDATE t SET n = 3 WHERE id > 8000");
+    sweep();
     assertThat(storedMarks()).isEmpty();
     assertThat(restored().query(String.class, "PRAGMA integrity_check")).containsExactly("ok");
   }
 
-  /** Expected to fail: see journal/bugs/deleted-sql-rows-stay-stored.md. */
   @Test
-  void aTurnFreesOver32MiBOfScatteredPages_allAreErased_expectedToFail() {
+  void aTurnFreesOver32MiBOfScatteredPages_allAreErased() {
     desk.execute(
         """
         CREATE TABLE t (a); CREATE TABLE kept (a);
@@ -199,7 +204,120 @@ class SqlErasureTest {
 
     desk.execute("DROP TABLE t");
 
-    assertThat(storedMarks()).containsExactly("<123456>");
+    sweep();
+    assertThat(storedMarks()).isEmpty();
+    assertThat(restored().query(String.class, "PRAGMA integrity_check")).containsExactly("ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITHOUT ROWID"})
+  void stepsComeBetweenTheSweepsTurns_inTheEndExactlyTheRemainingRowsAreStored(String kind) {
+    desk.execute(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT) %s; CREATE INDEX i ON t (a)"
+            .formatted(kind));
+    desk.execute("CREATE TABLE pad (a, b)");
+    desk.execute(COUNT_TO + "INSERT INTO pad SELECT randomblob(8), randomblob(3000) FROM n", 40);
+    desk.object.state.isStep = true;
+    int sweeps = 0;
+    for (int round = 0; round < 40; round++) {
+      for (int turn = 0; turn < 4; turn++) {
+        Outcome outcome =
+            desk.attempt(
+                sql -> {
+                  // This uses up what a step may spend on erasing.
+                  sql.execute("UPDATE pad SET a = randomblob(8)");
+                  changeAtRandom(sql);
+                  changeAtRandom(sql);
+                });
+        assertThat(outcome).isInstanceOf(Outcome.Returned.class);
+        sweeps += random.nextBoolean() && sweepOnce() ? 1 : 0;
+      }
+      sweep();
+
+      assertThat(storedMarks()).isEqualTo(marksIn(expected.values().stream()));
+      SqlDesk restored = restored();
+      assertThat(restored.query(String.class, "PRAGMA integrity_check")).containsExactly("ok");
+      assertThat(restored.query(String.class, "SELECT a FROM t ORDER BY id"))
+          .isEqualTo(expected.values().stream().toList());
+    }
+    assertThat(sweeps).isGreaterThan(20);
+  }
+
+  @Test
+  void anOlderDatabaseHoldsDeletedData_itsNextWriteHasAllOfItSwept() {
+    desk.execute("CREATE TABLE t (a); CREATE TABLE other (a)");
+    desk.execute(COUNT_TO + "INSERT INTO t SELECT ? FROM n", 40, "<123456>".repeat(150));
+    var before = desk.object.state.entries;
+    desk.execute("DELETE FROM t WHERE rowid > 1; UPDATE t SET a = 'kept'");
+    // The rows of the freed pages stay, and the head says nothing of a sweep.
+    before.forEach(
+        (key, value) -> {
+          if (SqlKeys.isOfPage(key) && key.byteAt(key.size() - 1) == 0) {
+            desk.object.state.entries.putIfAbsent(key, value);
+          }
+        });
+    desk.object.state.entries.compute(ByteString.fromHex("05"), (_, head) -> head.substring(0, 12));
+    assertThat(storedMarks()).isNotEmpty();
+
+    desk.execute("INSERT INTO other VALUES (1)");
+
+    sweep();
+    assertThat(storedMarks()).isEmpty();
+    assertThat(restored().query(String.class, "SELECT a FROM t")).containsExactly("kept");
+    desk.execute("INSERT INTO other VALUES (2)");
+    assertThat(sweepOnce()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rtree(id, x0, x1)",
+        "\"RTREE_I32\"(id, x0, x1)",
+        "rtree(id, x0, x1, +note, +other)"
+      })
+  void entriesLeaveAnRtree_theirIdsLeaveItsNodes(String module) {
+    desk.execute("CREATE VIRTUAL TABLE \"first \"\"name\" USING " + module);
+    for (int i = 0; i < 300; i++) {
+      desk.execute(
+          "INSERT INTO \"first \"\"name\" (id, x0, x1) VALUES (?, ?, ?)", idOf(i), i, i + 1);
+    }
+    desk.execute(
+        "DELETE FROM \"first \"\"name\" WHERE x0 >= 290; ALTER TABLE \"first \"\"name\" RENAME TO r");
+    assertThat(storedMarks()).hasSize(290);
+
+    for (int left = 280; left >= 0; left -= 70) {
+      desk.execute("DELETE FROM r WHERE x0 >= ?", left);
+
+      assertThat(storedMarks()).hasSize(left);
+      assertThat(restored().query(String.class, "SELECT rtreecheck('r')")).containsExactly("ok");
+      assertThat(desk.query(Integer.class, "SELECT count(*) FROM r WHERE x1 > 0"))
+          .containsExactly(left);
+    }
+    assertThat(desk.failureOf(sql -> sql.execute("DELETE FROM r_node")))
+        .contains("may not be modified");
+  }
+
+  /** A node has the id's eight bytes, which are a mark. */
+  private static long idOf(int number) {
+    return ByteBuffer.wrap("<%06d>".formatted(number).getBytes(ISO_8859_1)).getLong();
+  }
+
+  private void sweep() {
+    for (int turns = 0; sweepOnce(); turns++) {
+      assertThat(turns).isLessThan(10_000);
+    }
+  }
+
+  /** Rings the sweep's alarm as a host would, and returns whether it was set. */
+  private boolean sweepOnce() {
+    AlarmTable alarms = AlarmTable.readFrom(desk.object.state);
+    if (alarms.find(AlarmTable.SWEEP).isEmpty()) {
+      return false;
+    }
+    alarms.without(AlarmTable.SWEEP).writeTo(desk.object.state);
+    assertThat(Sweep.run(desk.object.state, /* nowMillis= */ 1))
+        .isInstanceOf(Outcome.Returned.class);
+    return true;
   }
 
   /** A copy of the stored rows under another stamp, so that no connection has its pages. */

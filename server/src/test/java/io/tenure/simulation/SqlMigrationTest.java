@@ -9,12 +9,14 @@ import io.tenure.edge.Code;
 import io.tenure.runtime.Application;
 import io.tenure.runtime.Environment;
 import io.tenure.wire.Call;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Methods;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Migrations of databases that hold data, while the code changes and hosts are lost. */
 class SqlMigrationTest {
@@ -26,13 +28,18 @@ class SqlMigrationTest {
       "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) ";
   private static final String TOTAL = "SELECT sum(price) FROM goods";
 
-  /** Its migrations come from its configuration, and one that starts with "!" is breaking. */
+  /**
+   * Its migrations come from its configuration, where "!" marks a breaking one, and "-" a
+   * replacement.
+   */
   public static final class Shop extends DurableObject {
     public Shop() {
       int version = 0;
       for (String script : config("migrations").lines().toList()) {
         if (script.startsWith("!")) {
           sql().migrateBreaking(++version, script.substring(1));
+        } else if (script.startsWith("-")) {
+          sql().withdrawMigration(++version, script.substring(1));
         } else {
           sql().migrate(++version, script);
         }
@@ -54,6 +61,10 @@ class SqlMigrationTest {
 
     public void execute(String statement) {
       sql().execute(statement);
+    }
+
+    public void executeIn(String name, String statement) {
+      object(Shop.class, name).call(Shop::execute, statement);
     }
 
     public List<Object> check() {
@@ -162,20 +173,31 @@ class SqlMigrationTest {
     }
   }
 
-  @Test
-  void aMigrationRanBeforeFormat4_itKeepsTheChecksumThatOlderHostsKnow() {
-    String label = "ALTER TABLE goods ADD label DEFAULT 'a b'";
-    String note = "ALTER TABLE goods ADD note DEFAULT 'a b'";
-    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
-    deploy(FIRST, label);
-    fill(1);
-    bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
-    deploy(FIRST, label, note);
-    fill(1);
+  @ParameterizedTest
+  @CsvSource({
+    "'', '-', [10], [5]",
+    "!, '-', [10], [5]",
+    "'', -UPDATE goods SET price = 3, [10], [15]"
+  })
+  void aBadMigrationIsWithdrawn_whereItRanTheObjectServes_andElsewhereItNeverRuns(
+      String kind, String withdrawal, String whereItRan, String elsewhere) {
+    Map<String, String> total = Map.of("statement", TOTAL);
+    fill(5);
+    bench.insist("shop/dormant", "fill", Map.of("rows", 5));
+    deploy(FIRST, kind + DOUBLE);
+    assertThat(read(TOTAL)).isEqualTo("[10]");
+    deploy(FIRST, DOUBLE + " WHERE 0");
+    assertThat(read(TOTAL)).contains("withdrawMigration(2, script)").doesNotContain("Restore");
 
-    deploy(FIRST, label.replace("a b", "ab"), note);
-    assertThat(read(TOTAL)).isEqualTo("[2]");
-    deploy(FIRST, label, note.replace("a b", "ab"));
+    deploy(FIRST, withdrawal, "ALTER TABLE goods ADD colour");
+
+    assertThat(read(TOTAL + " WHERE colour IS NULL")).isEqualTo(whereItRan);
+    assertThat(bench.call("shop/dormant", "read", total)).hasToString(elsewhere);
+    assertThat(bench.call("shop/new", "read", total)).hasToString("[null]");
+    deploy(FIRST, kind + DOUBLE);
+    assertThat(bench.insist("shop/dormant", "read", total).value().toStringUtf8())
+        .contains("migration 2 is not the one");
+    deploy(FIRST, withdrawal, "ALTER TABLE goods ADD size");
     assertThat(read(TOTAL)).contains("migration 3 is not the one");
   }
 
@@ -269,11 +291,6 @@ class SqlMigrationTest {
     }
     deploy(FIRST, DOUBLE);
     assertThat(read(TOTAL)).isEqualTo("[40000]");
-    // An older host would pass over a change that follows a staged page.
-    bench.cluster.setFormat(Formats.THIRD, bench.cluster.network.nodes.values());
-    assertThat(bench.insist(OBJECT, "raisePrices", Map.of()).value().toStringUtf8())
-        .contains("16 MiB");
-    bench.cluster.setFormat(Formats.FOURTH, bench.cluster.network.nodes.values());
 
     for (int price = 3; price <= 4; price++) {
       assertThat(bench.insist(OBJECT, "raisePrices", Map.of()).code()).isEqualTo(Code.OK);
@@ -282,9 +299,8 @@ class SqlMigrationTest {
     }
   }
 
-  /** The former pages stay beside the staged ones until each is next written. */
   @Test
-  void aLargeMigrationRewritesEveryPage_theDatabaseKeepsItsSize_expectedToFail() {
+  void aLargeMigrationRewritesEveryPage_theDatabaseKeepsItsSize() {
     for (int i = 0; i < 4; i++) {
       fill(5000);
     }
@@ -294,7 +310,49 @@ class SqlMigrationTest {
     assertThat(read(TOTAL)).isEqualTo("[40000]");
     bench.world.runFor(60_000);
 
-    assertThat(storedBytes() / bytesBefore).isBetween(1.9, 2.1);
+    assertThat(storedBytes() / bytesBefore).isBetween(0.9, 1.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeMigrationFailsOrLosesItsHost_itsCopiesGoWithoutAnotherCall(boolean losesItsHost) {
+    for (int i = 0; i < 4; i++) {
+      fill(5000);
+    }
+    double bytesBefore = storedBytes();
+    deploy(FIRST, DOUBLE, "CREATE UNIQUE INDEX by_price ON goods (price)");
+
+    double before = commits();
+    bench.send(OBJECT, "read", Map.of("statement", "SELECT 1"), "", _ -> {});
+    while (commits() < before + 5) {
+      bench.world.runFor(1);
+    }
+    assertThat(storedBytes() / bytesBefore).isGreaterThan(1.2);
+    if (losesItsHost) {
+      deploy(FIRST);
+    }
+    bench.world.runFor(60_000);
+
+    assertThat(storedBytes() / bytesBefore).isBetween(0.9, 1.05);
+    deploy(FIRST);
+    assertThat(read(TOTAL)).isEqualTo("[20000]");
+    assertThat(read("PRAGMA integrity_check")).isEqualTo("[\"ok\"]");
+  }
+
+  @Test
+  void aCalleeDeletesMoreThanItMayErase_theRestGoesWithoutAnotherCall() {
+    fill(4000);
+    double bytesBefore = storedBytes();
+
+    bench.call(
+        "shop/y",
+        "executeIn",
+        Map.of("name", "x", "statement", "UPDATE goods SET text = substr(text, 1, 8)"));
+    bench.restartHosts();
+    bench.world.runFor(60_000);
+
+    assertThat(storedBytes() / bytesBefore).isLessThan(0.1);
+    assertThat(read("PRAGMA integrity_check")).isEqualTo("[\"ok\"]");
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.tenure.runtime.ObjectType;
 import io.tenure.runtime.Outcome;
 import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.sql.OperatorQuery;
+import io.tenure.runtime.sql.Sweep;
 import io.tenure.wire.Call;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.Methods;
@@ -352,12 +353,28 @@ public sealed interface Work {
         request.beginAnotherTurn();
       }
       alarm.removeIn(turn);
+      if (isSweep()) {
+        return Start.RUN_CODE;
+      }
       Start start =
           request.type().hasHook(ObjectType.ALARM_HOOK)
               ? runUnlessQuarantined(request, activation)
               : new Start.End(new Outcome.Failed("this jar has no onAlarm for it"));
       alarm.setRunsCode(start instanceof Start.RunCode);
       return start;
+    }
+
+    @Override
+    public Supplier<Outcome> code(Request request, Activation activation, Turn turn) {
+      if (!isSweep()) {
+        return Work.super.code(request, activation, turn);
+      }
+      long nowMillis = activation.wallMillis();
+      return () -> Sweep.run(turn, nowMillis);
+    }
+
+    private boolean isSweep() {
+      return alarm.name().equals(AlarmTable.SWEEP);
     }
 
     @Override

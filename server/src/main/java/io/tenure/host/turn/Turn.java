@@ -17,7 +17,6 @@ import io.tenure.runtime.outgoing.ObjectCall;
 import io.tenure.runtime.outgoing.Outgoing;
 import io.tenure.wire.Commit;
 import io.tenure.wire.Entry;
-import io.tenure.wire.Formats;
 import io.tenure.wire.KeyRange;
 import io.tenure.wire.Load;
 import io.tenure.wire.OutboxHead;
@@ -359,11 +358,6 @@ public final class Turn implements TurnState {
       failWith(READS_TOO_MUCH);
       throw new NotLoaded();
     }
-  }
-
-  @Override
-  public boolean hasFourthSqlFormat() {
-    return context != null && context.layout().hasFormat(Formats.FOURTH);
   }
 
   @Override

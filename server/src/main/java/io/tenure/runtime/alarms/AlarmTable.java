@@ -38,6 +38,11 @@ public final class AlarmTable {
   private static final int HAS_CALL_KEY = 1 << 31;
 
   private static final int MAX_NAME_CHARS = 255;
+
+  /** Tenure's own alarm, which erases deleted SQL data. No object's code can set so long a name. */
+  public static final String SWEEP =
+      ("%-" + (MAX_NAME_CHARS + 1) + "s").formatted("(erasing SQL data)");
+
   private static final Instant EARLIEST = Instant.ofEpochMilli(1);
   private static final Instant LATEST = Instant.ofEpochMilli(Long.MAX_VALUE / 2);
   private static final Duration FIRST_BACKOFF = Duration.ofSeconds(1);
@@ -170,7 +175,12 @@ public final class AlarmTable {
   }
 
   public AlarmTable withoutThoseDueAt(long millis) {
-    return new AlarmTable(entries.subList(dueAt(millis).size(), entries.size()));
+    return new AlarmTable(
+        entries.stream().filter(it -> it.nextMillis > millis || it.name.equals(SWEEP)).toList());
+  }
+
+  public AlarmTable withSweepAt(long millis) {
+    return with(new Entry(Math.max(millis, 1), millis, 0, SWEEP, ""));
   }
 
   public AlarmTable with(String name, Instant time) {
@@ -206,10 +216,11 @@ public final class AlarmTable {
   /** Replaces any alarm of the same name. Those set for the same time stay in the order set. */
   public AlarmTable with(Entry entry) {
     var more = new ArrayList<>(without(entry.name).entries);
-    if (more.size() == MAX_ALARMS) {
+    more.add(entry);
+    if (more.size() > MAX_ALARMS
+        && more.stream().filter(it -> !it.name.equals(SWEEP)).count() > MAX_ALARMS) {
       throw new Violation("an object may have at most " + MAX_ALARMS + " alarms");
     }
-    more.add(entry);
     more.sort(comparingLong(Entry::nextMillis));
     return new AlarmTable(more);
   }

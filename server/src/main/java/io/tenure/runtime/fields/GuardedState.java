@@ -358,11 +358,6 @@ public final class GuardedState implements TurnState {
   }
 
   @Override
-  public boolean hasFourthSqlFormat() {
-    return state.hasFourthSqlFormat();
-  }
-
-  @Override
   public void takeRoomAside(long bytes) {
     try {
       state.takeRoomAside(bytes);

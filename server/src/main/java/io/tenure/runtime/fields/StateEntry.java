@@ -62,7 +62,11 @@ public record StateEntry(String kind, String field, String key, String value) {
   private static String alarmsIn(ByteString table) {
     return ValuePrinter.shortened(
         AlarmTable.decode(table).dueAt(Long.MAX_VALUE).stream()
-            .map(alarm -> alarm.name() + " at " + Instant.ofEpochMilli(alarm.nextMillis()))
+            .map(
+                alarm ->
+                    alarm.name().stripTrailing()
+                        + " at "
+                        + Instant.ofEpochMilli(alarm.nextMillis()))
             .collect(Collectors.joining(", ")));
   }
 }

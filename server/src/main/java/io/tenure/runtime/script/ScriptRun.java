@@ -202,6 +202,7 @@ final class ScriptRun {
       case "randomId" -> answer.add(object.randomId());
       case "sql" -> ScriptSql.run(object.sql(), in, answer, this::prepareToCopy);
       case "migrate" -> ScriptSql.migrate(object.sql(), in);
+      case "withdrawMigration" -> object.sql().withdrawMigration(in.count(), in.text());
       default -> object.fields().serve(name, in, answer);
     }
   }

@@ -17,7 +17,7 @@ final class Checksums {
 
   private Checksums() {}
 
-  /** Format 4 stores this. Its text begins with a space, so it is never that of the other kind. */
+  /** Its text begins with a space, so it is never that of the other kind. */
   static ByteString ofTokens(String script) {
     return crcOf(
         Tokens.of(script)
@@ -25,7 +25,7 @@ final class Checksums {
             .collect(joining(" ", " ", "")));
   }
 
-  /** Earlier formats store this. It takes {@code 'a b'} for {@code 'ab'}. */
+  /** Older databases have this kind. It takes {@code 'a b'} for {@code 'ab'}. */
   static ByteString ofLetters(String script) {
     return crcOf(withoutSpace(script));
   }

@@ -31,6 +31,7 @@ final class Connection {
   final Allocator memory = new Allocator();
   final TempFiles tempFiles = new TempFiles();
   final GuardedFunctions functions = new GuardedFunctions();
+  final RtreeNodes rtrees = new RtreeNodes(this::runOwn);
 
   private final JsonUse json = new JsonUse();
   private final DatabaseFile file = new DatabaseFile();
@@ -49,6 +50,7 @@ final class Connection {
   private Fingerprint fingerprint;
 
   private boolean hasVirtualTables;
+  private boolean mayHaveChangedTables;
   private boolean isInTransaction;
   private boolean isTrusted;
   private boolean isRunningStatement;
@@ -137,6 +139,7 @@ final class Connection {
     // Such a statement makes SQLite check the whole schema, with what migrations have put there.
     boolean checksSchema = !isForMigration && statement.altersTable;
     isRunningStatement = true;
+    mayHaveChangedTables |= statement.changesSchema;
     try {
       if (checksSchema) {
         ConnectionSetup.allowQuotedTexts(handle, true);
@@ -199,6 +202,10 @@ final class Connection {
                   : ConnectionSetup.PRAGMAS_FOR_TURNS));
       ConnectionSetup.restrict(handle, isForMigration);
       hasVirtualTables = findsVirtualTables();
+      if (hasVirtualTables) {
+        rtrees.watch(handle);
+        rtrees.takeAllForErased();
+      }
       runOwn("SELECT sql FROM sqlite_schema WHERE sql NOT NULL")
           .forEach(row -> json.noteSchema((String) row[0]));
     } catch (SqlException e) {
@@ -235,6 +242,11 @@ final class Connection {
 
   private Void commitHere() {
     if (isInTransaction) {
+      if (mayHaveChangedTables) {
+        rtrees.watch(handle);
+      }
+      mayHaveChangedTables = false;
+      rtrees.erase(handle);
       endTransaction("COMMIT");
     }
     if (fingerprint == null
@@ -270,10 +282,14 @@ final class Connection {
   }
 
   private List<Object[]> runOwn(String text) {
+    return runOwn(text, NO_VALUES);
+  }
+
+  private List<Object[]> runOwn(String text, Object[] values) {
     isTrusted = true;
     try {
       return ownStatements
-          .run(text, /* mayBeSeveral= */ true, it -> it.run(NO_VALUES, Integer.MAX_VALUE))
+          .run(text, /* mayBeSeveral= */ true, it -> it.run(values, Integer.MAX_VALUE))
           .rows();
     } finally {
       isTrusted = false;

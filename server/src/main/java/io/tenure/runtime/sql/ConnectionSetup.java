@@ -92,12 +92,17 @@ final class ConnectionSetup {
     Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DQS_DDL, areAllowed ? 1 : 0, 0);
   }
 
+  /** Those are the tables in which a virtual table keeps its data. */
+  static void protectShadowTables(long handle, boolean areProtected) {
+    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DEFENSIVE, areProtected ? 1 : 0, 0);
+  }
+
   static void restrict(long handle, boolean isForMigration) {
     setLimits(handle);
     // SQLite can take an unknown name in double quotes for a text. Only migrations keep that, since
     // one that relies on it can never be changed, and every new object runs it.
     allowQuotedTexts(handle, isForMigration);
-    Sqlite.DB_CONFIG.callVariadic(2, handle, DBCONFIG_DEFENSIVE, 1, 0);
+    protectShadowTables(handle, true);
     Sqlite.PROGRESS_HANDLER.call(handle, STEPS_PER_STOP_CHECK, STOP_CHECK, 0);
     Sqlite.SET_AUTHORIZER.call(handle, Authorizer.CALLBACK, 0);
     try (Arena arena = Arena.ofConfined()) {

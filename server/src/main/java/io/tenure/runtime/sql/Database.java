@@ -5,9 +5,11 @@ import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 import com.google.protobuf.ByteString;
 import io.tenure.runtime.TurnState;
 import io.tenure.runtime.Violation;
+import io.tenure.runtime.alarms.AlarmTable;
 import io.tenure.runtime.scheduling.TurnThread;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.BitSet;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +34,7 @@ final class Database {
   private static final AtomicLong LAST_STAMP = new AtomicLong(new SecureRandom().nextLong() | 1);
 
   private final TurnState state;
+  private final InstantSource clock;
   private final PageRows rows;
   private final TreeMap<Integer, byte[]> unsaved = new TreeMap<>();
   private final Schema storedSchema;
@@ -39,6 +42,7 @@ final class Database {
   private Schema schema;
   private int pages;
   private long stamp;
+  private Erasure erasure = Erasure.DONE;
 
   /** Both are set for a migration that may stage its pages. See {@link PageRows}. */
   private ByteString attempt;
@@ -48,14 +52,16 @@ final class Database {
   private final BitSet staged = new BitSet(0);
   private boolean hasErasedOverflow;
 
-  Database(TurnState state) {
+  Database(TurnState state, InstantSource clock) {
     this.state = state;
+    this.clock = clock;
     this.rows = new PageRows(state);
     ByteString head = state.get(SqlKeys.HEAD);
     if (head != null) {
       ByteBuffer numbers = head.asReadOnlyByteBuffer();
       stamp = numbers.getLong();
       pages = numbers.getInt();
+      erasure = numbers.hasRemaining() ? Erasure.BY_CODE.get(numbers.get()) : Erasure.UNKNOWN;
     }
     storedPages = pages;
     storedSchema = head == null ? Schema.NONE : Schema.decode(state.get(SqlKeys.SCHEMA));
@@ -129,6 +135,9 @@ final class Database {
     boolean isFirst = !hasStaged;
     hasStaged = true;
     schema = isFirst ? schema.withAttempt(attempt) : schema;
+    var batch = new BitSet();
+    unsaved.keySet().forEach(batch::set);
+    AlarmTable alarms = AlarmTable.readFrom(state);
     state.saveAhead(
         early -> {
           if (isFirst) {
@@ -139,8 +148,11 @@ final class Database {
                   early.put(
                       SqlKeys.stagedRow(page, attemptedVersion),
                       attempt.concat(rows.baseOf(content))));
+          // Whether or not the migration finishes, these pages are then stored twice.
+          PagesToSweep.add(batch, newStamp(), early);
+          PagesToSweep.setAlarm(alarms, clock, early);
         });
-    unsaved.keySet().forEach(staged::set);
+    staged.or(batch);
     unsaved.clear();
   }
 
@@ -175,8 +187,9 @@ final class Database {
       freed.clear(run.first(), run.end());
       state.clear(SqlKeys.row(run.first(), 0), SqlKeys.row(run.end(), 0));
     }
-    var unused = new UnusedBytes(this, unsaved, free);
-    hasErasedOverflow = unused.areInOverflowPages();
+    var unused = new UnusedBytes(this, unsaved::get, free);
+    unsaved.keySet().forEach(unused::findOverflowEndsOf);
+    hasErasedOverflow = !unused.overflowPages().isEmpty();
     boolean hasChanged = pages != storedPages;
     for (var written : unsaved.entrySet()) {
       int page = written.getKey();
@@ -191,13 +204,43 @@ final class Database {
       state.put(SqlKeys.SCHEMA, schema.encode());
       hasChanged = true;
     }
+    BitSet unerased = rows.finishChanges(freed, PagesToSweep.mostBytesFor(pages));
     if (hasChanged) {
-      stamp = newStamp();
-      ByteBuffer head =
-          ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(stamp).putInt(pages);
-      state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
+      leaveToSweep(unerased, unused);
+      saveHead();
     }
-    rows.finishChanges(freed);
+  }
+
+  private void leaveToSweep(BitSet unerased, UnusedBytes unused) {
+    if (erasure == Erasure.UNKNOWN) {
+      unerased.set(1, storedPages + 1);
+    } else if (erasure == Erasure.DONE && unerased.isEmpty() && !hasStaged) {
+      return;
+    }
+    erasure = Erasure.UNDER_WAY;
+    // Only a row's cell tells where its overflow pages end, and this turn may have moved that.
+    unerased.or(unused.pagesWithOverflowEnds());
+    if (!unerased.isEmpty()) {
+      long room = state.roomToWrite();
+      PagesToSweep.add(unerased, newStamp(), state);
+      PagesToSweep.setAlarm(AlarmTable.readFrom(state), clock, state);
+      state.noteErasing(room - state.roomToWrite());
+    }
+  }
+
+  /** The new stamp keeps connections from writing back the bytes that have been erased. */
+  void saveSweep(boolean isFinished) {
+    if (isStored()) {
+      erasure = isFinished && erasure == Erasure.UNDER_WAY ? Erasure.DONE : erasure;
+      saveHead();
+    }
+  }
+
+  private void saveHead() {
+    stamp = newStamp();
+    ByteBuffer head = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + 1);
+    head.putLong(stamp).putInt(pages).put((byte) Erasure.BY_CODE.indexOf(erasure));
+    state.put(SqlKeys.HEAD, ByteString.copyFrom(head.flip()));
   }
 
   private boolean hasWrittenOrStaged(int page) {

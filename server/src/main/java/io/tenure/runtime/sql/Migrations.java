@@ -12,7 +12,17 @@ import java.util.stream.Stream;
 
 /** The numbered scripts that some code wants its databases to have had. Any thread may use it. */
 public final class Migrations {
-  private final List<String> scripts;
+  enum Kind {
+    PLAIN,
+    /** Code that lacks it must keep off a database that has had it. */
+    BREAKING,
+    /** It stands for a withdrawn one, so a database may have had any script in its place. */
+    REPLACEMENT
+  }
+
+  private record Script(String text, Kind kind) {}
+
+  private final List<Script> scripts;
   private final ByteString checksums;
   private final ByteString earlierChecksums;
   private final int leastVersion;
@@ -21,7 +31,7 @@ public final class Migrations {
   private volatile Migrations next;
 
   private Migrations(
-      List<String> scripts, ByteString checksums, ByteString earlierChecksums, int leastVersion) {
+      List<Script> scripts, ByteString checksums, ByteString earlierChecksums, int leastVersion) {
     this.scripts = scripts;
     this.checksums = checksums;
     this.earlierChecksums = earlierChecksums;
@@ -32,27 +42,22 @@ public final class Migrations {
     return new Migrations(List.of(), ByteString.EMPTY, ByteString.EMPTY, 0);
   }
 
-  /**
-   * These and one more.
-   *
-   * @param isBreaking whether code that lacks it must keep off a database that has had it
-   */
-  public Migrations then(int version, String script, boolean isBreaking) {
+  /** These and one more. */
+  Migrations then(int version, String text, Kind kind) {
     if (version != scripts.size() + 1) {
       throw new Violation(
           "SQL migrations count up from 1, so the next is %d, and not %d"
               .formatted(scripts.size() + 1, version));
     }
-    int least = isBreaking ? version : leastVersion;
+    var script = new Script(text, kind);
     Migrations known = next;
-    if (known == null || known.leastVersion != least || !known.scripts.getLast().equals(script)) {
-      List<String> longer = Stream.concat(scripts.stream(), Stream.of(script)).toList();
+    if (known == null || !known.scripts.getLast().equals(script)) {
       known =
           new Migrations(
-              longer,
-              checksums.concat(Checksums.ofTokens(script)),
-              earlierChecksums.concat(Checksums.ofLetters(script)),
-              least);
+              Stream.concat(scripts.stream(), Stream.of(script)).toList(),
+              checksums.concat(Checksums.ofTokens(text)),
+              earlierChecksums.concat(Checksums.ofLetters(text)),
+              kind == Kind.BREAKING ? version : leastVersion);
       next = known;
     }
     return known;
@@ -65,11 +70,16 @@ public final class Migrations {
     }
     for (int i = 0; i < Math.min(checksums.size(), schema.checksums().size()); i += Integer.BYTES) {
       ByteString stored = schema.checksums().substring(i, i + Integer.BYTES);
-      if (!checksums.substring(i).startsWith(stored)
+      int version = i / Integer.BYTES + 1;
+      if (scripts.get(version - 1).kind() != Kind.REPLACEMENT
+          && !checksums.substring(i).startsWith(stored)
           && !earlierChecksums.substring(i).startsWith(stored)) {
+        // Bringing the other script back would run it in every database that has not had it yet.
         throw Violation.jarMismatch(
-            "SQL migration %d is not the one that this database has had. Restore it, and add a new one"
-                .formatted(i / Integer.BYTES + 1),
+            ("SQL migration %d is not the one that this database has had. Declare it as"
+                    + " withdrawMigration(%d, script). This database then stays as it is, and only"
+                    + " those that have not had migration %d get the script")
+                .formatted(version, version, version),
             null);
       }
     }
@@ -83,11 +93,11 @@ public final class Migrations {
   }
 
   /** Migrates a stored database, in a transaction of its own and of any size. */
-  void applyAsUpkeep(TurnState state, InstantSource clock, boolean hasFourthFormat) {
-    var database = new Database(state);
+  void applyAsUpkeep(TurnState state, InstantSource clock) {
+    var database = new Database(state, clock);
     database.allowStaging(scripts.size());
     try {
-      applyTo(database, clock, hasFourthFormat);
+      applyTo(database, clock);
       database.save();
     } catch (Violation | HostFault e) {
       database.dropStagedPages();
@@ -96,7 +106,7 @@ public final class Migrations {
   }
 
   /** Runs all that are pending, or throws. */
-  void applyTo(Database database, InstantSource clock, boolean hasFourthFormat) {
+  void applyTo(Database database, InstantSource clock) {
     var connection = new Connection(/* isForMigration= */ true);
     connection.attach(database, clock);
     int version = database.schema().version();
@@ -106,17 +116,19 @@ public final class Migrations {
         connection.run("PRAGMA user_version = 0", Connection.NO_VALUES, 0, /* mayWrite= */ true);
       }
       while (version < scripts.size()) {
-        connection.run(scripts.get(version++), Connection.NO_VALUES, 0, /* mayWrite= */ true);
+        Script script = scripts.get(version++);
+        if (script.kind() != Kind.REPLACEMENT || !script.text().isBlank()) {
+          connection.run(script.text(), Connection.NO_VALUES, 0, /* mayWrite= */ true);
+        }
       }
       requireSoundForeignKeys(connection);
       connection.commit();
       Schema schema = database.schema();
-      ByteString readable = hasFourthFormat ? checksums : earlierChecksums;
       database.setSchema(
           new Schema(
               schema.fingerprint(),
               Math.max(leastVersion, schema.leastVersion()),
-              schema.checksums().concat(readable.substring(schema.checksums().size())),
+              schema.checksums().concat(checksums.substring(schema.checksums().size())),
               schema.attempts()));
     } catch (SqlException | Violation e) {
       String detail =

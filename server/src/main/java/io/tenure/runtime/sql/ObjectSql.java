@@ -29,20 +29,25 @@ public final class ObjectSql implements Sql {
 
   @Override
   public Sql migrate(int version, String script) {
-    return declare(version, script, /* isBreaking= */ false);
+    return declare(version, script, Migrations.Kind.PLAIN);
   }
 
   @Override
   public Sql migrateBreaking(int version, String script) {
-    return declare(version, script, /* isBreaking= */ true);
+    return declare(version, script, Migrations.Kind.BREAKING);
   }
 
-  private Sql declare(int version, String script, boolean isBreaking) {
+  @Override
+  public Sql withdrawMigration(int version, String replacement) {
+    return declare(version, replacement, Migrations.Kind.REPLACEMENT);
+  }
+
+  private Sql declare(int version, String script, Migrations.Kind kind) {
     if (!object.state().isConstructing() || turn != null) {
       throw new Violation(
           "SQL migrations must be declared while the object is constructed, before any query");
     }
-    migrations = migrations.then(version, Objects.requireNonNull(script, "script"), isBreaking);
+    migrations = migrations.then(version, Objects.requireNonNull(script, "script"), kind);
     return this;
   }
 

@@ -23,7 +23,8 @@ import java.util.Map;
  * since a turn that failed for its folds would leave them to fail the next one too.
  *
  * <p>Deleted data must not stay in these rows. So a page's {@link UnusedBytes} are stored as zeros,
- * and a change that removes data folds the chain, however short that is.
+ * and a change that removes data folds the chain, however short that is. What a turn has no room or
+ * no time for is left to the {@link Sweep}.
  *
  * <p>A migration that is too large for one commit <em>stages</em> its pages in earlier ones, each
  * marked with a random number for the attempt. Such a row counts only once the {@link Schema} lists
@@ -63,7 +64,8 @@ final class PageRows {
       List<Map.Entry<ByteString, ByteString>> rows,
       ByteString nextKey,
       ByteString change,
-      boolean onlyErases) {
+      boolean onlyErases,
+      boolean leavesData) {
     long bytesToFold() {
       return bytesToDelete(rows) + bytesToWrite(SqlKeys.row(page, 0), base);
     }
@@ -104,9 +106,9 @@ final class PageRows {
     } else {
       ByteString base = baseOf(content);
       ByteString least = changeThatSpares(unused, assemble(rows, schema), content);
+      ByteString nextKey = nextKeyOf(page, rows, schema);
       dueFolds.add(
-          new DueFold(
-              page, base, rows, nextKeyOf(page, rows, schema), least, staysShort(rows, least)));
+          new DueFold(page, base, rows, nextKey, least, staysShort(rows, least), removesData));
     }
     return true;
   }
@@ -139,7 +141,7 @@ final class PageRows {
     return false;
   }
 
-  /** For a turn that has no room to erase the unused bytes. The page's next change does that. */
+  /** For a turn that has no room to erase the unused bytes. The sweep does that. */
   private ByteString changeThatSpares(List<Span> unused, byte[] old, byte[] content) {
     byte[] page = content.clone();
     unused.forEach(it -> System.arraycopy(old, it.from(), page, it.from(), it.to() - it.from()));
@@ -153,7 +155,7 @@ final class PageRows {
       if (!SqlKeys.isStaged(row.getKey())) {
         return SqlKeys.rowAfter(row.getKey());
       } else if (schema.hasAttempt(row.getValue().substring(0, Long.BYTES))) {
-        return state.hasFourthSqlFormat() ? SqlKeys.rowAfter(row.getKey()) : null;
+        return SqlKeys.rowAfter(row.getKey());
       }
     }
     return SqlKeys.row(page, 0);
@@ -161,14 +163,22 @@ final class PageRows {
 
   /**
    * Folds as many chains as the turn has room for, the longest first, and extends the others. Then
-   * it erases pages that the turn has freed. These must be the turn's last writes.
+   * it erases pages that the turn has freed. Only the pages to sweep may be written after this.
+   *
+   * @param keptBytes of the turn's room, for those
+   * @return the pages that still hold deleted data
    */
-  void finishChanges(BitSet freed) {
+  BitSet finishChanges(BitSet freed, long keptBytes) {
+    var unerased = (BitSet) freed.clone();
     long mostErasingBytes = state.isStep() ? MOST_BYTES_TO_ERASE_IN_STEP : Long.MAX_VALUE;
     long erasingBytes = 0;
     dueFolds.sort(Comparator.comparingInt(due -> -due.rows().size()));
     long spareBytes =
-        Math.max(0, state.roomToWrite() - dueFolds.stream().mapToLong(DueFold::leastBytes).sum());
+        Math.max(
+            0,
+            state.roomToWrite()
+                - keptBytes
+                - dueFolds.stream().mapToLong(DueFold::leastBytes).sum());
     for (DueFold due : dueFolds) {
       long furtherBytes = due.bytesToFold() - due.leastBytes();
       if (furtherBytes <= spareBytes
@@ -179,14 +189,19 @@ final class PageRows {
         state.put(SqlKeys.row(due.page(), 0), due.base());
       } else {
         state.put(due.nextKey(), due.change());
+        unerased.set(due.page(), due.leavesData());
       }
     }
     dueFolds.clear();
     state.noteErasing(erasingBytes);
-    erase(freed, Math.min(mostErasingBytes - erasingBytes, state.roomToWrite()));
+    erase(
+        freed,
+        Math.min(mostErasingBytes - erasingBytes, state.roomToWrite() - keptBytes),
+        unerased);
+    return unerased;
   }
 
-  private void erase(BitSet pages, long mostBytes) {
+  private void erase(BitSet pages, long mostBytes, BitSet unerased) {
     long startNanos = System.nanoTime();
     long bytes = 0;
     for (int page : pages.stream().limit(MOST_ERASED_PAGES).toArray()) {
@@ -197,6 +212,26 @@ final class PageRows {
       }
       rows.forEach(row -> state.delete(row.getKey()));
       state.noteErasing(bytesToDelete(rows));
+      unerased.clear(page);
+    }
+  }
+
+  void delete(int page) {
+    rowsOf(page).forEach(row -> state.delete(row.getKey()));
+  }
+
+  /** Stores the page afresh if its rows hold any data that it does not use. */
+  void sweep(int page, List<Span> unused, Schema schema) {
+    List<Map.Entry<ByteString, ByteString>> rows = rowsOf(page);
+    byte[] content = assemble(rows, schema).clone();
+    fillWithZeros(content, unused);
+    boolean holdsData = rows.stream().anyMatch(row -> SqlKeys.isStaged(row.getKey()));
+    for (int end = rows.size(); end > 0 && !holdsData; end--) {
+      holdsData = removesData(page, assemble(rows.subList(0, end), schema), content);
+    }
+    if (holdsData) {
+      delete(page);
+      state.put(SqlKeys.row(page, 0), baseOf(content));
     }
   }
 

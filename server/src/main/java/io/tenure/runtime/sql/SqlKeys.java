@@ -9,12 +9,13 @@ import java.util.Arrays;
  * Where a database lies among its object's keys. This is a stored format.
  *
  * <pre>
- * 05                  the stamp (8 bytes), and the number of pages (4)
+ * 05                  the stamp (8 bytes), the number of pages (4), and the {@link Erasure} (1)
  * 06                  the {@link Schema}
+ * c0 0000 0000 first stamp      a set of {@link PagesToSweep}, counted from the first
  * c0 page 00          a page's base: its {@link PageDiff} from a page of zeros
  * c0 page 01 to 7f    its later changes, in order
  * c0 page 80 version  a page that a large migration has staged: the attempt (8), and a base
- * c0 page 80 version 01 to 7f   its later changes, from the fourth format on
+ * c0 page 80 version 01 to 7f   its later changes
  * </pre>
  *
  * <p>A page's number and a migration's version take four bytes each. The stamp is a random number
@@ -49,6 +50,16 @@ public final class SqlKeys {
     byte[] key =
         ByteBuffer.allocate(ROW_KEY_BYTES).put(PAGE).putInt(page).put((byte) index).array();
     return UnsafeByteOperations.unsafeWrap(key);
+  }
+
+  /** These rows lie in the place of page 0, which no database has. */
+  static ByteString sweepRow(int firstPage, long stamp) {
+    ByteBuffer key = ByteBuffer.allocate(1 + 2 * Integer.BYTES + Long.BYTES);
+    return ByteString.copyFrom(key.put(PAGE).putInt(0).putInt(firstPage).putLong(stamp).flip());
+  }
+
+  static int firstPageOf(ByteString sweepRow) {
+    return sweepRow.asReadOnlyByteBuffer().slice().getInt(1 + Integer.BYTES);
   }
 
   static ByteString stagedRow(int page, int version) {

@@ -40,7 +40,7 @@ public final class SqlTurn implements AutoCloseable {
   /**
    * @param migrations null to take the database as it is, whichever it has had
    * @param clock gives each run of the turn the same readings
-   * @param migrationClock for migrations, which only some of the runs make
+   * @param migrationClock for migrations and erasing, which only some of the runs do
    */
   public SqlTurn(
       TurnState state, Migrations migrations, InstantSource clock, InstantSource migrationClock) {
@@ -83,13 +83,13 @@ public final class SqlTurn implements AutoCloseable {
 
   private void connect() {
     SqliteLibrary.require();
-    database = new Database(state);
+    database = new Database(state, migrationClock);
     if (migrations != null && migrations.arePendingIn(database.schema())) {
       if (database.isStored()) {
         throw demandMigration();
       }
       // A new database is part of the turn, so that a read or a failed call creates no object.
-      migrations.applyTo(database, migrationClock, state.hasFourthSqlFormat());
+      migrations.applyTo(database, migrationClock);
       migratedPages = database.pages();
     }
     connection = IdleConnections.OF_PROCESS.take(database);
@@ -97,10 +97,7 @@ public final class SqlTurn implements AutoCloseable {
   }
 
   private Error demandMigration() {
-    // The upkeep's own state does not know the cluster's format.
-    boolean hasFourthFormat = state.hasFourthSqlFormat();
-    return state.demandUpkeep(
-        own -> migrations.applyAsUpkeep(own, migrationClock, hasFourthFormat));
+    return state.demandUpkeep(own -> migrations.applyAsUpkeep(own, migrationClock));
   }
 
   /**

@@ -64,6 +64,7 @@ final class Sqlite {
   static final Function RESULT_VALUE = function("result_value");
   static final Function TOTAL_CHANGES64 = function("total_changes64");
   static final Function TXN_STATE = function("txn_state");
+  static final Function UPDATE_HOOK = function("update_hook");
   static final Function USER_DATA = function("user_data");
   static final Function VALUE_TYPE = function("value_type");
 

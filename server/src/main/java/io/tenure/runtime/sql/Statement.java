@@ -27,6 +27,7 @@ final class Statement {
 
   final boolean isReadOnly;
   final boolean altersTable;
+  final boolean changesSchema;
 
   private final Connection connection;
   private final long handle;
@@ -45,12 +46,16 @@ final class Statement {
     this.handle = handle;
     this.text = text;
     this.isReadOnly = (int) Sqlite.STMT_READONLY.call(handle) != 0;
-    this.altersTable =
-        !isReadOnly
-            && Tokens.of(text)
+    String verb =
+        isReadOnly
+            ? ""
+            : Tokens.of(text)
                 .filter(token -> !Tokens.isComment(token) && !token.equals(";"))
-                .limit(1)
-                .anyMatch("ALTER"::equalsIgnoreCase);
+                .findFirst()
+                .orElse("");
+    this.altersTable = verb.equalsIgnoreCase("ALTER");
+    this.changesSchema =
+        altersTable || verb.equalsIgnoreCase("CREATE") || verb.equalsIgnoreCase("DROP");
     this.parameters = (int) Sqlite.BIND_PARAMETER_COUNT.call(handle);
   }
 

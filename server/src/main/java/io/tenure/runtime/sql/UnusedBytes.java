@@ -4,13 +4,16 @@ import static io.tenure.runtime.sql.PageDiff.PAGE_BYTES;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
- * Finds the parts of a transaction's pages that SQLite's file format gives no meaning. They hold
- * whatever was there before, such as deleted rows, and copies of rows that have moved.
+ * Finds the parts of a committed database's pages that SQLite's file format gives no meaning. They
+ * hold whatever was there before, such as deleted rows, and copies of rows that have moved.
  *
  * <p>A page of a B-tree has its kind in its first byte. An overflow page, which holds the rest of a
  * long row, begins with a page's number, whose first byte is below every kind in a database of
@@ -37,7 +40,7 @@ final class UnusedBytes {
   /** The bytes of a page from one offset up to, but not including, another. */
   record Span(int from, int to) {}
 
-  private final Map<Integer, byte[]> written;
+  private final IntFunction<byte[]> pages;
   private final FreePages free;
   private final boolean canTellKinds;
   private final int usableBytes;
@@ -45,21 +48,21 @@ final class UnusedBytes {
   /** Where the row ends, for each page that is the last of a row's overflow pages. */
   private final Map<Integer, Integer> overflowEnds = new HashMap<>();
 
+  private final BitSet withOverflowEnds = new BitSet(0);
+
   /**
-   * @param written the pages as SQLite has committed them, without the free leaves
+   * @param pages gives null for those that are to be left unread
    */
-  UnusedBytes(Database database, Map<Integer, byte[]> written, FreePages free) {
-    this.written = written;
+  UnusedBytes(Database database, IntFunction<byte[]> pages, FreePages free) {
+    this.pages = pages;
     this.free = free;
     this.canTellKinds = database.pages() < MOST_PAGES_TO_TELL_KINDS;
     this.usableBytes = PAGE_BYTES - Byte.toUnsignedInt(database.read(1)[RESERVED_BYTES_OFFSET]);
-    if (canTellKinds) {
-      written.forEach(this::findOverflowEnds);
-    }
   }
 
+  /** The last of a row's overflow pages needs {@link #findOverflowEndsOf} its cell's page first. */
   List<Span> of(int page) {
-    ByteBuffer bytes = ByteBuffer.wrap(written.get(page));
+    ByteBuffer bytes = ByteBuffer.wrap(pages.apply(page));
     if (free.trunks().get(page)) {
       int leaves = bytes.getInt(Integer.BYTES);
       return List.of(new Span((2 + leaves) * Integer.BYTES, usableBytes));
@@ -79,8 +82,14 @@ final class UnusedBytes {
     return spans;
   }
 
-  boolean areInOverflowPages() {
-    return !overflowEnds.isEmpty();
+  /** Those overflow pages whose unused bytes have been found. */
+  Set<Integer> overflowPages() {
+    return overflowEnds.keySet();
+  }
+
+  /** The pages with a cell whose last overflow page has unused bytes, whether read or not. */
+  BitSet pagesWithOverflowEnds() {
+    return withOverflowEnds;
   }
 
   /** Where the page's header and its pointers to cells end, or 0 if it is not of a B-tree. */
@@ -104,9 +113,10 @@ final class UnusedBytes {
   }
 
   /** The formulas are those of the file format's section on the overflow of a cell's payload. */
-  private void findOverflowEnds(int page, byte[] content) {
+  void findOverflowEndsOf(int page) {
+    byte[] content = pages.apply(page);
     int kind = content[headerOffset(page)];
-    if (kind == INTERIOR_OF_TABLE) {
+    if (!canTellKinds || kind == INTERIOR_OF_TABLE) {
       return;
     }
     int mostLocal = kind == LEAF_OF_TABLE ? usableBytes - 35 : (usableBytes - 12) * 64 / 255 - 23;
@@ -121,6 +131,7 @@ final class UnusedBytes {
         if (kind == LEAF_OF_TABLE) {
           var _ = readVarint(bytes);
         }
+        withOverflowEnds.set(page);
         followOverflow(bytes.getInt(bytes.position() + leastLocal), payload - leastLocal);
       }
     }
@@ -128,12 +139,15 @@ final class UnusedBytes {
 
   private void followOverflow(int firstPage, long length) {
     long left = length;
-    for (int page = firstPage; written.containsKey(page); left -= usableBytes - Integer.BYTES) {
+    int page = firstPage;
+    for (byte[] content;
+        (content = pages.apply(page)) != null;
+        left -= usableBytes - Integer.BYTES) {
       if (Integer.BYTES + left <= usableBytes) {
         overflowEnds.put(page, Integer.BYTES + (int) left);
         return;
       }
-      page = ByteBuffer.wrap(written.get(page)).getInt();
+      page = ByteBuffer.wrap(content).getInt();
     }
   }
 

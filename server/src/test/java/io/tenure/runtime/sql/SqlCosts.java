@@ -22,7 +22,7 @@ public final class SqlCosts {
               1,
               "CREATE TABLE orders (id INTEGER PRIMARY KEY, customer TEXT, note TEXT);"
                   + " CREATE INDEX by_customer ON orders (customer)",
-              /* isBreaking= */ false);
+              Migrations.Kind.PLAIN);
 
   private SqlCosts() {}
 

@@ -1,0 +1,71 @@
+package io.tenure.runtime.sql;
+
+import com.google.protobuf.ByteString;
+import io.tenure.runtime.Outcome;
+import io.tenure.runtime.TurnState;
+import io.tenure.runtime.alarms.AlarmTable;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Optional;
+
+/**
+ * Erases the deleted data for which a turn or a migration had no room or no time. It runs in short
+ * turns of an alarm, so the object's calls come between them. It needs neither SQLite nor the
+ * object's code, and changes no byte that means anything.
+ */
+public final class Sweep {
+  private static final int MOST_PAGES_PER_TURN = 256;
+
+  /** Each page may take a round trip to a distant store. */
+  private static final long LONGEST_TURN_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Database database;
+  private final PageRows rows;
+  private final FreePages free;
+
+  private Sweep(Database database, TurnState state) {
+    this.database = database;
+    this.rows = new PageRows(state);
+    this.free = FreePages.inWrittenTrunks(database::read, _ -> true);
+  }
+
+  /** One turn, from whose state the alarm has been removed. It sets that again if pages remain. */
+  public static Outcome run(TurnState state, long nowMillis) {
+    var clock = InstantSource.fixed(Instant.ofEpochMilli(nowMillis));
+    try {
+      var database = new Database(state, clock);
+      PagesToSweep.firstIn(state)
+          .ifPresent(pages -> new Sweep(database, state).visit(pages, state));
+      Optional<PagesToSweep> left = PagesToSweep.firstIn(state);
+      left.ifPresent(_ -> PagesToSweep.setAlarm(AlarmTable.readFrom(state), clock, state));
+      database.saveSweep(left.isEmpty());
+      return new Outcome.Returned(ByteString.copyFromUtf8("null"));
+    } catch (TurnState.NotLoaded e) {
+      return new Outcome.Failed(e.getMessage());
+    }
+  }
+
+  private void visit(PagesToSweep pages, TurnState state) {
+    long startNanos = System.nanoTime();
+    int visited = 0;
+    do {
+      sweep(pages.take());
+    } while (!pages.isEmpty()
+        && ++visited < MOST_PAGES_PER_TURN
+        && System.nanoTime() - startNanos < LONGEST_TURN_NANOS);
+    pages.writeTo(state);
+  }
+
+  private void sweep(int page) {
+    // A migration that did not finish may have staged pages beyond the end.
+    if (page > database.pages() || free.leaves().get(page)) {
+      rows.delete(page);
+      return;
+    }
+    var unused = new UnusedBytes(database, it -> database.read(it).clone(), free);
+    unused.findOverflowEndsOf(page);
+    rows.sweep(page, unused.of(page), database.schema());
+    unused.overflowPages().forEach(last -> rows.sweep(last, unused.of(last), database.schema()));
+  }
+}

@@ -1,0 +1,27 @@
+package io.tenure.runtime.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+
+class MigrationsTest {
+  @Test
+  void aDatabaseHasBothKindsOfChecksum_eachMigrationIsComparedByItsOwn() {
+    String script = "SELECT 'a b'";
+    String other = "SELECT 'ab'";
+    ByteString checksums = Checksums.ofLetters(script).concat(Checksums.ofTokens(script));
+    var schema = new Schema(ByteString.EMPTY, 0, checksums, ByteString.EMPTY);
+
+    assertThat(of(other, script).arePendingIn(schema)).isFalse();
+    assertThatThrownBy(() -> of(script, other).arePendingIn(schema))
+        .hasMessageContaining("migration 2 is not the one");
+  }
+
+  private static Migrations of(String first, String second) {
+    return Migrations.none()
+        .then(1, first, Migrations.Kind.PLAIN)
+        .then(2, second, Migrations.Kind.PLAIN);
+  }
+}
