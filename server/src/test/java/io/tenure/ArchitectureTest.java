@@ -32,7 +32,8 @@ class ArchitectureTest {
           Map.entry("telemetry", "wire"),
           Map.entry("cluster", "wire loop telemetry"),
           Map.entry("flow", "wire cluster"),
-          Map.entry("runtime", "api api.spi loop flow payload runtime.sandbox runtime.alarms"),
+          Map.entry(
+              "runtime", "api api.spi loop flow payload telemetry runtime.sandbox runtime.alarms"),
           Map.entry("runtime.alarms", "runtime"),
           Map.entry("runtime.sandbox", "api runtime"),
           Map.entry("raft", "wire loop flow kv group"),

@@ -10,10 +10,13 @@ import io.tenure.runtime.binding.ArgumentMismatch;
 import io.tenure.runtime.outgoing.CallAnswer;
 import io.tenure.runtime.sandbox.HeapMonitor;
 import io.tenure.runtime.sandbox.LargeArrays;
+import io.tenure.telemetry.ObjectLog;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +24,8 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Turns what one method threw into an outcome. A bug's message may hold secrets, so the caller
- * learns only its class, and the rest goes to the log: at most once in a while for each method.
+ * learns only its class, and the rest goes to the logs. The host's gets it at most once in a while
+ * for each method. The object's own gets it unless it has just had the same.
  */
 public final class Failures {
   private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
@@ -31,8 +35,16 @@ public final class Failures {
   private static final String OUT_OF_MEMORY = " ran out of memory";
   private static final Outcome NOT_LOADED = new Outcome.Failed("state is not in memory yet");
 
+  private static final int MOST_REMEMBERED = 1000;
+
+  private record Logged(String objectName, int traceHash) {}
+
   private final String method;
   private final LongSupplier nanoTime;
+
+  /** Since the last report, so that a flood of one failure displaces no other object's lines. */
+  private final Set<Logged> logged = new HashSet<>();
+
   private long quietUntilNanos;
   private long unlogged;
 
@@ -109,6 +121,8 @@ public final class Failures {
 
   private Outcome.Failed fail(String what, Throwable thrown, String objectName) {
     long count = countIfTimeToLog();
+    String trace = trace(thrown);
+    boolean isNew = remember(new Logged(objectName, trace.hashCode()));
     if (count > 0) {
       LOG.warn(
           "{}{} on '{}' ({} since the last report)\n{}",
@@ -116,7 +130,9 @@ public final class Failures {
           what,
           objectName.replaceAll("\\p{Cntrl}", "?"),
           count,
-          trace(thrown));
+          trace);
+    } else if (isNew) {
+      ObjectLog.keep(method + what + "\n" + trace);
     }
     return new Outcome.Failed(
         method + what + (isJarMismatch(thrown) ? CallAnswer.NEEDS_OTHER_JAR : ""));
@@ -132,7 +148,16 @@ public final class Failures {
     quietUntilNanos = now + LOG_PAUSE_NANOS;
     long count = unlogged;
     unlogged = 0;
+    logged.clear();
     return count;
+  }
+
+  /** Returns false if it is known already. */
+  private synchronized boolean remember(Logged failure) {
+    if (logged.size() == MOST_REMEMBERED) {
+      logged.clear();
+    }
+    return logged.add(failure);
   }
 
   /** Jackson wraps what a value's constructor or accessor threw. */

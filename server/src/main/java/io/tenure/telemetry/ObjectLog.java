@@ -75,6 +75,14 @@ public final class ObjectLog {
     return author;
   }
 
+  /** Adds to the log of the object whose code this thread runs, if any, and not to the host's. */
+  public static void keep(String text) {
+    Author author = author();
+    if (author != null) {
+      author.keep(text);
+    }
+  }
+
   /** Logs for code that runs outside this process. */
   public static void print(String object, String method, String text) {
     Author outer = AUTHOR.get();

@@ -11,6 +11,8 @@ import io.tenure.api.DurableMap;
 import io.tenure.api.DurableObject;
 import io.tenure.api.ReadOnly;
 import io.tenure.api.Rejected;
+import io.tenure.telemetry.ObjectLog;
+import io.tenure.wire.LogWanted;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -234,6 +236,24 @@ class FailureTest {
     assertThat(logOf(fail)).isEmpty();
     now.addAndGet(Duration.ofSeconds(10).toNanos());
     assertThat(logOf(fail)).contains("2 since the last report");
+  }
+
+  @Test
+  void hostsLogIsPausing_eachObjectsOwnStillGetsItsFailureOnce() {
+    var failures = new Failures("type.method", () -> 0);
+
+    for (String name : List.of("first", "second", "second", "third")) {
+      try (var _ = ObjectLog.enter("pausing/" + name, "method")) {
+        failures.outcomeOf(new IllegalStateException("reason of " + name), name);
+      }
+    }
+
+    for (String name : List.of("second", "third")) {
+      var wanted = LogWanted.newBuilder().setObject("pausing/" + name).build();
+      assertThat(ObjectLog.RECENT.answer(wanted).getLinesList())
+          .singleElement()
+          .matches(line -> line.getText().contains("reason of " + name));
+    }
   }
 
   private static String logOf(Runnable action) {

@@ -559,6 +559,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
       if (savedState != null) {
         savedState.abandon();
       }
+      FailureLog.turnEnded(waiting.first().call, Quarantine.UNSTOPPABLE);
       commit(live.newTurn(), Quarantine.UNSTOPPABLE);
       activation.advance();
     }
@@ -599,6 +600,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     CallingTurn calls = request.calls();
     Outcome refusal = calls.admitWanted();
     if (refusal != null) {
+      FailureLog.turnEnded(request.call, refusal);
       conclude(calls, turn, refusal);
       return;
     }
@@ -639,6 +641,7 @@ public final class TurnRunner extends IntrusiveList.Member<TurnRunner> {
     if (outcome == null) {
       live.discardInstance();
     } else {
+      FailureLog.turnEnded(waiting.first().call, outcome);
       conclude(calls, turn, outcome);
     }
   }
