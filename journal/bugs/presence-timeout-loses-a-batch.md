@@ -12,20 +12,9 @@ A batch was told again only after a throw that had left nothing behind. Its turn
 
 ## Fix
 
-| The turn | The batch is told again |
-|---|---|
-| threw | in halves |
-| was stopped | one id at a time, since each stop earns a strike |
-| timed out | in halves. An id that times out alone is set aside, and tried again within 30 s |
-| timed out after an independent call, or in the `first` change | as it is, with the same ids and readings of the clock |
+The ids of a batch that has failed are [told one at a time](../presence-as-saved-work.md), each with a key, retries and a dead letter.
 
-The parts of a batch continue one series of keys (`CallHistory`). Giving each part the batch's key would be wrong: two parts would draw the same random ids, and their like calls would share keys.
-
-## Cost
-
-- An id for which the hook throws alone, or is stopped alone, is still lost. One that stops it earns two strikes instead of one.
-- After a throw, the parts draw other random ids, and read other times. An independent call that passes one is new, as it is for an alarm.
-- A call that always times out after an independent one holds up all later changes. In the `first` change it holds up the object's calls too. Only the very same change is sure to repeat its calls, and a change that passed it would alter its `count`. A call that passed `first` could have its write erased. `PresenceFailuresTest` has an expected failure for each.
+The first fix told it again in halves, which continued one series of keys. That still lost an id for which the hook threw alone, and repeated independent calls that passed a random id or the time.
 
 ## Tests
 
