@@ -123,6 +123,7 @@ public final class Types {
     public void work(long millis) throws InterruptedException { here.remove("none"); emit("busy"); Thread.sleep(millis); }
 
     @Override protected void onPresence(Presence change) {
+      if (change.first()) return;
       if (name().endsWith("-listed")) peer("directory").independently().call(Shop::note, "online: " + change.count());
       change.left().forEach(here::remove);
       for (String id : change.joined()) {
@@ -145,6 +146,7 @@ public final class Types {
     public void work(long millis) throws InterruptedException { emit("busy"); Thread.sleep(millis); }
 
     @Override protected void onPresence(Presence change) {
+      if (change.first()) return;
       ObjectRef<Shop> board = object(Shop.class, name() + "-board");
       (name().endsWith("independent") ? board.independently() : board).call(Shop::show, (long) change.count());
       change.left().forEach(here::remove);

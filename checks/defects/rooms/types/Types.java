@@ -39,9 +39,13 @@ public final class Types {
     public void setTitle(String text) { title.set(text); }
     @Override protected void onPresence(Presence change) {
       var lobby = object(Lobby.class, name().split("-")[0]);
-      if (name().startsWith("sends")) lobby.send(Lobby::setOnline, name(), change.count());
+      if (name().startsWith("sends") || change.first()) lobby.send(Lobby::setOnline, name(), change.count());
       else lobby.call(Lobby::setOnline, name(), change.count());
-      if (name().contains(".")) object(Room.class, name().split("\\.")[0]).call(Room::setTitle, change.count() + " in a breakout");
+      if (name().contains(".")) {
+        var main = object(Room.class, name().split("\\.")[0]);
+        if (change.first()) main.send(Room::setTitle, "0 in a breakout");
+        else main.call(Room::setTitle, change.count() + " in a breakout");
+      }
     }
   }
 
@@ -57,12 +61,13 @@ public final class Types {
       online.set(change.count());
       if (name().contains("-")) {
         var floor = object(Floor.class, name().split("-")[0]);
-        if (name().startsWith("sends")) floor.send(Floor::setOnline, name(), change.count());
+        if (name().startsWith("sends") || change.first()) floor.send(Floor::setOnline, name(), change.count());
         else floor.call(Floor::setOnline, name(), change.count());
       } else if (change.first()) {
-        for (String table : tables.all().keySet()) tables.put(table, object(Floor.class, table).call(Floor::online));
+        for (String table : tables.all().keySet()) object(Floor.class, table).send(Floor::report, name());
       }
     }
+    public void report(String floor) { object(Floor.class, floor).call(Floor::setOnline, name(), online.get()); }
   }
 
   /** Makes one independent call for each batch, whatever its size. */
@@ -72,6 +77,7 @@ public final class Types {
 
     @ReadOnly public Map<String, Object> look() { return Map.of("online", online.get(), "sizes", sizes.last(100)); }
     @Override protected void onPresence(Presence change) {
+      if (change.first()) return;
       var board = object(Shop.class, name() + "-board");
       (name().startsWith("part") ? board : board.independently()).call(Shop::show, change.count());
       online.set(change.count());
