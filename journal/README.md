@@ -4,7 +4,18 @@ Each file here says why a part of Tenure is built as it is: the problem, the opt
 The accounts of single bugs are in [bugs/](bugs).
 
 - [What a call costs its host](a-call-at-the-host.md)
+- [A large stack for SQL that uses JSON](a-large-stack-for-json.md)
 - [A rush: storing flat out, and a thousand nodes at once](a-rush.md)
+- [Admitted bugs of calls, presence and keys](admitted-calls.md)
+- [Finds and leads from the third tests of the operator's tools and of the clients](admitted-finds.md)
+- [The admitted items on object code and hosts](admitted-hold.md)
+- [Admitted wrong answers of upgrades and moves](admitted-keys.md)
+- [Leads from the tests of the runbook and of the second record](admitted-leads.md)
+- [Overload, planned moves and failovers at peak](admitted-outages.md)
+- [Admitted faults of recovery and of small heaps](admitted-recovery.md)
+- [Open bugs that had no test](admitted-strict.md)
+- [What the documents admitted about values, SQL, TypeScript, Yjs and presence](admitted-values.md)
+- [Waits for an operator, and lesser broken promises](admitted-waits.md)
 - [Alarms](alarms.md)
 - [Applying the log](applying.md)
 - [Maven artifacts without a registry](artifacts.md)
@@ -24,6 +35,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Checks that could not fail](checks-that-could-not-fail.md)
 - [Clients are told the truth by default](clients-are-told-the-truth.md)
 - [Clients](clients.md)
+- [The clock of a retry](clock-of-a-retry.md)
 - [A cold JVM under a sudden load](cold-jvms.md)
 - [Cold starts](cold-starts.md)
 - [A cold turn waits for its loads](cold-turns.md)
@@ -31,8 +43,10 @@ The accounts of single bugs are in [bugs/](bugs).
 - [The console](console.md)
 - [What the changes of 0.2.0 cost `peak`](cost-of-0.2.0.md)
 - [What 0.3.0 does for the main job](cost-of-0.3.0.md)
+- [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [CPU for a request at moderate load](cpu-per-request.md)
 - [Dead letters](dead-letters.md)
+- [Declared defaults](declared-defaults.md)
 - [Declining later, and the seconds of a region's loss](declining-later.md)
 - [Giving way to a failover](giving-way.md)
 - [Decoding commits](decoding-commits.md)
@@ -88,6 +102,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Holding back what has ended a host](holding-back.md)
 - [Moving objects between shards](moving-objects.md)
 - [Moving shares between shards](moving-shares.md)
+- [Named independent calls](named-calls.md)
 - [The first write to a new name](new-names.md)
 - [Noticing a failure sooner](noticing-sooner.md)
 - [Old and empty disks](old-and-empty-disks.md)
@@ -103,11 +118,14 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Measuring the peers](peers.md)
 - [Keeping many pages on their way](pipelined-transfer.md)
 - [Where replicas and objects go](placement.md)
+- [A change of presence that fails is saved work](presence-as-saved-work.md)
 - [The owner rings near alarms itself](punctual-alarms.md)
 - [A random id is a keyed hash of its turn's key](random-ids.md)
+- [Recorded shapes](recorded-shapes.md)
 - [Refilling a replica](refilling.md)
 - [Renamed classes](renamed-classes.md)
 - [Debugging and repairing one object](repairing-one-object.md)
+- [Repeated options](repeated-options.md)
 - [Replica identities, and changes of voters](replica-identities.md)
 - [Why resident memory rose in a soak](resident-memory.md)
 - [A review of refuges, leeway and pings](review-of-failover.md)
@@ -120,6 +138,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Reads from the last saved state](saved-reads.md)
 - [Saying what is down](saying-what-is-down.md)
 - [Testing replication under seeded schedules](schedules.md)
+- [Objects that have two copies already](second-copies.md)
 - [Security at the edge](security-at-the-edge.md)
 - [Security between nodes](security-between-nodes.md)
 - [Shares as the unit of leases and of placement](shares-as-the-unit.md)
@@ -130,7 +149,9 @@ The accounts of single bugs are in [bugs/](bugs).
 - [A SQLite database for every object](sql.md)
 - [Stalls](stalls.md)
 - [Standing heirs](standing-heirs.md)
+- [An upgrade that stops the cluster](stopping-to-upgrade.md)
 - [Values that come back as they were written](stored-values.md)
+- [Sweeping SQL pages](sweeping-sql-pages.md)
 - [Metrics by method, traces and logs](telemetry.md)
 - [The time that the tests take, and the quick tier](test-suite.md)
 - [The path from a socket to its turn](the-edges-path.md)
@@ -140,6 +161,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Tokens of identity providers](tokens-of-providers.md)
 - [Two processes with one id](two-processes-one-id.md)
 - [Two voters while a region is away](two-voters.md)
+- [Work that never ran, and classes that differ from their manifests](typescript-unrun-work-and-loaded-classes.md)
 - [Objects in TypeScript](typescript.md)
 - [A cluster of d105f5d5 can be upgraded, and its backups restored](upgrade-from-d105f5d5.md)
 - [Waiting for admission](waiting-for-admission.md)
@@ -147,6 +169,7 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Warming a node up](warming-up.md)
 - [Where a write's wait goes, on real machines](where-the-wait-goes.md)
 - [Whose time is a failover at peak?](whose-time.md)
+- [Withdrawing a migration](withdrawing-a-migration.md)
 - [Four wrong answers](wrong-answers.md)
 - [A deleted Yjs room stays deleted](yjs-deletion.md)
 - [Yjs](yjs.md)
