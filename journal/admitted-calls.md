@@ -18,6 +18,6 @@
 | `object_failed` instead of `key_expired` | [Fixed](bugs/late-retry-of-a-half-done-call-is-a-500.md) |
 | 300 alarms that call one object take minutes | [Fixed](bugs/alarms-that-call-one-object-wait-for-minutes.md) |
 | Alarms that never throw get a higher `attempt()` | Cleared by reading. A call's uncaught timeout is a failed turn, and programs give up by that count. The manual now says so |
-| A key of format 1 in another spelling applies again | [Open](bugs/old-key-in-another-spelling-applies-again.md). No further fix was tried |
+| A key of format 1 in another spelling applies again | [Fixed later](bugs/old-key-in-another-spelling-applies-again.md). No further fix was tried |
 | A keyed read settles an unused name's home | [Open](bugs/read-of-an-unused-name-fixes-its-home.md). No further fix was tried |
 | A delayed call runs after its 504 | [Open](bugs/dropped-call-runs-later.md#what-is-left). The 504 says truly that it may apply. No further fix was tried |

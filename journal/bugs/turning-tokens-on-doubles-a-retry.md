@@ -22,7 +22,7 @@ The first form of this fix [could end a host](call-timed-out-at-the-gate-ends-a-
 Version d105f5d5 left no markers, so a call that it took with a token was still applied again after tokens were turned off. But such a retry comes with its token. An edge that asks for none now reads the token's subject without
 checking it, and takes that caller's form of the key as the rival. A forged token can only get its own call refused.
 
-**What cannot be fixed** is a retry of such a call that has no token. The call's only trace is a hash of the key and the caller, and without the caller nobody can tell it from the trace of any other key.
+A retry of such a call that has no token cannot be linked to its hash. So [every call that may be one is refused](../old-keys.md).
 
 ## Cost
 
@@ -35,5 +35,5 @@ A key that was used without tokens is refused for every caller of that object. A
 
 `RetriedKeysTest` tries both directions and both kinds of key, at once, later, after a move and beyond the window, and with a turn that has called another object. Sixteen of
 those cases fail without the fix. The script and its control exit with 0.
-An independent review read markers against unfinished records and replaced failures, and found [a false `applied: "no"`](refused-call-has-charged-another-object.md). `RetriedKeysTest.olderEdgeTookTheCall...` and `UncheckedTokenTest` try a call of d105f5d5. Its retry with no token is expected to fail.
+An independent review read markers against unfinished records and replaced failures, and found [a false `applied: "no"`](refused-call-has-charged-another-object.md). `RetriedKeysTest.olderEdgeTookTheCall...` and `UncheckedTokenTest` try a call of d105f5d5. `OldKeysTest` tries its retry with no token.
 An independent review found that the unchecked subject never reaches a host or a rate limit, and that a deeply nested token does no harm (`UncheckedTokenTest`).

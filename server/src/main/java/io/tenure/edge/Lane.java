@@ -164,12 +164,6 @@ public final class Lane implements Receiver {
     return context.layout().map().getGeneration();
   }
 
-  /** Whether every node of the cluster knows this format. */
-  public boolean hasFormat(int format) {
-    return context.layout().hasFormat(format);
-  }
-
-  /** Until then this edge's map says nothing of the cluster's format. */
   public boolean canServe() {
     return context.layout().canServe();
   }

@@ -18,6 +18,15 @@ public final class KeySpellings {
 
   private KeySpellings() {}
 
+  /**
+   * A client's key as it was written. With a token, the call's key is a hash, and this its rival.
+   */
+  public static String sentIn(Call call) {
+    boolean isScoped =
+        !call.getCaller().getSubject().isEmpty() && !Methods.isOperators(call.getMethod());
+    return isScoped ? call.getRivalKey() : call.getKey();
+  }
+
   /** The key without quotes, and in lower case if it is a UUID. Any other key keeps its case. */
   public static String usual(String key) {
     String bare =

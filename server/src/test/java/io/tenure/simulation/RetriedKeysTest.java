@@ -268,17 +268,6 @@ class RetriedKeysTest {
     assertThat(totalOf(X)).isOne();
   }
 
-  /** It cannot be fixed: see journal/bugs/turning-tokens-on-doubles-a-retry.md. */
-  @Test
-  void olderEdgeTookTheCallWithAToken_aRetryThatHasNoneIsNotApplied_expectedToFail() {
-    letOlderEdgesTakeTokens();
-    assertThat(call(ANN, X, "add", "key").code()).isEqualTo(Code.OK);
-    call(NOBODY, X, "add", "key");
-
-    long total = totalOf(X);
-    assertThat(total).isEqualTo(2);
-  }
-
   private void letOlderEdgesTakeTokens() {
     bench.cluster.network.forger =
         (_, _, message) ->

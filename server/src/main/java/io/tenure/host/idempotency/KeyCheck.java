@@ -1,6 +1,8 @@
 package io.tenure.host.idempotency;
 
 import com.google.protobuf.ByteString;
+import io.tenure.host.idempotency.legacy.SharedKeys;
+import io.tenure.legacy.OldKeys;
 import io.tenure.wire.Call;
 import io.tenure.wire.EarlierHome;
 import io.tenure.wire.FoundKey;
@@ -40,12 +42,23 @@ public final class KeyCheck {
   private boolean hasStoredOpaqueKeys;
   private long lastForgottenBatch;
   private int largestResultBytes;
+  private OldKeys oldKeys;
 
   public KeyCheck(Lease lease) {
     this.earlierHomes = lease.getEarlierHomesList();
     this.newestStoredMillis = lease.getNewestKeyMillis();
     this.hasStoredOpaqueKeys = lease.getHasOpaqueKeys();
     this.largestResultBytes = lease.getLargestResultBytes();
+    this.oldKeys = OldKeys.of(lease);
+  }
+
+  /** Null once the object's lease says, or a commit is about to make it say, that it has none. */
+  public OldKeys oldKeys() {
+    return oldKeys;
+  }
+
+  public void forgetOldKeys() {
+    oldKeys = null;
   }
 
   /** The most that a lookup may bring, unless that is tiny. */
@@ -121,7 +134,8 @@ public final class KeyCheck {
       return null;
     }
     request.takeOver(rival.getRecord());
-    if (StrangersKeys.resumes(request, rival.getRecord())) {
+    if (SharedKeys.isOfHalfDoneTurn(rival.getRecord(), request.call)
+        && Fingerprints.match(rival.getRecord(), request)) {
       request.deriveKeysFrom(rivalKey);
     }
     boolean wasUsed = rival.hasRecord() ? isUsedByAClient(rival.getRecord()) : rival.getExpired();

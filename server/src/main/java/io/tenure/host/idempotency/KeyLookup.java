@@ -68,9 +68,9 @@ public final class KeyLookup implements Consumer<Answer> {
   }
 
   /**
-   * Chooses between what is known of a key's two spellings. Both can have a result only if {@link
-   * io.tenure.wire.Formats#FIRST} took them for two keys, and then the call is owed its own. Of two
-   * records that leave the key free, the one in the usual spelling is the later.
+   * Chooses between what is known of a key's two spellings. Both can have a result only if the
+   * first format took them for two keys, and then the call is owed its own. Of two records that
+   * leave the key free, the one in the usual spelling is the later.
    */
   static FoundKey decisiveOf(FoundKey asSent, FoundKey asUsual) {
     boolean hasOwnResult =

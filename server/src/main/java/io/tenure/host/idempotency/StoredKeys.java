@@ -11,6 +11,11 @@ public final class StoredKeys {
   public FoundKey rival;
   public FoundKey twin;
 
+  /** How many lookups of the call's old keys are unanswered; -1 until they have been sent. */
+  public int oldKeysAwaited = -1;
+
+  public boolean hasUsedOldKey;
+
   /** How far the tenancy's batches had been applied when storage was asked; -1 if it never was. */
   public long askedAtBatch = -1;
 

@@ -19,17 +19,6 @@ public final class StrangersKeys {
   private StrangersKeys() {}
 
   /**
-   * Whether the call resumes a turn that was left half done under the other form of its key, before
-   * the format rose.
-   */
-  static boolean resumes(KeyedRequest request, KeyRecord rival) {
-    return rival.getMayHaveChangedOthers()
-        && request.call.getMethod().equals(WebCalls.WRITE)
-        && !WebCalls.requestIn(request.call.getArguments()).getIsAuthorized()
-        && Fingerprints.match(rival, request);
-  }
-
-  /**
    * Whether the record of the call's twin key is that of an attempt which may have taken effect.
    */
   static boolean isOfEarlierAttempt(KeyRecord twin, Call call) {

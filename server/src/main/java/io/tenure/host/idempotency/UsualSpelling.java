@@ -1,14 +1,11 @@
 package io.tenure.host.idempotency;
 
-import io.tenure.cluster.Layout;
 import io.tenure.wire.Call;
 import io.tenure.wire.CallerKeys;
-import io.tenure.wire.Formats;
 import io.tenure.wire.FoundKey;
 import io.tenure.wire.KeyRecord;
 import io.tenure.wire.KeySpellings;
 import io.tenure.wire.Keys;
-import io.tenure.wire.Methods;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -16,10 +13,8 @@ import java.util.function.Consumer;
  * The keys that a call would have had, if its client had written its key in the {@linkplain
  * KeySpellings usual way}. Only a call whose key is in quotes, or a UUID in capitals, has one.
  *
- * <p>Such a call is looked up under both spellings, because hosts of {@link Formats#FIRST} record a
- * key as it was sent. They look up nothing else, so it is recorded that way for as long as one of
- * them could take the object over. From {@link Formats#SECOND} on it is recorded in the usual
- * spelling, where a retry in any spelling finds it.
+ * <p>Such a call is recorded in the usual spelling, where a retry in any spelling finds it. It is
+ * looked up under both, because the first format recorded a key as it was sent.
  */
 public final class UsualSpelling {
   /** Only its key, rival key and marker key matter. */
@@ -42,10 +37,7 @@ public final class UsualSpelling {
     if (call.getEdgeKey() || call.hasOrigin()) {
       return null;
     }
-    // With a token the key has become a hash, and its rival is what the client sent.
-    boolean isScoped =
-        !call.getCaller().getSubject().isEmpty() && !Methods.isOperators(call.getMethod());
-    String sent = isScoped ? call.getRivalKey() : call.getKey();
+    String sent = KeySpellings.sentIn(call);
     String usual = KeySpellings.usual(sent);
     if (usual.equals(sent)) {
       return null;
@@ -58,13 +50,6 @@ public final class UsualSpelling {
   /** A call whose keys are the same however the request's client has spelled its own. */
   public static Call keysOf(KeyedRequest request) {
     return request.usualSpelling == null ? request.call : request.usualSpelling.keys;
-  }
-
-  /** A call with the key and the marker key under which the request's outcome is to be recorded. */
-  public static Call keysToRecord(KeyedRequest request, Layout layout) {
-    return request.usualSpelling != null && layout.hasFormat(Formats.SECOND)
-        ? request.usualSpelling.keys
-        : request.call;
   }
 
   /** The time that is carried by the key of a record which was made for this request. */

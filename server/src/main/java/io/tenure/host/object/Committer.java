@@ -88,7 +88,7 @@ record Committer(Activation activation, Tenancy tenancy, LiveObject live) {
       return 0;
     }
     if (record != null) {
-      Call keys = UsualSpelling.keysToRecord(request, tenancy.shared.context().layout());
+      Call keys = UsualSpelling.keysOf(request);
       record =
           request.usualSpelling == null ? record : record.toBuilder().setKey(keys.getKey()).build();
       record = withMarker(request, keys.getMarkerKey(), record);

@@ -184,7 +184,10 @@ public final class LiveObject {
   }
 
   public Commit.Builder nextCommit() {
-    return Commit.newBuilder().setEpoch(epoch).setSequence(sequence + 1);
+    return Commit.newBuilder()
+        .setEpoch(epoch)
+        .setSequence(sequence + 1)
+        .setHasNoOldKeys(keys.oldKeys() != null && keys.oldKeys().areRuledOut());
   }
 
   public StagedWrites stage(Turn turn) {
@@ -199,6 +202,9 @@ public final class LiveObject {
   public void committed(Commit commit, long batch, StagedWrites staged) {
     assert batch >= lastBatch : "an object's commits travel in the order of their batches";
     sequence = commit.getSequence();
+    if (commit.getHasNoOldKeys()) {
+      keys.forgetOldKeys();
+    }
     if (commit.getDeletesObject()) {
       lastEvent = Math.max(lastEvent, commit.getSkipsEventsThrough());
       lastDeletedEvent = lastEvent;

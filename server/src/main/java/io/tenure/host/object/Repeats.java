@@ -51,7 +51,9 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
       return Start.recorded(repeat(request, seen), request, activation);
     } else if (!KeyCheck.isAnswerTo(request, seen)) {
       request.takeOver(first);
-      return null;
+      return keys.oldKeys() == null
+          ? null
+          : new OldKeyCheck(this, keys.oldKeys()).answerTo(request);
     }
     if (StrangersKeys.mayHaveAnotherSender(first, request.call)) {
       request.releaseLookupPermit();
@@ -94,6 +96,9 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
 
   /** Results may be large, so a call that is not yet first is looked up only if there is room. */
   public void lookUpIfNeeded(Request request, boolean isFirst) {
+    if (keys.oldKeys() != null) {
+      new OldKeyCheck(this, keys.oldKeys()).askIfNeeded(request);
+    }
     if (!request.needsKeyCheck() || keys.hasFreshLookup(request) || check(request) != null) {
       return;
     }
@@ -186,20 +191,29 @@ public record Repeats(Activation activation, Tenancy tenancy, KeyCheck keys) {
 
   private void find(
       Request request, String key, BooleanSupplier isWanted, Consumer<FoundKey> note) {
-    List<EarlierHome> earlier = keys.earlierHomesOf(Keys.timeOf(key), tenancy.shard());
-    var lookup =
-        new KeyLookup(
-            1 + earlier.size(),
-            found -> {
-              note.accept(found);
-              if (!KeyLookup.needsRoom(request)) {
-                // The turn may need a load, and would wait for the very room that this holds.
-                request.releaseLookupPermit();
-              }
-              activation.advance();
-            });
-    Question.Builder question = Question.newBuilder().setObject(activation.object).setFindKey(key);
-    tenancy.ask(question, isWanted, lookup);
+    ask(
+        Question.newBuilder().setFindKey(key),
+        Keys.timeOf(key),
+        isWanted,
+        found -> {
+          note.accept(found);
+          if (!KeyLookup.needsRoom(request)) {
+            // The turn may need a load, and would wait for the very room that this holds.
+            request.releaseLookupPermit();
+          }
+          activation.advance();
+        });
+  }
+
+  /** Asks each shard that may have the result of a key with this time. */
+  void ask(
+      Question.Builder question,
+      long keyMillis,
+      BooleanSupplier isWanted,
+      Consumer<FoundKey> then) {
+    List<EarlierHome> earlier = keys.earlierHomesOf(keyMillis, tenancy.shard());
+    var lookup = new KeyLookup(1 + earlier.size(), then);
+    tenancy.ask(question.setObject(activation.object), isWanted, lookup);
     for (EarlierHome home : earlier) {
       tenancy
           .shared

@@ -168,6 +168,8 @@ public final class MessageRules {
     allow(Question.KindCase.LOAD, HOST);
     allow(Question.KindCase.LOOK, HOST);
     allow(Question.KindCase.FIND_KEY, HOST);
+    allow(Question.KindCase.SURVEY_KEYS, HOST);
+    allow(Question.KindCase.FIND_SAME_CALL, HOST);
     allow(Question.KindCase.READ_EVENTS, EDGE);
     allow(Question.KindCase.DESCRIBE, EDGE.or(REPLICA));
     allow(Question.KindCase.LIST_NAMES, EDGE);

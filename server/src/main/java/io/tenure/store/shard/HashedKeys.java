@@ -50,8 +50,12 @@ final class HashedKeys {
   HashedKeys(Table table) {
     this.table = table;
     this.periodsMillis = periodsIn(table);
+    this.sha256 = newDigest();
+  }
+
+  static MessageDigest newDigest() {
     try {
-      this.sha256 = MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JVM has SHA-256", e);
     }
@@ -80,6 +84,10 @@ final class HashedKeys {
   }
 
   ByteString hashOf(String key) {
+    return hashOf(key, sha256);
+  }
+
+  static ByteString hashOf(String key, MessageDigest sha256) {
     return ByteString.copyFrom(sha256.digest(key.getBytes(UTF_8)), 0, HASH_BYTES);
   }
 

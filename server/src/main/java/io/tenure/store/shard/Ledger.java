@@ -247,6 +247,9 @@ final class Ledger {
     if (commit.hasKey()) {
       keys.add(object, commit.key(), next);
     }
+    if (commit.rest().getHasNoOldKeys()) {
+      next.setHasNoOldKeys(true);
+    }
     if (commit.rest().hasStrikes()) {
       next.setStrikes(commit.rest().getStrikes());
     }

@@ -32,7 +32,18 @@ record Queries(
     Moves moves,
     Scans scans,
     Loop loop,
-    Predicate<TenancyRecord> isSteady) {
+    Predicate<TenancyRecord> isSteady,
+    OldKeyRows oldKeys) {
+  Queries(
+      Table table,
+      Ledger ledger,
+      Moves moves,
+      Scans scans,
+      Loop loop,
+      Predicate<TenancyRecord> isSteady) {
+    this(table, ledger, moves, scans, loop, isSteady, new OldKeyRows(table, loop));
+  }
+
   /**
    * Whether the answer must wait for a log entry that proves who leads. A roster carries its own
    * index, and whoever asks for events names the last one that it knows of.
@@ -51,6 +62,7 @@ record Queries(
     switch (question.getKindCase()) {
       case LOAD -> load(asker, question, reply);
       case FIND_KEY -> findKey(asker, question, it -> reply.accept(answer.setKey(it)));
+      case SURVEY_KEYS, FIND_SAME_CALL -> oldKeys.answer(question, reply);
       case READ_EVENTS -> {
         return events(asker, question, it -> reply.accept(answer.setEvents(it)));
       }

@@ -90,7 +90,16 @@ final class ShardShares {
   /** Whether the question is about one object, and is to be put to the shard that has it now. */
   boolean forwards(Question question) {
     return switch (question.getKindCase()) {
-      case FIND_HOME, CONFIRM_HOME, LOAD, FIND_KEY, READ_EVENTS, DESCRIBE, MOVE, MOVE_VERDICT ->
+      case FIND_HOME,
+          CONFIRM_HOME,
+          LOAD,
+          FIND_KEY,
+          SURVEY_KEYS,
+          FIND_SAME_CALL,
+          READ_EVENTS,
+          DESCRIBE,
+          MOVE,
+          MOVE_VERDICT ->
           isGone(question.getObject());
       default -> false;
     };

@@ -2,11 +2,9 @@ package io.tenure.edge.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tenure.cluster.Layout;
 import io.tenure.security.tokens.SigningKeys;
 import io.tenure.security.tokens.TokenIssuer;
 import io.tenure.security.tokens.TokenVerifier;
-import io.tenure.wire.Formats;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One idempotency key, written bare, in quotes and in capitals. */
 class KeySpellingsTest {
@@ -36,7 +33,6 @@ class KeySpellingsTest {
   @CsvSource({"7, false", "7, true", "4, false", "4, true"})
   void aCallIsRepeatedInEverySpelling_itIsAppliedOnce(int version, boolean hasToken)
       throws Exception {
-    raiseFormat();
     askForTokensIf(hasToken);
 
     for (int first = 0; first < 4; first++) {
@@ -52,36 +48,8 @@ class KeySpellingsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aKeyWasUsedBeforeTheFormatRose_itWasStoredAsSentAndIsStillFound(boolean hasToken)
-      throws Exception {
-    askForTokensIf(hasToken);
-    List<String> keys =
-        List.of(quoted(newUuid(7)), newUuid(7).toUpperCase(Locale.ROOT), quoted("order-1"));
-    keys.forEach(this::add);
-    assertThat(add("order-1")).as("an older host would not find this either").endsWith("\n4");
-
-    raiseFormat();
-    node.loop.runFor(FORGOTTEN_MILLIS);
-
-    for (int i = 0; i < keys.size(); i++) {
-      assertThat(add(keys.get(i))).endsWith("\n" + (i + 1));
-    }
-  }
-
-  /** See journal/bugs/old-key-in-another-spelling-applies-again.md. The right answer is 1. */
-  @Test
-  void aQuotedKeyWasUsedAtTheFirstFormat_aBareRetryIsNotApplied_expectedToFail() {
-    add(quoted("order-1"));
-    raiseFormat();
-
-    assertThat(add("order-1")).endsWith("\n2");
-  }
-
   @Test
   void keysAreNotUuids_theirCaseMattersAndTheirQuotesDoNot() {
-    raiseFormat();
     String longest = "k".repeat(128);
 
     assertThat(add("Order")).endsWith("\n1");
@@ -98,7 +66,6 @@ class KeySpellingsTest {
 
   @Test
   void aQuotedKeyIsOlderThanTheWindow_itIsRefusedLikeTheBareOne() {
-    raiseFormat();
     String key = newUuid(7);
     add(key);
 
@@ -109,7 +76,6 @@ class KeySpellingsTest {
 
   @Test
   void newUuidsComeInAnySpelling_storageIsNotAsked() {
-    raiseFormat();
     add(newUuid(7));
     List<String> sent = new ArrayList<>();
     node.network =
@@ -138,10 +104,6 @@ class KeySpellingsTest {
 
   private static String quoted(String key) {
     return '"' + key + '"';
-  }
-
-  private void raiseFormat() {
-    node.layout = new Layout(node.layout.map().toBuilder().setFormat(Formats.SECOND).build());
   }
 
   private void askForTokensIf(boolean isWanted) throws Exception {
