@@ -103,10 +103,12 @@ The accounts of single bugs are in [bugs/](bugs).
 - [Moving objects between shards](moving-objects.md)
 - [Moving shares between shards](moving-shares.md)
 - [Named independent calls](named-calls.md)
+- [The new data path: layouts, buffers and threads](new-data-path.md)
 - [The first write to a new name](new-names.md)
 - [Noticing a failure sooner](noticing-sooner.md)
 - [Old and empty disks](old-and-empty-disks.md)
 - [Large and old data, measured again at 0.3.0](old-data-at-0.3.0.md)
+- [Keys that the first format left](old-keys.md)
 - [A node on one core](one-core.md)
 - [One loop for each core, and fewer wake-ups](one-loop-per-core.md)
 - [One model of flow](one-model-of-flow.md)
