@@ -1,5 +1,6 @@
 // A turn's timers and sockets would otherwise run their code in the middle of another object's turn.
-// They could not write there, but could take that turn's time and memory.
+// They could not write there, but could take that turn's time and memory. So a turn that leaves a
+// timer fails, and its process is replaced.
 //
 // Timers that are marked by `unref` stay, since packages keep their caches right with them. Nor can
 // promises or work in Node's thread pool be cancelled. The guard watches the code that follows them.
@@ -17,7 +18,7 @@ interface TimeoutFields {
 
 let isWatching = false;
 let timeouts: NodeJS.Timeout[] = [];
-let immediates: NodeJS.Immediate[] = [];
+const immediates: NodeJS.Immediate[] = [];
 let hasOpenedOthers = false;
 let usualResources = 0;
 let hasKeptTimer = false;
@@ -81,11 +82,27 @@ export function hastenTimers(): void {
   }
 }
 
-/** Cancels the turn's timers, and says whether any was still waiting. */
-export function cancelTimers(): boolean {
-  if (timeouts.length + immediates.length === 0) {
-    return false;
+/**
+ * Cancels the turn's timeouts as soon as the promises that are due have run, since those may clear
+ * them. If this waited for the turn's end, a short one would fail its turn only now and then.
+ */
+export function cancelTimeoutsSoon(): void {
+  if (timeouts.length > 0) {
+    queueMicrotask(() => process.nextTick(cancel, []));
   }
+}
+
+/** Cancels all the turn's timers, and says whether any has been cancelled while it was waiting. */
+export function cancelTimers(): boolean {
+  if (timeouts.length + immediates.length > 0) {
+    cancel(immediates.splice(0));
+  }
+  const hasCancelled = hasCancelledTimer;
+  hasCancelledTimer = false;
+  return hasCancelled;
+}
+
+function cancel(unwanted: NodeJS.Immediate[]): void {
   const before = process.getActiveResourcesInfo().length;
   for (const timeout of timeouts) {
     if (timeout.hasRef()) {
@@ -94,22 +111,14 @@ export function cancelTimers(): boolean {
       hasKeptTimer = true;
     }
   }
-  immediates.forEach((immediate) => clearImmediate(immediate));
+  unwanted.forEach((immediate) => clearImmediate(immediate));
   timeouts = [];
-  immediates = [];
-  const wasWaiting = process.getActiveResourcesInfo().length < before;
-  hasCancelledTimer ||= wasWaiting;
-  return wasWaiting;
+  hasCancelledTimer ||= process.getActiveResourcesInfo().length < before;
 }
 
 /** Whether any turn of this process has left a timer that was not cancelled. */
 export function hasEverKeptTimer(): boolean {
   return hasKeptTimer;
-}
-
-/** If so, a module may hold a lock or a queue that only that timer would have released. */
-export function hasEverCancelledTimer(): boolean {
-  return hasCancelledTimer;
 }
 
 /** Whether the turn has left something open that only the end of the process would close. */

@@ -8,13 +8,13 @@ import io.tenure.cluster.GroupClient;
 import io.tenure.cluster.Layout;
 import io.tenure.wire.Answer;
 import io.tenure.wire.ClockRates;
-import io.tenure.wire.Formats;
 import io.tenure.wire.Generations;
 import io.tenure.wire.Group;
 import io.tenure.wire.Lease;
 import io.tenure.wire.ListNames;
 import io.tenure.wire.Names;
 import io.tenure.wire.Question;
+import io.tenure.wire.StoredWork;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -87,9 +87,9 @@ public final class ObjectLister {
   }
 
   /** For a caller that has no {@link Lane}. */
-  public static CompletableFuture<Set<String>> storedTypes(
+  public static CompletableFuture<StoredWork> storedTypes(
       Context context, GroupClient groupClient) {
-    return new ObjectLister(context, groupClient).types();
+    return new ObjectLister(context, groupClient).storedWork();
   }
 
   /**
@@ -98,13 +98,25 @@ public final class ObjectLister {
    * until the deploy that asks this.
    */
   public CompletableFuture<Set<String>> types() {
+    return storedWork().thenApply(stored -> new TreeSet<>(stored.getTypesList()));
+  }
+
+  private CompletableFuture<StoredWork> storedWork() {
     var lister = new ObjectLister(context, groupClient, /* awaitsVerdicts= */ false);
     Set<String> types = new TreeSet<>();
+    Set<String> senders = new TreeSet<>();
     return CompletableFuture.allOf(
             lister.addTypes(ListNames.newBuilder(), types),
             lister.addTypes(ListNames.newBuilder().setHasDeadLetters(true), types),
-            lister.addTypes(ListNames.newBuilder().setWakesSoon(true), types))
-        .thenApply(_ -> types);
+            lister.addTypes(ListNames.newBuilder().setWakesSoon(true), senders))
+        .thenApply(
+            _ -> {
+              types.addAll(senders);
+              return StoredWork.newBuilder()
+                  .addAllTypes(types)
+                  .setHasPendingWork(!senders.isEmpty())
+                  .build();
+            });
   }
 
   private CompletableFuture<Void> addTypes(ListNames.Builder wanted, Set<String> types) {
@@ -140,13 +152,7 @@ public final class ObjectLister {
   }
 
   private void start(String typePrefix, ListNames request, CompletableFuture<Page> done) {
-    if ((request.getHasDeadLetters() && !context.layout().hasFormat(Formats.SECOND))
-        || (request.getWakesSoon() && !context.layout().hasFormat(Formats.FOURTH))) {
-      // An older shard would list all of its objects.
-      done.complete(new Page(List.of(), null));
-    } else {
-      new Listing(typePrefix, request, done).proceed();
-    }
+    new Listing(typePrefix, request, done).proceed();
   }
 
   private void awaitMap(long version, CompletableFuture<Page> done, Runnable then) {
