@@ -5,8 +5,7 @@ public final class Stamper extends DurableObject {
   private final DurableLog<String> lines = log("lines", String.class);
 
   public String buy() {
-    String line = "paid at " + now();
-    object(Stamper.class, "card").independently("charge").call(Stamper::note, line);
+    String line = object(Stamper.class, "card").independently("charge").call(Stamper::note, "paid at " + now());
     object(Stamper.class, "clerk").call(Stamper::audit);
     object(Stamper.class, "shelf").call(Stamper::search);
     return line;
@@ -20,8 +19,9 @@ public final class Stamper extends DurableObject {
     Thread.sleep(2000);
   }
 
-  public void note(String line) {
+  public String note(String line) {
     lines.append(line);
+    return line;
   }
 
   @ReadOnly
