@@ -19,6 +19,8 @@ A call without a name is refused once the turn may hold a reading. That happens 
 
 A second use of a name fails the whole transaction, and not only the turn that makes it. A caller that caught the failure would commit with one of two charges missing.
 
+Neither refusal gives an alarm new keys. At first both did, as a throw does, and an unchanged program whose second call lacked a name then paid its first in every attempt.
+
 ## A hook that throws
 
 A hook keeps its keys, so it got the same rejection for ever. Making the call again is wrong if a fallback was paid. Earlier rules looked only at the present run, and guessed from equal callees whether a later call had undone an earlier one. Both [paid wrongly](bugs/hook-never-gets-past-an-audited-rejection.md). An attempt that does not reach a fallback which an earlier one has paid cannot know of it, so the root now saves which calls have followed which failures.
@@ -43,11 +45,11 @@ Naming a call changes its key, and a message or a hook leaves no trace of having
 | Keep the old keys for life | A call that is first made after the upgrade passes a new time in each retry |
 | Use the old key, and save its fingerprint under the name | Built. It costs old work one commit for each named call |
 
-02eea3b8 saved a hash of each key that followed the clock, and the readings. A call that is new while a saved one of its kind is outstanding makes the turn start over with those readings. If it is still new, the turn is held. Earlier releases saved nothing, so their work is held at any call that follows the clock. Random ids that a restore has lost are held in the same place.
+02eea3b8 saved a hash of each key that followed the clock, and the readings. A call that is new while a saved one of its kind is outstanding makes the turn start over with those readings. If it is still new, the turn is held. If it matches, every later attempt gets those readings too: the saved fingerprint alone let a retry pass the present time to a half-done callee, which then paid twice. Earlier releases saved nothing, so their work is held at any call that follows the clock. Random ids that a restore has lost are held in the same place.
 
 To hold is to time out. A failure would give an alarm new keys, and send a message back to a sender that makes up for it.
 
 ## What is left
 
-- Old work whose first attempt after the upgrade passes changed *state* makes a new call, as its release documented. Nothing stored tells that call from one that was never sent.
+- Old work whose first attempt after the upgrade passes changed *state* makes a new call, as its release documented. Nothing stored tells that call from one that was never sent. So does one that passes a time from an independent read, of which 02eea3b8 saved nothing.
 - Pending messages and hooks of 0.3.0 are held at a call that follows the clock even if they never began.

@@ -80,6 +80,18 @@ class NamedCallsTest {
     assertThat(tellers.notesOf("x")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"twice", "twice in a callee", "callee twice", "without names"})
+  void anAlarmIsRefusedAfterACharge_itsFurtherAttemptsDoNotChargeAgain(String way) {
+    tellers.bench.call("teller/x", "begin", Map.of("turn", "alarm", "way", way));
+    tellers.runAgain("alarm", way, 20_000);
+    tellers.bench.restartHosts();
+    tellers.runAgain("alarm", way, 60_000);
+
+    assertThat(tellers.notesOf("card")).hasSize(1);
+    assertThat(tellers.notesOf("x")).isEmpty();
+  }
+
   /** Returns what the card had noted before the retry. */
   private List<String> stallAndRetry(String turn, String way) {
     tellers.beginAndStall(turn, way);

@@ -78,6 +78,21 @@ class NamingOldCallsTest {
 
   @ParameterizedTest
   @FieldSource(TURNS)
+  void aHalfDoneCalleeIsOutOfReachAtFirst_itStillGetsTheOldTime(String turn) throws IOException {
+    String way = "through independent callee";
+    takeOver(SAVED_READINGS, turn, way);
+    tellers.holdCallsTo("deputy");
+    tellers.runAgain(turn, way, 40_000);
+    tellers.changeStateAndFailOver();
+
+    finish(turn, way);
+
+    assertThat(tellers.notesOf("card")).isEqualTo(charged);
+    assertThat(tellers.notesOf("x")).containsExactly("changed", "done " + charged.getFirst());
+  }
+
+  @ParameterizedTest
+  @FieldSource(TURNS)
   void aCallIsFirstMadeAfterTheUpgrade_itsRetriesApplyItOnce(String turn) throws IOException {
     takeOver(SAVED_READINGS, turn, "one more");
     tellers.holdCallsTo("second gate");

@@ -101,6 +101,9 @@ public final class Teller extends DurableObject {
       case "through independent callee" ->
           apart("deputy", "job").call(Teller::chargeAndWait, "paid at " + now());
       case "two callees" -> at("deputy").call(Teller::act, "time") + act("time");
+      case "without names" ->
+          at("card").independently().call(Teller::note, "paid")
+              + at("book").independently().call(Teller::note, "paid at " + now());
       case "twice" -> charge("one") + attempt(() -> charge("two"));
       case "twice in a callee" -> attempt(() -> at("deputy").call(Teller::act, "twice"));
       case "callee twice" -> act("callee") + attempt(() -> act("callee"));

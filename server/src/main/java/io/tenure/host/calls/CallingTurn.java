@@ -199,6 +199,11 @@ public final class CallingTurn {
     return refusal;
   }
 
+  /** Whether the open attempt ends at a call that lacks a name or repeats one. */
+  public boolean breaksRuleOfNames() {
+    return isOpen() && !transaction.getProgress().getRefusal().isEmpty();
+  }
+
   /** Whether a callee has refused one of the attempt's keys as expired. */
   public boolean hasOutlivedKey() {
     return hasOutlivedKey;

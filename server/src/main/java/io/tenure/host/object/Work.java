@@ -381,14 +381,17 @@ public sealed interface Work {
     public void record(
         Request request, Activation activation, Turn turn, Outcome outcome, Reply.Builder reply) {
       HostContext shared = activation.tenancy.shared;
-      boolean isFinal = !(outcome instanceof Outcome.Unavailable);
+      // Code that was stopped at a call has undone nothing, and would pay again in every attempt.
+      boolean renewsKey =
+          !(outcome instanceof Outcome.Unavailable)
+              && (request.calls() == null || !request.calls().breaksRuleOfNames());
       if (!outcome.isAttempt()) {
         alarm.holdBackIn(turn);
       } else if (outcome instanceof Outcome.Unavailable(_, boolean hasCalledOut, _)
           && hasCalledOut) {
         alarm.awaitCalleeIn(turn, shared.context().random().nextDouble());
       } else if (!(outcome instanceof Outcome.Returned)) {
-        alarm.postponeIn(turn, shared.context().random().nextDouble(), /* renewsKey= */ isFinal);
+        alarm.postponeIn(turn, shared.context().random().nextDouble(), renewsKey);
       }
     }
 

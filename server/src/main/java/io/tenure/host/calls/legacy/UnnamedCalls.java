@@ -22,7 +22,8 @@ import java.util.Set;
  *
  * <p>The first of these calls must have the old arguments. If it follows a reading of the clock,
  * the turn may need the {@link SavedReadings} for that. A call that may be an old one under another
- * key is never sent.
+ * key is never sent. Once a turn has needed the readings, all its attempts get them, because a
+ * callee that is half done can match its own calls only if it is passed the old time.
  */
 public final class UnnamedCalls {
   /** What becomes of a call that is about to be sent. */
@@ -67,7 +68,10 @@ public final class UnnamedCalls {
    */
   public Verdict admit(KeyedCall call, CallLog.Builder log, boolean hasLostIdSecret) {
     long key = Hashes.of(call.getKey());
-    if (log.containsFirstFingerprints(call.getName())) {
+    if (log.getNeedsSavedReadings() && readings.isEmpty()) {
+      readings = Map.copyOf(log.getTimedCalls().getReadingsMap());
+      return Verdict.START_OVER;
+    } else if (log.containsFirstFingerprints(call.getName())) {
       made.add(key);
       // A callee whose call was sent twice has not yet been told its first run's fingerprint.
       return log.getFirstFingerprintsOrThrow(call.getName()) == call.getFingerprint()
@@ -85,6 +89,7 @@ public final class UnnamedCalls {
     made.add(key);
     if (!call.getName().isEmpty()) {
       log.putFirstFingerprints(call.getName(), call.getFingerprint());
+      log.setNeedsSavedReadings(!readings.isEmpty());
     }
     return Verdict.SEND;
   }
