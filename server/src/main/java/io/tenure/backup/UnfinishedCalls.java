@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
- * Finds the independent calls that a restore may repeat because its backup lacks the secret behind
+ * Finds the independent calls whose turns a host may hold after a restore, because the backup lacks the secret behind
  * {@code randomId()}. A callee keeps its answer until the alarm, hook or message that has called it
  * is finished. Such a turn runs again, and an id among its call's arguments is then another.
  */
@@ -38,7 +38,7 @@ final class UnfinishedCalls {
       return Optional.empty();
     }
     return Optional.of(
-        "Unfinished alarms, hooks or messages have made independent calls to %d objects. A call that passes a random id would apply again. The objects are %s."
+        "Unfinished alarms, hooks or messages have made independent calls to %d objects. A turn that draws a random id before such a call is held. The objects are %s."
             .formatted(callees.size(), callees.stream().limit(MOST_NAMED).toList())
             .replaceAll("\\p{Cc}", "?"));
   }

@@ -54,7 +54,7 @@ final class LoneHost {
                 loop)
             .join();
     meters = host.meters;
-    host.layout = new Layout(host.layout.map().toBuilder().setFormat(Formats.THIRD).build());
+    host.layout = new Layout(host.layout.map().toBuilder().setFormat(Formats.NEWEST).build());
   }
 
   void take(List<Call> calls, Runnable reached) {

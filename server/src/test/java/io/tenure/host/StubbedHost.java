@@ -212,7 +212,7 @@ public final class StubbedHost {
   /** The host then gets every share that it asks for, and each look finds its leases free. */
   public void inheritEverything() {
     inheritsEverything = true;
-    layout = new Layout(layout.map().toBuilder().setFormat(Formats.THIRD).build());
+    layout = new Layout(layout.map().toBuilder().setFormat(Formats.NEWEST).build());
   }
 
   /** Gives a neighbour half of the shard. */
