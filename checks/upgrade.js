@@ -2,7 +2,7 @@
 //
 //   node checks/upgrade.js OLD_TREE stop       all are killed under load, and start on this build
 //   node checks/upgrade.js OLD_TREE habit      one is upgraded alone, is refused, and goes back. Then all stop
-//   node checks/upgrade.js OLD_TREE late       one is down before the stop, and comes back once the others serve, first on the old build
+//   node checks/upgrade.js OLD_TREE late       one is down long before the stop. The others wait for it, and it comes back first on the old build
 //   node checks/upgrade.js OLD_TREE refill     all stop, and one comes back with an empty disk
 //   node checks/upgrade.js OLD_TREE crash      all stop, and each is killed again as soon as it has marked its folder
 //   node checks/upgrade.js OLD_TREE restore    this build restores a backup that the old one made
@@ -72,11 +72,14 @@ async function leaveOneBehind(cluster) {
   await sleep(60_000);
   await Promise.all([a.kill(), b.kill()]);
   useThisBuild(cluster);
-  await Promise.all([a, b].map(node => node.start().ready()));
+  [a, b].forEach(node => node.start());
   c.start({ tree: oldTree });
   await requireOldNodeNamed(a, c);
+  await sleep(5000);
+  if (isMarked(a) || isMarked(b)) defect('two restarted coordinators have gone on without the third');
   await c.kill();
-  await c.start().ready();
+  c.start();
+  await Promise.all(cluster.nodes.map(node => node.ready()));
 }
 
 async function crashAtTheCommitPoint(cluster) {
@@ -160,7 +163,8 @@ check(async () => {
   await must(write(cluster.a, 'orders/sender/flood', { messages: FLOOD }));
   say('the old build has work waiting');
   await ways[way](cluster);
-  if (relays.directions.has('old to new') || relays.directions.has('new to old')) defect('old and new hosts called each other');
+  // Before calls were atomic, a retry on this build could get the answer that an old callee had saved.
+  if (relays.directions.has('old to new') || (hasAtomicCalls && relays.directions.has('new to old'))) defect('old and new hosts called each other');
   await requireRaised(cluster);
   await Promise.all([judge(cluster), requireStored(), relays.judge(), halfDone.finish('raised'), way !== 'restore' && requireOldEvents(cluster)]);
 

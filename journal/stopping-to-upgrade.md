@@ -9,7 +9,7 @@ But operators upgrade one node by habit, nodes are down or crash midway, and a c
 
 It reuses [the two steps of a format](formats.md). The map first *requires* format 5. That entry is the commit point, and each node that sees it marks its folder. Then the map *uses* the format, and only that opens shards and partitions, and shows the map to hosts and edges.
 
-What differs is whom the steps wait for. A rolling upgrade waits for every node. This one waits until each group's absent voters are in one region. Every quorum spans two, so the earlier release can then run no group, and a lost region or a forgotten edge holds nothing up.
+What differs is whom the steps wait for. A rolling upgrade waits for every node. This one waits until each group's absent voters are in one region. Every quorum spans two, so the earlier release can then run no group, and a forgotten edge or store does not hold up the commit point. The restart gate still makes each group wait for all its members, the map's too.
 
 `testing/models/upgrade.pml` shows that both steps are needed. With one, two stores report, go back to the earlier release and serve, while the third migrates (`ONE_STEP`). Without asking the stores, upgrading only the coordinators does the same (`ASKS_NO_STORE`).
 
