@@ -30,7 +30,10 @@ public final class Cluster implements AutoCloseable {
     Unchecked.run(() -> Files.createDirectories(folder));
     Unchecked.run(() -> Files.deleteIfExists(clusterFile));
     Ports ports = Ports.reserve();
-    var arguments = new ArrayList<>(List.of("dev", "--data=" + folder, "--port=" + ports.first()));
+    var arguments = new ArrayList<>(List.of("dev", "--data=" + folder));
+    if (options.stream().noneMatch(option -> option.startsWith("--port="))) {
+      arguments.add("--port=" + ports.first());
+    }
     arguments.addAll(options);
     Program dev = Program.tenure(folder.resolve("dev.log"), arguments);
     try {

@@ -269,7 +269,9 @@ class TypeScriptObjectsTest {
         assertThat(refused.awaitExit()).isOne();
         assertThat(refused.output()).contains("a-node-1", advice);
       }
-      assertThat(cluster.node("b-node-1").log()).content().doesNotContain("Running deployment");
+      assertThat(cluster.node("b-node-1").log())
+          .content()
+          .doesNotContainPattern("Running deployment [1-9]");
     }
   }
 

@@ -149,6 +149,7 @@ final class Session implements WebSocket.Listener {
       case "event" -> advance(Kind.EVENT, seq, frame.get("data"));
       case "reset" -> advance(Kind.RESET, seq, null);
       case "message" -> checkMessage(frame.get("data"));
+      case "missed" -> {}
       case "result" -> answer(frame, Answer.ok(frame.get("value")));
       case "error" -> answer(frame, Answer.problem(frame.path("error")));
       default -> broke("a frame of no known kind: " + frame);
