@@ -1,0 +1,11 @@
+package stored;
+
+import io.tenure.api.*;
+
+final class Calls {
+  private Calls() {}
+
+  static ObjectRef<Tally> lasting(ObjectRef<Tally> callee) {
+    return callee.independently();
+  }
+}

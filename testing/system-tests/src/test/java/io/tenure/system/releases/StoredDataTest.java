@@ -1,0 +1,103 @@
+package io.tenure.system.releases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.tenure.system.Clusters;
+import io.tenure.system.NodeJs;
+import io.tenure.testkit.Call;
+import io.tenure.testkit.Patience;
+import io.tenure.testkit.Ports;
+import io.tenure.testkit.Program;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The sets in testing/old-releases, whose README says what they hold. */
+@Execution(CONCURRENT)
+class StoredDataTest {
+  static Stream<String> releases() {
+    return Arrays.stream(Release.values()).map(Release::commit);
+  }
+
+  static Stream<String> releasesWithBackups() {
+    return releases().filter(set -> Release.ofSet(set).has(Release.MESSAGES));
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  @ValueSource(strings = "02eea3b8-stopped")
+  void nodesStartOnOldFolders_allIsThereAndEveryPieceOfWorkIsDoneOnce(String set)
+      throws IOException {
+    try (Ports ports = Ports.reserve();
+        ThreeNodes cluster = unpack(set, "data", ports)) {
+      cluster.start();
+      judge(cluster, Stories.read(fileOf(set, "data.json.gz")));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releasesWithBackups")
+  void anOldBackupIsRestored_allIsThereAndEveryPieceOfWorkIsDoneOnce(String set)
+      throws IOException {
+    try (Ports ports = Ports.reserve();
+        ThreeNodes cluster = unpack(set, "backup", ports)) {
+      String backup = cluster.folder().resolve("backup").toString();
+      cluster.start("--await-restore");
+      cluster.await("/healthz");
+      // An old backup with unfinished independent calls is refused with --replace.
+      cluster.run("restore", backup, "--hold");
+      cluster.run("restore", backup, "--release");
+      judge(cluster, Stories.read(fileOf(set, "backup.json.gz")));
+    }
+  }
+
+  /**
+   * The restart shows that what was converted is durable, and that no work is left to run again.
+   */
+  private static void judge(ThreeNodes cluster, Stories stories) {
+    cluster.await("/readyz");
+    stories.require(cluster, /* isAfterRestart= */ false);
+
+    cluster.kill();
+    cluster.start();
+    cluster.await("/readyz");
+    Patience.await("a status without problems")
+        .until(
+            () ->
+                cluster
+                    .edge("a")
+                    .insist(Call.of("GET", "/v1/admin/status"))
+                    .value()
+                    .required("problems"),
+            problems -> problems.isEmpty());
+    stories.require(cluster, /* isAfterRestart= */ true);
+  }
+
+  private static Path fileOf(String set, String name) {
+    return Program.repository().resolve("testing/old-releases/sets").resolve(set, name);
+  }
+
+  /** Leaves out the other part, so that a restore begins with empty folders. */
+  private static ThreeNodes unpack(String set, String part, Ports ports) {
+    Release release = Release.ofSet(set);
+    if (release.has(Release.DEPLOYS)) {
+      NodeJs.requireTool("Node", "command -v node");
+    }
+    Path folder = Clusters.emptyFolder("stored-" + set + "-" + part);
+    String archive = fileOf(set, "stored.tar.xz").toString();
+    String otherPart = part.equals("data") ? "./backup" : "./data";
+    List<String> command =
+        List.of("tar", "-xJf", archive, "-C", folder.toString(), "--exclude=" + otherPart);
+    try (Program tar = Program.start(folder.resolve("commands.log"), command)) {
+      assertThat(tar.awaitExit()).as(tar::output).isZero();
+    }
+    return new ThreeNodes(Program.repository(), folder, release, ports.first());
+  }
+}
