@@ -31,6 +31,10 @@ public record Step(When when, Call call, List<Answer> answers) {
     ONCE_NAMED
   }
 
+  Step onceNamed() {
+    return when == When.ONCE_NAMED ? new Step(When.SOON, call, answers) : this;
+  }
+
   /** Repeats the request, as a client should, until its answer is final or right. */
   public Answer ask(ThreeNodes cluster) {
     Client edge = cluster.edgeFor(call);

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -48,14 +49,49 @@ class StoredDataTest {
       throws IOException {
     try (Ports ports = Ports.reserve();
         ThreeNodes cluster = unpack(set, "backup", ports)) {
-      String backup = cluster.folder().resolve("backup").toString();
-      cluster.start("--await-restore");
-      cluster.await("/healthz");
-      // An old backup with unfinished independent calls is refused with --replace.
-      cluster.run("restore", backup, "--hold");
-      cluster.run("restore", backup, "--release");
+      restore(cluster, () -> {});
       judge(cluster, Stories.read(fileOf(set, "backup.json.gz")));
     }
+  }
+
+  /** The turns that passed the time wait until the deploy. */
+  @Test
+  void halfDoneCallsAreNamedAfterTheUpgrade_eachFinishesWithItsFirstPayment() throws IOException {
+    String set = Release.CHAINED_KEYS.commit();
+    try (Ports ports = Ports.reserve();
+        ThreeNodes cluster = unpack(set, "data", ports)) {
+      cluster.start();
+      deployNamedCalls(cluster);
+      judge(cluster, Stories.read(fileOf(set, "data.json.gz")).ofDebtorsOnceNamed());
+    }
+  }
+
+  /** The hold keeps the turns that passed no time from finishing under their old keys first. */
+  @Test
+  void halfDoneCallsAreNamedDuringARestore_eachFinishesWithItsFirstPayment() throws IOException {
+    String set = Release.CHAINED_KEYS.commit();
+    try (Ports ports = Ports.reserve();
+        ThreeNodes cluster = unpack(set, "backup", ports)) {
+      restore(cluster, () -> deployNamedCalls(cluster));
+      judge(cluster, Stories.read(fileOf(set, "backup.json.gz")).ofDebtorsOnceNamed());
+    }
+  }
+
+  /** An old backup with unfinished independent calls is refused with --replace. */
+  private static void restore(ThreeNodes cluster, Runnable whileHeld) {
+    String backup = cluster.folder().resolve("backup").toString();
+    cluster.start("--await-restore");
+    cluster.await("/healthz");
+    cluster.run("restore", backup, "--hold");
+    whileHeld.run();
+    cluster.run("restore", backup, "--release");
+  }
+
+  private static void deployNamedCalls(ThreeNodes cluster) {
+    String jar = cluster.folder().resolve("named.jar").toString();
+    execute(cluster.folder(), "testing/old-releases/compile", "named", ".", jar);
+    cluster.await("/readyz");
+    cluster.run("deploy", jar, "--without=basket");
   }
 
   /**
@@ -93,11 +129,13 @@ class StoredDataTest {
     Path folder = Clusters.emptyFolder("stored-" + set + "-" + part);
     String archive = fileOf(set, "stored.tar.xz").toString();
     String otherPart = part.equals("data") ? "./backup" : "./data";
-    List<String> command =
-        List.of("tar", "-xJf", archive, "-C", folder.toString(), "--exclude=" + otherPart);
-    try (Program tar = Program.start(folder.resolve("commands.log"), command)) {
-      assertThat(tar.awaitExit()).as(tar::output).isZero();
-    }
+    execute(folder, "tar", "-xJf", archive, "-C", folder.toString(), "--exclude=" + otherPart);
     return new ThreeNodes(Program.repository(), folder, release, ports.first());
+  }
+
+  private static void execute(Path folder, String... command) {
+    try (Program program = Program.start(folder.resolve("commands.log"), List.of(command))) {
+      assertThat(program.awaitExit()).as(program::output).isZero();
+    }
   }
 }

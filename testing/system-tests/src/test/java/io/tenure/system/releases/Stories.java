@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.zip.GZIPInputStream;
@@ -32,6 +33,14 @@ public record Stories(Map<String, List<Step>> byName) {
 
   public void write(Path file) {
     MAPPER.writerWithDefaultPrettyPrinter().writeValue(file, this);
+  }
+
+  /** The stories of turns that have paid, as they must end once their call has a name. */
+  Stories ofDebtorsOnceNamed() {
+    Map<String, List<Step>> named = new TreeMap<>(byName);
+    named.keySet().removeIf(name -> !name.startsWith("debtor/"));
+    named.replaceAll((_, steps) -> steps.stream().map(Step::onceNamed).toList());
+    return new Stories(named);
   }
 
   /** Takes the stories side by side, and fails with the first wrong answer of each. */

@@ -13,6 +13,7 @@ import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,6 +39,17 @@ public final class YjsRoom implements WebSocket.Listener, AutoCloseable {
   private final WebSocket socket;
   private ByteString partial = ByteString.EMPTY;
 
+  private volatile int closeCode;
+
+  private static final class Closed extends IOException {
+    final boolean asksForRetry;
+
+    Closed(int code) {
+      super("the socket was closed with " + code);
+      asksForRetry = code == 1012 || code == 1013;
+    }
+  }
+
   private YjsRoom(Client edge, String path) {
     socket =
         edge.socketBuilder()
@@ -62,6 +74,12 @@ public final class YjsRoom implements WebSocket.Listener, AutoCloseable {
    * author.
    */
   static JsonNode summary(Client edge, String path) {
+    return Patience.await("the document")
+        .ignoreExceptionsMatching(e -> e instanceof Closed closed && closed.asksForRetry)
+        .until(() -> download(edge, path), Objects::nonNull);
+  }
+
+  private static JsonNode download(Client edge, String path) throws IOException, InterruptedException {
     try (var room = new YjsRoom(edge, path)) {
       String whole = room.differenceFrom(NOTHING).toString(ISO_8859_1);
       ByteString stateVector = room.next(STATE_VECTOR);
@@ -71,8 +89,6 @@ public final class YjsRoom implements WebSocket.Listener, AutoCloseable {
           .put("deletions", room.differenceFrom(stateVector).toString(ISO_8859_1).hashCode())
           .put("pieces", pieces.size())
           .put("text", pieces.hashCode());
-    } catch (IOException | InterruptedException e) {
-      throw new IllegalStateException(e);
     }
   }
 
@@ -97,6 +113,9 @@ public final class YjsRoom implements WebSocket.Listener, AutoCloseable {
     if (message == null) {
       throw new IOException("the room has not answered");
     }
+    if (message.isEmpty()) {
+      throw new Closed(closeCode);
+    }
     return message.substring(2).newCodedInput().readBytes();
   }
 
@@ -110,6 +129,13 @@ public final class YjsRoom implements WebSocket.Listener, AutoCloseable {
       partial = ByteString.EMPTY;
     }
     from.request(1);
+    return null;
+  }
+
+  @Override
+  public CompletionStage<?> onClose(WebSocket from, int code, String reason) {
+    closeCode = code;
+    messages.forEach(queue -> queue.add(ByteString.EMPTY));
     return null;
   }
 
