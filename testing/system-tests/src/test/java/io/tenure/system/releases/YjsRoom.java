@@ -79,7 +79,8 @@ public final class YjsRoom implements WebSocket.Listener, AutoCloseable {
         .until(() -> download(edge, path), Objects::nonNull);
   }
 
-  private static JsonNode download(Client edge, String path) throws IOException, InterruptedException {
+  private static JsonNode download(Client edge, String path)
+      throws IOException, InterruptedException {
     try (var room = new YjsRoom(edge, path)) {
       String whole = room.differenceFrom(NOTHING).toString(ISO_8859_1);
       ByteString stateVector = room.next(STATE_VECTOR);
