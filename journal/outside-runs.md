@@ -464,4 +464,4 @@ These records of 02eea3b8 were judged both ways, on a busy machine:
 
 The check had been broken for days, because only people ran it. `./tenure test` now makes a short run with deletions, a crash and a restore. It does not spoil that record, since in so small a one some mutation may find nothing that fits, as one of the 48 did in a trial.
 
-Two trials of that short run had four cores, which other clusters used too. The first kept every promise. The second **broke 8 and 31**, with waits of up to 18.6 s from the cold start on, while its recorder was itself over a second late. It now gets the ten cores that the check asks for.
+Two trials of that short run had four cores, which other clusters used too. The first kept every promise. The second **broke 8 and 31**, with waits of up to 18.6 s from the cold start on, while its recorder was itself over a second late. It now gets 16 cores, where the check asks for ten.

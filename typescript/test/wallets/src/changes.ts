@@ -1,3 +1,4 @@
+/* oxlint-disable no-unused-private-class-members -- The build has to find these declarations. */
 // Two versions of one type, whose fields Java's ChangedShapesTest compares by their names.
 
 import { DurableObject, type Json } from "tenure-objects";

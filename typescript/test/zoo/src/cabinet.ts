@@ -1,3 +1,4 @@
+/* oxlint-disable no-unused-private-class-members -- The build has to find these declarations. */
 import type { Cell, DurableObject, Json } from "tenure-objects";
 import { Drawers } from "./drawers/index.js";
 
