@@ -8,6 +8,8 @@ import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.runtime.outgoing.RandomIds;
 import io.tenure.wire.ClusterMap;
+import io.tenure.wire.Reply;
+import io.tenure.wire.Status;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +91,22 @@ class NamingOldCallsTest {
 
     assertThat(tellers.notesOf("card")).isEqualTo(charged);
     assertThat(tellers.notesOf("x")).containsExactly("changed", "done " + charged.getFirst());
+  }
+
+  @ParameterizedTest
+  @FieldSource(TURNS)
+  void aCalleesAbortIsLost_itsCallStillAppliesOnce(String turn) throws IOException {
+    takeOver(SAVED_READINGS, turn, "callee");
+    bench.cluster.network.loses =
+        it ->
+            it instanceof Reply reply
+                && reply.getStatus() == Status.ABORTED
+                && !reply.getProgress().getWantsRootKeys();
+
+    tellers.runAgain(turn, "callee", 90_000);
+
+    assertThat(tellers.notesOf("card")).isEqualTo(charged);
+    assertThat(tellers.notesOf("x")).containsExactly("done " + charged.getFirst());
   }
 
   @ParameterizedTest
