@@ -524,6 +524,36 @@ class AddedFieldsTest {
     assertThatThrownBy(() -> readAs(RenamedAndDeclared.class)).hasMessageContaining("renamed");
   }
 
+  record Ranked<T extends Comparable<T>>(
+      String id, long width, @WhenAbsent("0") T best, @WhenAbsent("[1]") List<T> all) {}
+
+  record Rankings(Ranked<Long> whole, Ranked<Double> fractional) {}
+
+  record EarlierRankings(Earlier whole, Earlier fractional) {}
+
+  static class Termed<T> {
+    @WhenAbsent("'PT1H'")
+    T term;
+  }
+
+  static final class Lease extends Termed<Duration> {
+    String id;
+    long width;
+  }
+
+  @Test
+  void declaredMemberIsGeneric_itsDefaultHasTheTypeThatItsClassIsGiven() {
+    var stored = store(new EarlierRankings(new Earlier("a", 4), new Earlier("b", 5)));
+
+    Object read = codecOf(Rankings.class).decode(stored);
+
+    assertThat(List.of(read, codecOf(Rankings.class).decode(store(read))))
+        .containsOnly(
+            new Rankings(
+                new Ranked<>("a", 4, 0L, List.of(1L)), new Ranked<>("b", 5, 0.0, List.of(1.0))));
+    assertThat(readAs(Lease.class)).extracting("term").isEqualTo(Duration.ofHours(1));
+  }
+
   static final class Sorting {
     List<String> lines;
     int size = 7;

@@ -2,6 +2,7 @@ package io.tenure.api.spi;
 
 import io.tenure.api.WhenAbsent;
 import java.lang.reflect.Field;
+import java.lang.reflect.Type;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.ObjectReader;
@@ -16,15 +17,15 @@ public final class DeclaredDefault {
   /**
    * A new value, as the field holds it.
    *
+   * @param type the field's, with the type arguments that its class has been given
    * @throws JacksonException or {@link IllegalArgumentException} if it does not fit the field
    */
-  public static Object valueOf(Field field) {
+  public static Object valueOf(Field field, Type type) {
     String json = jsonOf(field);
     return KotlinValueClass.unboxedIn(field)
         .filter(_ -> !json.equals("null"))
-        .map(type -> type.readInside(json))
-        .orElseGet(
-            () -> WholeReading.read(json, field.getGenericType(), /* mayRoundFractions= */ true));
+        .map(valueClass -> valueClass.readInside(json))
+        .orElseGet(() -> WholeReading.read(json, type, /* mayRoundFractions= */ true));
   }
 
   static String jsonOf(Field field) {

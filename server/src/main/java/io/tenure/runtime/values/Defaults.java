@@ -3,12 +3,15 @@ package io.tenure.runtime.values;
 import io.tenure.api.WhenAbsent;
 import io.tenure.api.spi.DeclaredDefault;
 import java.lang.reflect.Field;
+import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 
@@ -33,6 +36,9 @@ final class Defaults {
     Object instanceFor(Object[] values);
   }
 
+  /** A generic member has another value for each type that it is given. */
+  private record Certain(Type type, Object value) {}
+
   private final Struct struct;
 
   /** Null for a Java record, whose members are {@link Struct.Member#ifAbsent}. */
@@ -41,11 +47,12 @@ final class Defaults {
   /** For each member, the method in which Lombok keeps its {@code Builder.Default}. */
   private final List<Optional<Method>> lombokDefaults;
 
-  /** These are only compared, as values are stored. Null until needed. */
-  private volatile Object[] certainValues;
+  /** These are only compared, as values are stored. Each is null until needed. */
+  private final AtomicReferenceArray<Certain> certainValues;
 
   Defaults(Struct struct) {
     this.struct = struct;
+    this.certainValues = new AtomicReferenceArray<>(struct.members.length);
     this.implied =
         struct.isJavaRecord ? null : KotlinDefaults.of(struct, new ConstructorDefaults(struct));
     this.lombokDefaults =
@@ -57,9 +64,9 @@ final class Defaults {
    *
    * @throws UnfitValue if its declared default does not fit it
    */
-  boolean isKnown(int member) {
+  boolean isKnown(int member, DeclaredType type) {
     if (isDeclared(member)) {
-      var _ = declaredValueOf(member);
+      var _ = declaredValueOf(member, type);
       return true;
     }
     return whyUnknown(member).isEmpty();
@@ -80,26 +87,28 @@ final class Defaults {
 
   /** Throws {@link UnfitValue} unless a value may lack the member. */
   void requireKnown(int member) {
-    if (!isKnown(member)) {
-      throw unknown(struct, member, whyUnknown(member).orElseThrow());
+    Optional<String> why = isDeclared(member) ? Optional.empty() : whyUnknown(member);
+    if (why.isPresent()) {
+      throw unknown(struct, member, why.get());
     }
   }
 
   /** Whether the member would come back as this empty value if it were not stored. */
-  boolean gives(int member, Object empty) {
-    if (certainValues == null) {
-      certainValues =
-          IntStream.range(0, struct.members.length).mapToObj(this::certainValueOf).toArray();
+  boolean gives(int member, DeclaredType type, Object empty) {
+    Certain known = certainValues.get(member);
+    if (known == null || !known.type().equals(type.generic)) {
+      known = new Certain(type.generic, certainValueOf(member, type));
+      certainValues.set(member, known);
     }
-    Object given = certainValues[member];
+    Object given = known.value();
     return Objects.equals(empty, given)
         && (empty == null
             || Container.forClass(empty.getClass()) == Container.forClass(given.getClass()));
   }
 
-  private Object certainValueOf(int member) {
+  private Object certainValueOf(int member, DeclaredType type) {
     if (isDeclared(member)) {
-      return declaredValueOf(member);
+      return declaredValueOf(member, type);
     }
     return implied == null ? struct.members[member].ifAbsent : implied.certainValueOf(member);
   }
@@ -109,11 +118,11 @@ final class Defaults {
    *
    * @throws UnfitValue if the value of one cannot be known
    */
-  Object[] addTo(Object[] stored) {
+  Object[] addTo(Object[] stored, DeclaredType[] types) {
     Object[] values = stored.clone();
     for (int i : absentIn(stored)) {
       if (isDeclared(i)) {
-        values[i] = declaredValueOf(i);
+        values[i] = declaredValueOf(i, types[i]);
       } else if (implied == null) {
         values[i] = struct.members[i].ifAbsent;
       } else {
@@ -144,11 +153,14 @@ final class Defaults {
     return member.isLock || member.hasWhenAbsent || lombokDefaults.get(index).isPresent();
   }
 
-  private Object declaredValueOf(int index) {
+  private Object declaredValueOf(int index, DeclaredType type) {
     Struct.Member member = struct.members[index];
     try {
       if (member.hasWhenAbsent) {
-        return DeclaredDefault.valueOf(member.field);
+        // A declared type has no type arguments for the elements of an array.
+        Type written = member.field.getGenericType();
+        return DeclaredDefault.valueOf(
+            member.field, written instanceof GenericArrayType ? written : type.generic);
       }
       return member.isLock ? new Object() : lombokDefaults.get(index).orElseThrow().invoke(null);
     } catch (JacksonException | IllegalArgumentException e) {

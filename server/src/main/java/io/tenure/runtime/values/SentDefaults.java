@@ -30,7 +30,9 @@ public final class SentDefaults implements AbsentMembers {
       Object value = reading.get();
       Object[] values = Arrays.stream(struct.members).map(it -> it.get(value)).toArray();
       stored.forEach(it -> values[fields.indexOf(it.field())] = Struct.ABSENT);
-      Object[] whole = struct.withDefaults(values);
+      Object[] whole =
+          struct.withDefaults(
+              values, new DeclaredTypes(type.getClassLoader()).of(type).members(struct));
       // Any other member has its first value already, or what a setter of another name gave it.
       stored.stream()
           .filter(it -> it.isArgument() && !struct.isRecord)

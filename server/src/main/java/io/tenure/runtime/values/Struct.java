@@ -181,8 +181,8 @@ final class Struct implements ClassLayout {
   }
 
   /** Makes a plain class's instance. */
-  Object newPlainObject(Object[] stored) {
-    Object[] values = withDefaults(stored);
+  Object newPlainObject(Object[] stored, DeclaredType[] types) {
+    Object[] values = withDefaults(stored, types);
     return fill(kotlin != null ? kotlin.newInstance(this, values) : newBareObject(), values);
   }
 
@@ -195,8 +195,8 @@ final class Struct implements ClassLayout {
   }
 
   /** Gives absent members their values. It returns the same array if there are none. */
-  Object[] withDefaults(Object[] stored) {
-    return Arrays.asList(stored).contains(ABSENT) ? defaults().addTo(stored) : stored;
+  Object[] withDefaults(Object[] stored, DeclaredType[] types) {
+    return Arrays.asList(stored).contains(ABSENT) ? defaults().addTo(stored, types) : stored;
   }
 
   /** Sets the members that are not absent, and returns the object. */
@@ -242,11 +242,11 @@ final class Struct implements ClassLayout {
    * Whether the member would be read as this same value if it were not stored. Only an empty value
    * counts, since any other that a constructor gives may differ the next time.
    */
-  boolean isUnset(int index, Object value) {
+  boolean isUnset(int index, DeclaredType type, Object value) {
     Member member = members[index];
     return (isJavaRecord && !member.hasWhenAbsent)
         ? Objects.equals(member.ifAbsent, value)
-        : isEmpty(value) && defaults().gives(index, value);
+        : isEmpty(value) && defaults().gives(index, type, value);
   }
 
   private static boolean isEmpty(Object value) {

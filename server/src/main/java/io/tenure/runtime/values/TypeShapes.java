@@ -162,7 +162,7 @@ public final class TypeShapes {
       int i = struct.indexOf(name);
       Struct.Member each = struct.members[i];
       int shape = "Duration".equals(each.meaning) ? add(KOTLIN_DURATION) : positionOf(types[i]);
-      members.put(each.name, member(shape, struct.defaults().isKnown(i)));
+      members.put(each.name, member(shape, struct.defaults().isKnown(i, types[i])));
     }
     return new Shape.Struct(members, OptionalInt.empty());
   }

@@ -406,7 +406,7 @@ final class ValueReader {
         contents[i] = ValueWriter.contentsOf(values[i], types[i]);
       }
     }
-    Object record = struct.newInstance(struct.withDefaults(values));
+    Object record = struct.newInstance(struct.withDefaults(values, types));
     for (int i = 0; contents != null && i < values.length; i++) {
       Struct.Member member = struct.members[i];
       if (contents[i] != null
@@ -421,13 +421,13 @@ final class ValueReader {
   /** Kotlin's constructor is given the members themselves, and must leave them as they are. */
   private static Object newPlainObject(Struct struct, DeclaredType[] types, Object[] values) {
     if (!struct.passesMembersToConstructor(values)) {
-      return struct.newPlainObject(values);
+      return struct.newPlainObject(values, types);
     }
     var contents = new byte[values.length][];
     Arrays.setAll(
         contents,
         i -> Struct.ABSENT.equals(values[i]) ? null : ValueWriter.contentsOf(values[i], types[i]));
-    Object object = struct.newPlainObject(values);
+    Object object = struct.newPlainObject(values, types);
     for (int i = 0; i < values.length; i++) {
       if (contents[i] != null
           && !Arrays.equals(contents[i], ValueWriter.contentsOf(values[i], types[i]))) {

@@ -269,7 +269,7 @@ final class ValueWriter {
       out.writeBytes(member.nameBytes);
       try {
         Object part = member.get(value);
-        if (isStoring && struct.isUnset(i, part)) {
+        if (isStoring && struct.isUnset(i, memberTypes[i], part)) {
           notes().addUnset(out.size());
         }
         if (isStoring && part instanceof Number) {
