@@ -38,7 +38,7 @@ TypeScript lets code store more members than its type has, and any number in a n
 | An envelope around the whole value | A bundle of an earlier release would return the envelope as the value after a rollback |
 | **One list of notes, in the mark of the first object or number that needs one** | Chosen. Earlier bundles pass over it, and a value without doubts is stored as before |
 
-Notes go by name and not by path. If one name is both undeclared in one part of a value and renamed in another, only the deploy notices. The same is true of a renumbered enum.
+The note of an absent member has the names that lead to it, since it would otherwise keep a member of that name in another part from its default. The other notes go by name and not by path. If one name is both undeclared in one part of a value and renamed in another, only the deploy notices. The same is true of a renumbered enum.
 
 Fields were matched to types by their names, which left some unchecked and gave others a neighbour's type. The build now wraps each declaring call with its number. A compiled package has no types for its private fields, and inferring them from initial values would be a guess. To refuse such packages would break sound programs, so their code is recorded as their shape until somebody declares the fields.
 

@@ -60,7 +60,11 @@ function taggedDeclarationOf(member: ts.Symbol) {
     if (text !== "undefined") {
       parseJson(text);
     }
-    return { declaration, text };
+    // In a type such as Partial<Item>, a member's absence says something, and has to stay.
+    const isMadeOptional =
+      member.flags & ts.SymbolFlags.Optional &&
+      !(declaration as ts.PropertySignature).questionToken;
+    return { declaration, text: isMadeOptional ? "undefined" : text };
   } catch {
     throw BuildProblem.at(
       declaration,

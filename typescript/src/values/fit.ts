@@ -41,7 +41,6 @@ export function complete(
   return new Reading(table, notes).run(value);
 }
 
-const absent = (member: string) => `-${member}`;
 const undeclared = (member: string) => `+${member}`;
 const unnamed = (number: number) => `#${number}`;
 
@@ -53,6 +52,9 @@ abstract class Check {
   /** Without these, each option of a recursive union would check all that lies below it again. */
   readonly #choices: Map<unknown, [Verdict, number?]>[] = [];
 
+  /** The declared members that lead to the part which is being checked. */
+  readonly #route: string[] = [];
+
   constructor(private readonly table: Shape[]) {}
 
   run(value: unknown): Contradiction | undefined {
@@ -62,6 +64,17 @@ abstract class Check {
     }
     return verdict instanceof Contradiction ? verdict : undefined;
   }
+
+  /**
+   * The note for a member that the present part lacks. Another part may gain a member of that name
+   * later, so it says where. Each name on the way counts once, or a tree would have a note per leaf.
+   */
+  protected absent(member: string): string {
+    return `-${[...new Set(this.#route), member].join(".")}`;
+  }
+
+  /** Whether the object has a member that shows it to have been written with another shape. */
+  protected abstract isStranger(object: Record<string, unknown>, shape: StructShape): boolean;
 
   /** Judges which members the object has, but not their values. */
   protected abstract ofMembers(
@@ -108,20 +121,32 @@ abstract class Check {
   /** The complaint is that of the option which came nearest. */
   #choose(value: unknown, options: number[]): [Verdict, number?] {
     const needingWork: number[] = [];
+    let fitsAsAStranger = false;
     let nearest: Contradiction | undefined;
     for (const option of options) {
       const verdict = this.#of(value, option, false);
       if (verdict === "fits") {
-        return [verdict];
+        if (!this.#isStranger(value, option)) {
+          return [verdict];
+        }
+        fitsAsAStranger = true;
       } else if (verdict === "needsWork") {
         needingWork.push(option);
       } else if (!nearest || nearnessOf(verdict) >= nearnessOf(nearest)) {
         nearest = verdict;
       }
     }
-    return needingWork.length > 0
-      ? [needingWork.length > 1 ? this.ofRivals() : "needsWork", needingWork[0]!]
-      : [nearest ?? demand(false, value)];
+    // An option that has gained a member must not lose its values to one that has fewer.
+    const rivals = needingWork.filter((it) => !fitsAsAStranger || !this.#isStranger(value, it));
+    if (rivals.length > 0) {
+      return [rivals.length > 1 ? this.ofRivals() : "needsWork", rivals[0]!];
+    }
+    return [fitsAsAStranger ? "fits" : (nearest ?? demand(false, value))];
+  }
+
+  #isStranger(value: unknown, position: number): boolean {
+    const shape = this.table[position]!;
+    return shape.kind === "struct" && isPlainObject(value) && this.isStranger(value, shape);
   }
 
   #ofContainer(value: unknown, { name, parts, required }: ContainerShape, works: boolean): Verdict {
@@ -153,7 +178,7 @@ abstract class Check {
     const present = Object.entries(value).filter(([, member]) => member !== undefined);
     const shapeOf = (name: string) =>
       Object.hasOwn(members, name) ? members[name]!.shape : others;
-    const parts = this.#ofParts(present, shapeOf, works);
+    const parts = this.#ofParts(present, shapeOf, works, members);
     return parts instanceof Contradiction
       ? parts
       : worseOf(parts, this.ofMembers(value, shape, works));
@@ -163,11 +188,19 @@ abstract class Check {
     parts: Iterable<[Step, unknown]>,
     shapeOf: (step: Step) => number | null | undefined,
     works: boolean,
+    declared?: StructShape["members"],
   ): Verdict {
     let all: Verdict = "fits";
     for (const [step, part] of parts) {
       const shape = shapeOf(step);
+      const isDeclared = declared !== undefined && Object.hasOwn(declared, step);
+      if (isDeclared) {
+        this.#route.push(String(step));
+      }
       const verdict = typeof shape === "number" ? this.#of(part, shape, works) : "fits";
+      if (isDeclared) {
+        this.#route.pop();
+      }
       if (verdict instanceof Contradiction) {
         return verdict.within(step);
       }
@@ -189,7 +222,12 @@ class Writing extends Check {
     // Notes would double the size of a dictionary, and it has no members that could be renamed.
     const isDictionary = shape.others !== null && Object.keys(shape.members).length === 0;
     const further = isDictionary ? [] : undeclaredMembersOf(object, shape);
-    return this.#note(object, [...lacking.map(absent), ...further.map(undeclared)], works);
+    const texts = [...lacking.map((name) => this.absent(name)), ...further.map(undeclared)];
+    return this.#note(object, texts, works);
+  }
+
+  protected isStranger(): boolean {
+    return false;
   }
 
   protected ofUnnamedNumber(number: number, works: boolean) {
@@ -221,7 +259,7 @@ class Reading extends Check {
     let verdict: Verdict = "fits";
     for (const name of absentMembersOf(object, shape)) {
       const { ifAbsent, isOptional, initial } = shape.members[name]!;
-      if (isOptional && (Object.hasOwn(object, name) || this.notes.has(absent(name)))) {
+      if (isOptional && (Object.hasOwn(object, name) || this.notes.has(this.absent(name)))) {
         continue;
       } else if (initial !== undefined) {
         verdict = "needsWork";
@@ -231,9 +269,7 @@ class Reading extends Check {
       } else if (ifAbsent === "UNKNOWN") {
         return new Contradiction(`lacks '${name}'`, `give '${name}' a /** @ifAbsent VALUE */`);
       } else if (ifAbsent === "IMPLIED") {
-        const former = undeclaredMembersOf(object, shape).find(
-          (other) => !this.notes.has(undeclared(other)),
-        );
+        const former = this.#unexplainedMemberOf(object, shape);
         if (former !== undefined) {
           return new Contradiction(
             `has '${former}' and lacks '${name}', so that may have been renamed`,
@@ -243,6 +279,14 @@ class Reading extends Check {
       }
     }
     return verdict;
+  }
+
+  protected isStranger(object: Record<string, unknown>, shape: StructShape): boolean {
+    return shape.others === null && this.#unexplainedMemberOf(object, shape) !== undefined;
+  }
+
+  #unexplainedMemberOf(object: Record<string, unknown>, shape: StructShape): string | undefined {
+    return undeclaredMembersOf(object, shape).find((name) => !this.notes.has(undeclared(name)));
   }
 
   protected ofUnnamedNumber(number: number): Verdict {
