@@ -74,6 +74,7 @@ public final class Migrations {
       if (scripts.get(version - 1).kind() != Kind.REPLACEMENT
           && !checksums.substring(i).startsWith(stored)
           && !earlierChecksums.substring(i).startsWith(stored)) {
+        requireNotRenumbered(stored, version);
         // Bringing the other script back would run it in every database that has not had it yet.
         throw Violation.jarMismatch(
             ("SQL migration %d is not the one that this database has had. Declare it as"
@@ -90,6 +91,21 @@ public final class Migrations {
           null);
     }
     return scripts.size() > schema.version();
+  }
+
+  /** To withdraw the script that has taken its number would have it run a second time. */
+  private void requireNotRenumbered(ByteString stored, int version) {
+    for (int later = version + 1; later <= scripts.size(); later++) {
+      int offset = (later - 1) * Integer.BYTES;
+      if (checksums.substring(offset).startsWith(stored)
+          || earlierChecksums.substring(offset).startsWith(stored)) {
+        throw Violation.jarMismatch(
+            ("SQL migration %d is not the one that this database has had, which is now migration"
+                    + " %d. Give that its number back, and put new migrations after it")
+                .formatted(version, later),
+            null);
+      }
+    }
   }
 
   /** Migrates a stored database, in a transaction of its own and of any size. */

@@ -19,6 +19,16 @@ class MigrationsTest {
         .hasMessageContaining("migration 2 is not the one");
   }
 
+  @Test
+  void aMigrationIsPutBeforeOneThatHasRun_theAdviceDoesNotHaveThatRunAgain() {
+    String toCents = "UPDATE goods SET price = 100 * price";
+    var schema = new Schema(ByteString.EMPTY, 0, Checksums.ofTokens(toCents), ByteString.EMPTY);
+
+    assertThatThrownBy(() -> of("ALTER TABLE goods ADD colour", toCents).arePendingIn(schema))
+        .hasMessageContaining("is now migration 2")
+        .hasMessageNotContaining("withdrawMigration");
+  }
+
   private static Migrations of(String first, String second) {
     return Migrations.none()
         .then(1, first, Migrations.Kind.PLAIN)
