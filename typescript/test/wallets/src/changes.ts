@@ -31,6 +31,9 @@ export class Before extends DurableObject {
   #removedVariant = this.map<{ kind: "a" } | { kind: "b"; n: number }>("removedVariant");
   #madeJson = this.map<{ a: string[] }>("madeJson");
   #recursive = this.map<Tree<1>>("recursive");
+  #replacedElsewhere = this.map<{ a?: 1; in: { b: 1 } }>("replacedElsewhere");
+  #movedWithDefault = this.map<{ a?: 1; in: { b: 1 } }>("movedWithDefault");
+  #moved = this.map<{ a?: 1; in: { b: 1 } | null }>("moved");
   #addedRequired = this.map<{ a: { b: 1 }[] }>("addedRequired");
   #madeRequired = this.map<{ a?: number }>("madeRequired");
   #renamedOptional = this.map<{ a?: 1 }>("renamedOptional");
@@ -60,6 +63,9 @@ export class After extends DurableObject {
   #removedVariant = this.map<{ kind: "a" }>("removedVariant");
   #madeJson = this.map<Json>("madeJson");
   #recursive = this.map<Tree<number>>("recursive");
+  #replacedElsewhere = this.map<{ in: { b: 1; c?: 1 } }>("replacedElsewhere");
+  #movedWithDefault = this.map<{ in: { b: 1; /** @ifAbsent 1 */ a: 1 } }>("movedWithDefault");
+  #moved = this.map<{ in: { a?: 1; b: 1 } | null }>("moved");
   #addedRequired = this.map<{ a: { b: 1; c: 1 }[] }>("addedRequired");
   #madeRequired = this.map<{ a: number }>("madeRequired");
   #renamedOptional = this.map<{ b?: 1 }>("renamedOptional");

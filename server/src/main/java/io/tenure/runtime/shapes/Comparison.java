@@ -67,7 +67,7 @@ final class Comparison {
   }
 
   /** The options of a union and of those within it, or else just the shape itself. */
-  private static List<Shape> optionsOf(List<Shape> table, int position) {
+  static List<Shape> optionsOf(List<Shape> table, int position) {
     Set<Integer> positions = new LinkedHashSet<>();
     addOptions(table, position, positions);
     return positions.stream().map(table::get).filter(it -> !(it instanceof Union)).toList();

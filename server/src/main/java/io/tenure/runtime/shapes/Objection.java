@@ -1,5 +1,6 @@
 package io.tenure.runtime.shapes;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -21,8 +22,10 @@ public record Objection(Written earlier, String text) {
               "it is now a %s. Give that another name, keep the former field, and move its data in a method"
                   .formatted(wordFor(now.kind())));
     } else if (now.shapes().containsKey(earlier.version())) {
+      List<Shape> read = now.shapes().get(earlier.version());
       problem =
-          Comparison.of(earlier.shapes(), now.shapes().get(earlier.version()))
+          Comparison.of(earlier.shapes(), read)
+              .or(() -> MovedMembers.of(earlier.shapes(), read, now.language()))
               .map(doubt -> explain(doubt, earlier.version(), now));
     } else {
       // A later version is that of code which has been rolled back. Its values say so themselves.

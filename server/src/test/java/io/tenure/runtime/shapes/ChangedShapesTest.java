@@ -32,6 +32,8 @@ class ChangedShapesTest {
         "madeRequiredWithDefault",
         "removedMember",
         "replacedWithDefault",
+        "replacedElsewhere",
+        "movedWithDefault",
         "widened",
         "formerTypeKept",
         "addedConstant",
@@ -55,6 +57,7 @@ class ChangedShapesTest {
           renamedOptional    | has lost 'a' and gained 'b'
           renamedWithDefault | has lost 'a' and gained 'b'
           renamedBesideIndex | has lost 'a' and gained 'b'
+          moved              | has lost 'a' in one part and gained 'a' in another
           renamedText        | has lost the constant b and gained the constant c
           renamedVariant     | has lost the variant b and gained the variant c
           renamedTag         | has lost 'kind' and gained 'type'
