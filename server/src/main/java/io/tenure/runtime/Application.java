@@ -2,6 +2,7 @@ package io.tenure.runtime;
 
 import io.tenure.api.DurableObject;
 import io.tenure.api.TypeName;
+import io.tenure.api.spi.ConstantOwners;
 import io.tenure.api.spi.JsonMapping;
 import io.tenure.runtime.binding.JsonEncoder;
 import io.tenure.runtime.loading.BrokenClasses;
@@ -122,6 +123,7 @@ public final class Application {
     if (classes.isEmpty() && scripts.isEmpty() && !jars.isEmpty()) {
       throw new ApplicationException("no public class in " + jars + " extends DurableObject");
     }
+    var _ = ConstantOwners.readAhead(loader);
     JsonEncoder.warmUp();
     ValueCodec.warmUp();
     BrokenClasses.initialiseJdk();

@@ -8,12 +8,15 @@ import io.tenure.runtime.shapes.Place;
 import io.tenure.runtime.shapes.Place.Kind;
 import io.tenure.runtime.shapes.Shape;
 import io.tenure.runtime.shapes.Shape.IfAbsent;
+import io.tenure.runtime.shapes.ShapeHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a jar says that it stores and sends. */
 class JavaPlacesTest {
@@ -123,6 +126,50 @@ class JavaPlacesTest {
     assertThat(places.get(1).shapes()).isNotEqualTo(places.get(0).shapes());
     assertThat(((Shape.Variants) places.get(2).shapes().get(1).getFirst()).byName())
         .containsOnlyKeys("X", "Y");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Order, true", "List<Event>, true", "Last, false", "Line, false"})
+  void onePartLosesAMemberAndAnotherGainsOne_itIsRefusedIfAValueCanHaveBoth(
+      String type, boolean isRefused) throws IOException {
+    String source =
+        """
+        public record Line(int cents%2$s) {}
+        public record Order(%1$sList<Line> lines, Order parent) {}
+        public sealed interface Event {
+          record Sent(%1$sint day) implements Event {}
+          record Sold(Line line) implements Event {}
+        }
+        public record Last(Event event) {}
+        public static class Box extends DurableObject {
+          final Cell<%3$s> c = cell("c", new TypeOf<%3$s>() {}, null);
+        }
+        """;
+    var history =
+        ShapeHistory.EMPTY.with(load(source.formatted("String fax, ", "", type)).places());
+
+    var objections = history.objectionsTo(load(source.formatted("", ", int off", type)).places());
+
+    assertThat(objections)
+        .hasSize(isRefused ? 1 : 0)
+        .allMatch(it -> it.text().contains("lost 'fax' in one part and gained 'off'"));
+  }
+
+  @Test
+  void jarIsLoaded_noTurnHasToSearchItForConstants() throws IOException {
+    Application application =
+        load(
+            """
+            public static class Bank extends DurableObject {
+              public boolean searches() {
+                return io.tenure.api.spi.ConstantOwners.readAhead(
+                    (io.tenure.api.spi.ConstantOwners.Source) getClass().getClassLoader());
+              }
+            }
+            """);
+
+    assertThat(bankOf(application).call("searches")).isEqualTo("false");
+    assertThat(bankOf(application.copyFor(Environment.EMPTY)).call("searches")).isEqualTo("false");
   }
 
   private static Arguments messageWithoutLimit() {

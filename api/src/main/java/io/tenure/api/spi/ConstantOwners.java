@@ -29,13 +29,28 @@ public final class ConstantOwners {
   /** A class loader that can list the application's own class files. */
   public interface Source {
     void forEachClassFile(Consumer<byte[]> reader) throws IOException;
+
+    /** Sources that give the same one here have the same class files. */
+    default Object origin() {
+      return this;
+    }
   }
 
-  /** For each loader or code source, the names of the owners, by the descriptor of the type. */
+  /** For each origin or code source, the names of the owners, by the descriptor of the type. */
   private static final Map<Object, Map<String, Set<String>>> INDEXES =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private ConstantOwners() {}
+
+  /**
+   * Reads the class files now, since a large jar would use up the time of the turn that first needs
+   * them. Returns false if they had been read already.
+   */
+  public static boolean readAhead(Source source) {
+    boolean isNew = !INDEXES.containsKey(source.origin());
+    var _ = indexOf(source.origin(), source);
+    return isNew;
+  }
 
   /**
    * The classes beside {@code type} that have a static final field of one of the declared types.
@@ -51,7 +66,7 @@ public final class ConstantOwners {
   /** In a test, the user's classes come from a plain class path, and their own entry is read. */
   private static Map<String, Set<String>> indexFor(Class<?> type) {
     if (type.getClassLoader() instanceof Source source) {
-      return indexOf(source, source);
+      return indexOf(source.origin(), source);
     }
     CodeSource entry = type.getProtectionDomain().getCodeSource();
     return entry == null || entry.getLocation() == null

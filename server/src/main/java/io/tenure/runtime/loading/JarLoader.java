@@ -110,6 +110,11 @@ public final class JarLoader extends SecureClassLoader implements ConstantOwners
     }
   }
 
+  @Override
+  public Object origin() {
+    return jars;
+  }
+
   public void retire() {
     retired = true;
     registrations.releaseSoon();

@@ -32,11 +32,16 @@ final class CopiedConstants {
 
   /** Null for most classes: they have no constants, or every copy is equal. */
   static CopiedConstants of(Class<?> type) {
-    if (ClassLayout.isOfJdk(type) || !mayLackEquals(type, new HashSet<>())) {
+    if (ClassLayout.isOfJdk(type) || isOfServer(type) || !mayLackEquals(type, new HashSet<>())) {
       return null;
     }
     List<Field> holders = Singletons.of(type).findAllHolders();
     return holders.isEmpty() ? null : new CopiedConstants(Singletons.of(type), holders);
+  }
+
+  /** The built-in types store no constants, and a search would read the server's whole jar. */
+  private static boolean isOfServer(Class<?> type) {
+    return CopiedConstants.class.getProtectionDomain().equals(type.getProtectionDomain());
   }
 
   /** Whether a value of the type may have a part that is compared by its identity. */
