@@ -5,7 +5,6 @@ import io.tenure.api.spi.JsonMapping;
 import io.tenure.edge.Code;
 import io.tenure.edge.Result;
 import io.tenure.group.Records;
-import io.tenure.legacy.EarlierFormats;
 import io.tenure.store.shard.MovedObjects;
 import io.tenure.wire.ExportPage;
 import io.tenure.wire.Lease;
@@ -58,10 +57,10 @@ public final class TransferStorm {
     return run(new TransferStorm(seed), seed);
   }
 
-  /** The same, where every object that arrives has to be checked before it runs. */
-  static void runAfterAnUpgrade(long seed) {
+  /** The same, in a cluster that has been upgraded from this format, or with 0 in a new one. */
+  static void runUpgradedFrom(int format, long seed) {
     var storm = new TransferStorm(seed);
-    storm.cluster.setUpgradedFrom(EarlierFormats.THIRD);
+    storm.cluster.setUpgradedFrom(format);
     var _ = run(storm, seed);
   }
 

@@ -4,6 +4,7 @@ import static io.tenure.simulation.SimCluster.FIRST_SEED_WITH_TRANSFERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.tenure.legacy.EarlierFormats;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
@@ -39,8 +40,13 @@ class TransferStormTest {
 
   @Test
   void inAClusterThatMayHaveSecondCopies_noSoundObjectIsHarmedOrLeftWaiting() {
-    assertThatCode(() -> seeds(1, 20).forEach(TransferStorm::runAfterAnUpgrade))
-        .doesNotThrowAnyException();
+    assertPassesUpgradedFrom(EarlierFormats.THIRD);
+  }
+
+  /** The other storms run with the audit, which could mend what a transfer has broken. */
+  @Test
+  void inAClusterThatHasNoAudit_transfersLeaveNothingToMend() {
+    assertPassesUpgradedFrom(0);
   }
 
   @Test
@@ -56,6 +62,11 @@ class TransferStormTest {
   @Test
   void whileSharesMove_noDeadLetterIsLost() {
     assertPasses(seed -> new DeadLetterStorm(seed).run());
+  }
+
+  private static void assertPassesUpgradedFrom(int format) {
+    assertThatCode(() -> seeds(1, 20).forEach(seed -> TransferStorm.runUpgradedFrom(format, seed)))
+        .doesNotThrowAnyException();
   }
 
   private static void assertPasses(LongConsumer storm) {
