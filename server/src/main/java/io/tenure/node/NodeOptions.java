@@ -74,8 +74,7 @@ final class NodeOptions {
   List<String> seeds;
 
   // Lets a node whose disk is empty join its cluster, and no other. It has no default because the
-  // id
-  // is drawn when the cluster is founded. Give it to every node from then on. See
+  // id is drawn when the cluster is founded. Give it to every node from then on. See
   // journal/founding.md.
   @Option(
       names = "--cluster-id",

@@ -23,15 +23,6 @@ public final class Formats {
   /** The format of a map, a log entry or a backup that names none. */
   public static final int FIRST = 1;
 
-  /** Adds calls that are part of their turn, dead letters, and hashed marks of keys. */
-  public static final int SECOND = 2;
-
-  /** Adds standing heirs, moving shares, following homes, deploys and filed Yjs deletions. */
-  public static final int THIRD = 3;
-
-  /** Adds what docs/upgrading.md lists for format 4. */
-  public static final int FOURTH = 4;
-
   /** A cluster reaches it only by stopping all its nodes. See docs/upgrading.md. */
   public static final int OLDEST_SERVED = 5;
 

@@ -114,12 +114,10 @@ record DeadLetterRoutes(Lane edge, AccessControl access, HttpConnection client) 
 
   private void answer(DeadLetterRequest request, Result result) {
     try {
-      switch (result.code()) {
-        case OK -> respondWith(request, DeadLetterPage.parseFrom(result.value()));
-        case UNKNOWN_TYPE, UNKNOWN_METHOD ->
-            client.answer(
-                Result.refusal(Code.UNAVAILABLE, "the object's host has not been upgraded yet"));
-        default -> client.answer(result);
+      if (result.code() == Code.OK) {
+        respondWith(request, DeadLetterPage.parseFrom(result.value()));
+      } else {
+        client.answer(result);
       }
     } catch (InvalidProtocolBufferException e) {
       HttpConnection.close(client.context(), e);

@@ -22,12 +22,10 @@ record RestoreRoute(Lane edge, HttpConnection client) {
   }
 
   private void answer(Result result) {
-    switch (result.code()) {
-      case OK -> client.respond(Responses.json(Map.of("head", result.value().toByteArray())));
-      case UNKNOWN_TYPE, UNKNOWN_METHOD ->
-          client.answer(
-              Result.refusal(Code.UNAVAILABLE, "the object's host has not been upgraded yet"));
-      default -> client.answer(result);
+    if (result.code() == Code.OK) {
+      client.respond(Responses.json(Map.of("head", result.value().toByteArray())));
+    } else {
+      client.answer(result);
     }
   }
 }

@@ -37,15 +37,8 @@ record SqlRoute(Lane edge, HttpConnection client) {
                 client.answer(
                     Result.refusal(Code.NOT_FOUND, "there has never been such an object"));
               } else {
-                edge.call(client.share, call, this::answer);
+                edge.call(client.share, call, client::answer);
               }
             });
-  }
-
-  private void answer(Result result) {
-    client.answer(
-        result.code() == Code.UNKNOWN_METHOD || result.code() == Code.UNKNOWN_TYPE
-            ? Result.refusal(Code.UNAVAILABLE, "the object's host has not been upgraded yet")
-            : result);
   }
 }
