@@ -10,9 +10,13 @@ import io.tenure.testkit.Patience;
 import io.tenure.testkit.Ports;
 import io.tenure.testkit.Program;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -52,6 +56,44 @@ class StoredDataTest {
       restore(cluster, () -> {});
       judge(cluster, Stories.read(fileOf(set, "backup.json.gz")));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0476bc1", "02eea3b8"})
+  void oneNodeIsUpgradedAlone_itLeavesItsFolderToTheOldRelease(String set) throws IOException {
+    try (Ports ports = Ports.reserve();
+        ThreeNodes cluster = unpack(set, "data", ports)) {
+      Path data = cluster.folder().resolve("data/a");
+      Map<Path, Integer> before = lastingFilesIn(data);
+
+      cluster.startNode("a", "", List.of());
+      Patience.await("the map's replica to wait for its peers; see " + cluster.folder())
+          .ignoreException(UncheckedIOException.class)
+          .until(
+              () -> cluster.edge("a").get("/readyz").body(),
+              why -> why.contains("To go back") && why.contains("group 0"));
+      cluster.kill();
+
+      assertThat(before).containsKeys(Path.of("identity"), Path.of("map"));
+      assertThat(lastingFilesIn(data)).containsExactlyInAnyOrderEntriesOf(before);
+    }
+  }
+
+  /**
+   * A hash of each file, but for those that any start writes and every release takes or ignores.
+   */
+  private static Map<Path, Integer> lastingFilesIn(Path data) throws IOException {
+    Map<Path, Integer> hashes = new HashMap<>();
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (!data.relativize(file)
+            .toString()
+            .matches("groups/(0/table/.*|cluster)|deaths|stalls.log.*")) {
+          hashes.put(data.relativize(file), Arrays.hashCode(Files.readAllBytes(file)));
+        }
+      }
+    }
+    return hashes;
   }
 
   /** The turns that passed the time wait until the deploy. */

@@ -58,12 +58,14 @@ public final class ThreeNodes implements AutoCloseable {
 
   /** Likewise, with further flags for each id. */
   public void start(String jvmOptions, Function<String, List<String>> furtherFlags) {
-    for (String id : IDS) {
-      var command = new ArrayList<>(List.of("env", JVM_OPTIONS + jvmOptions, tenure(), "node"));
-      command.addAll(flagsOf(id));
-      command.addAll(furtherFlags.apply(id));
-      nodes.add(Program.start(folder.resolve(id + ".log"), command));
-    }
+    IDS.forEach(id -> startNode(id, jvmOptions, furtherFlags.apply(id)));
+  }
+
+  void startNode(String id, String jvmOptions, List<String> furtherFlags) {
+    var command = new ArrayList<>(List.of("env", JVM_OPTIONS + jvmOptions, tenure(), "node"));
+    command.addAll(flagsOf(id));
+    command.addAll(furtherFlags);
+    nodes.add(Program.start(folder.resolve(id + ".log"), command));
   }
 
   private List<String> flagsOf(String id) {
